@@ -24,8 +24,9 @@ No rule can be right, since two runs append the same records:
 1. The sixth record's timestamp is wrong. The fork at `-20m` should have 580 records.
 2. The sixth is a live producer's event of a minute ago, between the batches of another producer's backfill. A fork at `-20m` must not have it, so it has at most 5.
 
-A fork is a prefix, and the present rule gives the longest one without a later record. A refusal would be wrong in the second run, where 5 is the documented answer.
-It would also hit every topic in which one late event crosses the requested time.
+A fork is a prefix, and the present rule gives the longest one without a later record. That proves only that no other fork point is right.
+A refusal that names the outlier would be safe in both runs, and could spare slightly late events by a threshold. But the creation must know of the disorder, and may not scan history for it.
+So validation would have to pass each batch's oldest timestamp to apply, in new append commands, and log headers would have to store the affected ranges. That is possible, and was not built.
 
 **Tests.** `record_that_is_postdated_only_for_the_start_of_its_chunk_moves_no_fork_point`, `fork_by_time_and_copied_group_with_a_known_fork_point_need_no_store`.
 

@@ -11,10 +11,14 @@
 
 Epochs repeat after 2^30 IDs, so two logs of one name could also have equal epochs. The catalog now skips an ID whose epoch is that of a live log or of a tombstone.
 
-**Tests.** `test_position_of_a_grandparent_is_not_taken_for_that_of_a_dropped_fork`, `test_member_commits_and_reads_a_position_of_a_dropped_log_with_another_name`,
+A topic's reader at first waited only 200 ms for the controller. While that has a leader, it now waits 2 s, and then gets a retriable error.
+
+**Tests.** `scenarios::slow_controller_does_not_reset_a_position_from_a_log_of_another_name`, `test_position_of_a_grandparent_is_not_taken_for_that_of_a_dropped_fork`, `test_member_commits_and_reads_a_position_of_a_dropped_log_with_another_name`,
 `log_gets_no_epoch_of_a_live_log_or_of_its_predecessor_after_the_ids_wrap`.
 
 **Cost.** A checkpoint key and a catalog query at protocol version 5, and that query for each such epoch; not measured.
 
-**What remains.** An epoch counts as a predecessor's if its log has no tombstone, or if it is used on a topic and the controller does not answer in 200 ms. The nodes then cannot
+**What remains.** An epoch counts as a predecessor's if its log has no tombstone, or if it is used on a topic while the controller has no leader. The nodes then cannot
 tell it from a predecessor's, and accepting that would skip records. An epoch has 31 bits, so some ID must repeat that of a log without a tombstone. A producer that is older than a new name can still start with a gap.
+
+The cluster map could list each topic's predecessors, which would make the controller unnecessary. That changes a stored format, and was not built.

@@ -20,18 +20,35 @@ A client counts as having an epoch once it has fetched on from the end of a batc
 **Cost.** A peer request at protocol version 5, at most four a second between two nodes, and 65,536 copies on each node; not measured. A deliberate seek into such a position gets
 `OFFSET_OUT_OF_RANGE` once, also from another client with the same principal, client ID and host.
 
+## Durable copies
+
+That fix lost a position if all nodes stopped, if its node failed within 500 ms of a fetch, or if another consumer with its client ID read the new log.
+
+A stock client that fetches by name now gets its first response for a partition only once the position is on the node's disk and on all responding peers, or after 250 ms. That copy stays
+while the reader moves, so later fetches cost nothing. A node that finds a copy in an earlier log asks the reader's node for the exact position. The copy becomes exact when the reader rests, its connection ends or its
+node stops cleanly. Copies expire 7 days after their connection. forklog's client compares epochs, says so in a tagged field, and keeps only the delayed copies, as do clients that fetch by ID.
+
+| Attempt | Why it fails |
+| --- | --- |
+| A first copy without an upper bound, which also covers a crash during later fetches | After a crash, every later offset of the next log was refused once for that client ID. Four seed tests found such false errors, which skip records under `latest`. |
+| A checker that accepts a refusal only on the node of the earlier read | Six seed tests failed. A paused consumer can continue inside its last response on any node. |
+
+**Tests.** `scenarios::position_is_refused_in_the_next_log_although_its_node_is_cut_off_right_after_the_fetch`, `copies_and_announcements_expire_after_the_maximum_age`, `test_position_outlives_an_immediate_stop_of_all_nodes`, `test_reader_of_the_next_log_continues_on_a_new_connection`. The workload's consumer again moves to the new leader unconditionally.
+
+**Cost.** That wait, the file `reader-positions`, and a peer request; not measured.
+
 ## What remains
 
-A position is unknown if its node fails or is cut off within 500 ms of its last change, if all nodes stop together, or if the client closes its own connection and goes on.
+A position is unknown if its node fails or is cut off before the copy of its last change, or if the client closes its own connection and goes on.
 These histories then send the surviving nodes the same request:
 
 1. A consumer has read the old log up to offset 5, and continues.
 2. A new consumer seeks offset 5 of the new log, or one that has read it follows a failover.
 
-The first needs a refusal, and the second its records. A refusal of both resets every such consumer at each failover, which skips records under the policy `latest`. So the workload's
-consumer still moves on only if its old leader reaches the new one, and the checker still accepts a refusal where the client has read an earlier log.
+The first needs a refusal, and the second its records. A refusal of both resets every such consumer at each failover, which skips records under the policy `latest`. A consumer that closes its connection and continues
+sends the same bytes as one that exits and is followed by another that seeks, so no stored state can separate them.
 
 | Not built | Reason |
 | --- | --- |
-| Commit each position before its response | It closes the first two cases, for a Raft round in every fetch. |
+| Commit each position before its response | It closes the first case, for a Raft round in every fetch. |
 | Start a recreated log above its predecessor's end | A fork has its parent's offsets, and programs rely on a new topic starting at 0. |

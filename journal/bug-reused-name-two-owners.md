@@ -14,9 +14,11 @@ until its next heartbeat. At first that remained for a topic that replaces a for
 at production's join does not help, since its fetches name no group. Now production's join gets a retriable error until the member has learnt of its eviction, or its session has ended.
 The member is a service's, has the same group ID, and is by then reading the topic.
 
-**What remains.** A production member that subscribed to the name before the topic existed is not held back, because its heartbeats and rejoins must not fail.
+A production member that subscribed to the name before the topic existed must not be held back, so the topic is left out of its assignment instead. A classic member's record marks that,
+also across a failover, and its first heartbeat after the fork's member has gone starts a rebalance. Holding SyncGroup was rejected, since it would stop production's other topics for a dead member's session.
 
-**Tests.** `topic_that_replaces_a_fork_gets_no_second_owner`, `member_that_continues_on_a_recreated_fork_shares_its_scope`, `member_whose_fork_is_replaced_by_a_topic_moves_to_the_primary_scope` and
+**Tests.** `subscribed_topic_is_withheld_from_production_until_the_member_of_its_fork_has_left`, `subscribed_topic_is_withheld_under_the_consumer_protocol_too`,
+`topic_that_replaces_a_fork_gets_no_second_owner`, `member_that_continues_on_a_recreated_fork_shares_its_scope`, `member_whose_fork_is_replaced_by_a_topic_moves_to_the_primary_scope` and
 `fork_that_replaces_a_topic_is_revoked_from_production_before_another_scope_gets_it`.
 
 **Cost.** A join compares names instead of IDs (not measured). The first join for such a topic waits for one heartbeat interval, or for the session of a dead member.

@@ -20,6 +20,9 @@ The leader of a short partition receives the same fetches in these two runs:
 `assign` sends no request, and nothing links a consumer's connections to two nodes: in the first run, another consumer on that host can have fetched the longer partition.
 So the error that the first run needs arrives in the second too, after any delay. It is true and skips no record: the next `poll` continues.
 
+That argument covers only partitions with different leaders. If one connection has fetched both, its node could withhold the error until the longer one is read. That was not built:
+an application must still expect the error on any cluster of several nodes, and one that has paused the longer partition would never get it.
+
 **Tests.** `fork_that_is_described_as_stopped_has_its_final_end`, `pytest::test_stop_reaches_the_readers_of_an_empty_partition`.
 
 **Cost.** A Java application gets no exception, and must look at `fork.stopped`. While a shard delays a stop, those forks cannot be described. One query, in protocol 5.

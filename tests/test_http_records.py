@@ -5,6 +5,7 @@ import http.client
 import json
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import confluent_kafka
 import pytest
@@ -233,3 +234,37 @@ def test_refuses_bad_requests(api: HttpClient, topic: str, fork: str) -> None:
     ]
     assert [response.get_error()[0] for response, _ in cases] == [status for _, status in cases]
     assert api.read_values(topic) == []
+
+
+@pytest.mark.parametrize("key_count", [20, 400])
+@pytest.mark.parametrize("partitioner", ["consistent_random", "murmur2_random"])
+def test_keyed_append_never_separates_a_key_from_its_history(
+    api: HttpClient,
+    cluster: Cluster,
+    confluent: ConfluentClient,
+    name: str,
+    partitioner: str,
+    key_count: int,
+) -> None:
+    confluent.create_topic(name, 4)
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "partitioner": partitioner}
+    producer = confluent_kafka.Producer({**config, "enable.idempotence": True})
+    partitions: dict[str, int] = {}
+
+    def record_partition(_error: Any, message: Any) -> None:
+        partitions[message.key().decode()] = message.partition()
+
+    for index in range(key_count):
+        producer.produce(name, b"loaded", f"shipment-{index}", on_delivery=record_partition)
+    assert producer.flush(60) == 0
+    for key in (f"shipment-{index}" for index in range(20)):
+        response = api.send_request(
+            "POST",
+            f"/v1/topics/{name}/records",
+            {"records": [{"key": key, "value": "rerouted"}]},
+            headers={"Idempotency-Key": key},
+        )
+        if response.status == 400 and partitioner == "consistent_random":
+            assert f"name partition {partitions[key]} " in str(response.body)
+        else:
+            assert response.parse_json()["partition"] == partitions[key]

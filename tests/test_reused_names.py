@@ -4,6 +4,7 @@ A program in clients/ takes BOOTSTRAP_SERVERS NAME MODE RESET_POLICY. It consume
 of NAME in the group NAME, and prints each value. MODE is a group protocol, or `assign`.
 """
 
+import asyncio
 import contextlib
 import functools
 import json
@@ -18,6 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import aiokafka
 import confluent_kafka
 import forklog
 import pytest
@@ -249,6 +251,34 @@ def test_position_outlives_its_connection_and_a_restart_of_each_node(tmp_path: P
         assert fetch_position(topics[0]) == ErrorCode.NONE
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_position_outlives_an_immediate_stop_of_all_nodes(
+    tmp_path: Path, signal_number: int
+) -> None:
+    with run_cluster(tmp_path) as cluster, contextlib.closing(RawClient(cluster)) as raw:
+        ConfluentClient(cluster.bootstrap_servers).create_topic("orders")
+        # A node that stops cleanly also stores the position after a later response.
+        first_count = 1 if signal_number == signal.SIGTERM else OLD_RECORD_COUNT
+        raw.append_values("orders", [b"old"] * first_count)
+        connection = raw.connect_leader("orders")
+        assert connection.fetch_partition("orders", 0).records
+        if first_count < OLD_RECORD_COUNT:
+            raw.append_values("orders", [b"old"] * (OLD_RECORD_COUNT - first_count))
+            assert connection.fetch_partition("orders", first_count).records
+        # A response waits for a slow disk only up to a timeout.
+        wait_until(lambda: list(tmp_path.glob("**/reader-positions")), "a stored position")
+        cluster.kill_nodes(list(cluster.nodes), signal_number)
+        cluster.restart_nodes(list(cluster.nodes))
+        admin = ConfluentClient(cluster.bootstrap_servers)
+        admin.delete_topic("orders")
+        admin.create_topic("orders")
+        raw.append_values("orders", [b"new"] * NEW_RECORD_COUNT)
+        for expected_code in (ErrorCode.OFFSET_OUT_OF_RANGE, ErrorCode.NONE):
+            assert expected_code == wait_for_error_code(
+                lambda: raw.connect_leader("orders").fetch_partition("orders", 3)
+            )
+
+
 def recreate_fork_under_idle_reader(api: HttpClient, raw: RawClient, topic: str, fork: str) -> None:
     api.create_fork(fork, topic)
     api.append_values(fork, ["old"] * OLD_RECORD_COUNT)
@@ -263,10 +293,19 @@ def test_reader_of_the_next_log_continues_on_a_new_connection(
     api: HttpClient, raw: RawClient, topic: str, fork: str
 ) -> None:
     recreate_fork_under_idle_reader(api, raw, topic, fork)
-    for offset in (0, 1):
-        fetch_offset = functools.partial(raw.connect_leader(fork).fetch_partition, fork, offset)
+    connections = [raw.connect_leader(fork) for _ in range(2)]
+    for offset, connection in enumerate(connections):
+        fetch_offset = functools.partial(connection.fetch_partition, fork, offset)
         assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
         time.sleep(0.5)
+    # The idle reader reconnects.
+    fetch_offset = functools.partial(
+        raw.connect_leader(fork).fetch_partition, fork, OLD_RECORD_COUNT
+    )
+    for connection in connections:
+        fetch_end = functools.partial(connection.fetch_partition, fork, NEW_RECORD_COUNT)
+        assert wait_for_error_code(fetch_end) == ErrorCode.NONE
+    assert wait_for_error_code(fetch_offset) == ErrorCode.OFFSET_OUT_OF_RANGE
 
 
 def test_commit_in_the_next_log_is_not_taken_for_another_readers_position(
@@ -295,9 +334,13 @@ def test_commit_in_the_next_log_is_not_taken_for_another_readers_position(
 def test_offset_inside_the_last_response_continues_only_in_inherited_records(
     api: HttpClient, raw: RawClient, topic: str, fork: str, is_new_connection: bool
 ) -> None:
-    """A paused aiokafka consumer discards the rest of a response."""
+    """A paused aiokafka consumer discards the rest of a response, and keeps its connection."""
     api.append_values(topic, ["inherited"] * 2)
-    for offset, expected_code in [(2, ErrorCode.NONE), (3, ErrorCode.OFFSET_OUT_OF_RANGE)]:
+    for offset, expected_code in [
+        (2, ErrorCode.NONE),
+        (3, ErrorCode.NONE if is_new_connection else ErrorCode.OFFSET_OUT_OF_RANGE),
+        (2 + OLD_RECORD_COUNT, ErrorCode.OFFSET_OUT_OF_RANGE),
+    ]:
         name = f"{fork}-{offset}"
         api.create_fork(name, topic)
         api.append_values(name, ["old"] * OLD_RECORD_COUNT)
@@ -366,3 +409,37 @@ def test_member_commits_and_reads_a_position_of_a_dropped_log_with_another_name(
         consumer.subscribe([log.name], on_assign=lambda member, _: member.assign(positions))
         assert consumer.poll(TIMEOUT_S).offset() == 1
         assert consumer.commit(offsets=positions, asynchronous=False)[0].error is None
+
+
+def test_member_without_an_epoch_is_reset_only_once(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    """Its commit in the next log can cost it its membership, but not its position."""
+
+    async def read_after_commit() -> None:
+        async with aiokafka.AIOKafkaConsumer(
+            fork,
+            bootstrap_servers=cluster.bootstrap_servers,
+            group_id=fork,
+            enable_auto_commit=False,
+        ) as consumer:
+
+            async def append_until_read(value: str) -> None:
+                while True:
+                    await asyncio.to_thread(api.append_values, fork, [value])
+                    for records in (await consumer.getmany(timeout_ms=200)).values():
+                        if records[-1].value.decode() == value:
+                            return
+
+            await append_until_read("old")
+            api.fetch_json("DELETE", f"/v1/forks/{fork}")
+            api.create_fork(fork, topic)
+            await append_until_read("new")
+            with contextlib.suppress(aiokafka.errors.CommitFailedError):
+                await consumer.commit()
+            assert await consumer.committed(aiokafka.TopicPartition(fork, 0)) is not None
+
+    api.append_values(topic, ["inherited"])
+    api.create_fork(f"{fork}-parent", topic)
+    api.create_fork(fork, f"{fork}-parent")
+    asyncio.run(asyncio.wait_for(read_after_commit(), 2 * TIMEOUT_S))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A listing asks each node for its groups, and repeats only the request that failed, as Java's
-Admin does. That node's shards have moved meanwhile to the nodes that have answered, and the list
-lacks their groups. The script sends the raw requests.
+"""A listing asks each node for its groups, and repeats only the request that failed. That
+node's shards have moved meanwhile to the nodes that have answered, and the list lacks their groups.
+The script sends the raw requests, and does not identify itself as Java's client.
 
 --control: no node stops.
 """

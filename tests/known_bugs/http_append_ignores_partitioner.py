@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""librdkafka writes a topic's keys by its default partitioner, CRC32. A keyed HTTP append to a fork
+"""librdkafka writes a topic's keys by its default partitioner, CRC32. A keyed append from Python
 uses Murmur2, so the record is in another partition than its key's history.
 
 --control: librdkafka uses Murmur2.
@@ -7,6 +7,7 @@ uses Murmur2, so the record is in another partition than its key's history.
 
 from confluent_kafka import Producer
 
+import forklog
 from known_support import run_scenario
 
 PARTITION_COUNT = 4
@@ -21,11 +22,9 @@ def run_test(cluster, is_control):
         producer.produce("shipments", b"loaded", key)
     assert producer.flush(30) == 0, "the producer has undelivered records"
     cluster.run_json("fork", "create", "what-if", "--parent=shipments")
-    for key in KEYS:
-        body = {"records": [{"key": key, "value": "rerouted"}]}
-        path, headers = "/v1/topics/what-if/records", {"Idempotency-Key": key}
-        status, reply = cluster.call_http("POST", path, body, headers)
-        assert status in (200, 201), reply
+    with forklog.Client(cluster.get_bootstrap_servers(), client_id="planner") as client:
+        for key in KEYS:
+            client.get_fork("what-if").append_record("rerouted", key=key)
     placements = {
         (record["key"], partition)
         for partition in range(PARTITION_COUNT)

@@ -1,14 +1,13 @@
 #!/usr/bin/env python3
-"""An aiokafka consumer with a manual assignment has read 5 records. While its application is
-busy, the topic is dropped and created again with 8 records, and all nodes restart together. The
-consumer then skips 5 records without an error, and its old offset is committed on the new topic.
+"""An aiokafka consumer with a manual assignment has read 5 records. While it is paused, it closes
+its idle connections, and the topic is dropped and created again with 8 records. The consumer then
+skips 5 records without an error, and its old offset is committed on the new topic.
 
---control: the nodes restart one at a time.
+--control: the connections stay open.
 """
 
 import asyncio
 import logging
-import signal
 import time
 
 from aiokafka import AIOKafkaConsumer, TopicPartition
@@ -27,31 +26,27 @@ async def consume_records(cluster, is_control):
         group_id="billing",
         auto_offset_reset="earliest",
         enable_auto_commit=False,
+        connections_max_idle_ms=540_000 if is_control else 2000,
     )
     await consumer.start()
     consumer.assign([partition])
     for _ in range(5):
         await asyncio.wait_for(consumer.getone(), 30)
-    await asyncio.sleep(1)
+    consumer.pause(partition)
+    await asyncio.sleep(6)
 
     # These calls block the event loop, as a long computation of the application does.
     cluster.run_json("topic", "drop", "orders")
     cluster.create_topic("orders", 1)
     expected = [f"new-{index}" for index in range(8)]
     cluster.append_records("orders", 0, expected)
-    for node_ids in [[1], [2], [3]] if is_control else [cluster.node_ids]:
-        for node_id in node_ids:
-            cluster.stop_node(node_id, signal.SIGTERM)
-        for node_id in node_ids:
-            cluster.start_node(node_id)
-        cluster.wait_until_healthy()
-    time.sleep(5)
 
     try:
         await asyncio.wait_for(consumer.commit({partition: 5}), 20)
         commit_result = "succeeded"
     except Exception as error:
         commit_result = type(error).__name__
+    consumer.resume(partition)
     values, deadline = [], time.monotonic() + 30
     while expected[-1] not in values and time.monotonic() < deadline:
         values += [

@@ -22,6 +22,7 @@ use crate::connection::{Connection, create_protocol_error};
 use crate::group_caller::GroupCaller;
 use crate::group_proxy::proxy_request;
 use crate::group_requests::{GroupRequest, match_group_request};
+use crate::session::ClientLibrary;
 use crate::versions::{is_supported, list_versions};
 
 /// The largest batch of a fork fits, even if JSON takes six bytes for each of its bytes.
@@ -100,7 +101,14 @@ impl Connection {
         match key {
             ApiKey::Fetch => {
                 let request = decode!();
-                self.handle_fetch(correlation_id, version, request).await
+                self.handle_fetch(correlation_id, version, request).await?;
+                let announcer = self.fetch_session.announcer.as_mut();
+                if let Some(flush) =
+                    announcer.and_then(|announcer| announcer.flush_open_positions())
+                {
+                    Box::pin(flush).await;
+                }
+                Ok(())
             }
             ApiKey::ApiVersions => respond!(list_versions()),
             // The handshake has ended, and a connection keeps its principal.
@@ -161,12 +169,18 @@ impl Connection {
         (correlation_id, version): (i32, i16),
         body: Bytes,
     ) -> io::Result<()> {
+        // Java's Admin repeats only the request that failed, and merges the responses by group ID.
+        let lists_all_groups =
+            key == ApiKey::ListGroups && self.produce_state.retries.library == ClientLibrary::Java;
+        let is_proxied = lists_all_groups || self.client.access.cluster.config.is_replay_node();
         macro_rules! respond {
             ($request:ty) => {{
                 let request: $request = self.decode_call(key, version, body).await?;
                 let (client, caller) = (&self.client, self.create_group_caller(version));
-                let (response, is_settled) = match client.access.cluster.config.is_replay_node() {
-                    true => Box::pin(proxy_request(client, &caller, request)).await,
+                let (response, is_settled) = match is_proxied {
+                    true => {
+                        Box::pin(proxy_request(client, &caller, request, lists_all_groups)).await
+                    }
                     false => (request.coordinate(&caller).await, true),
                 };
                 if !is_settled {

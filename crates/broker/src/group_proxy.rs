@@ -1,4 +1,5 @@
-//! Passes a replay node's group requests to the storage nodes that coordinate the groups.
+//! Passes a replay node's group requests to the storage nodes that coordinate the groups. A storage
+//! node does the same with a ListGroups request whose response must have all groups.
 //!
 //! The replay node's own coordinator leads no shard. So it builds the NOT_COORDINATOR response to any
 //! request that cannot be passed on, after which the client looks for its coordinator again.
@@ -7,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::BytesMut;
 use forklog_cluster::protocol::{ForwardGroupRequest, ForwardedClient};
-use forklog_cluster::{ClientRoutes, RequestError, Result, find_group_shard};
+use forklog_cluster::{ClientRoutes, Cluster, RequestError, Result, find_group_shard};
 use forklog_core::{NodeId, ShardId};
 use forklog_groups::GroupKey;
 use forklog_kafka::protocol::ResponseError;
@@ -27,6 +28,8 @@ pub(crate) struct GroupLocator {
     namespace: String,
     own_id: NodeId,
     arrival_time: Instant,
+    /// The client discards duplicates among the nodes' responses to ListGroups.
+    lists_all_groups: bool,
 }
 
 impl GroupLocator {
@@ -37,6 +40,15 @@ impl GroupLocator {
 
     fn find_leader(&self, group_id: &GroupId) -> Option<NodeId> {
         self.routes.view.get_shard(self.find_shard(group_id)?).leader
+    }
+
+    /// Whether each shard with groups still has the leader and the term of `routes`.
+    fn has_same_leaders(&self, cluster: &Cluster) -> bool {
+        let view = cluster.gossip.get_view();
+        (0..self.routes.map.topology.initial_shard_count).all(|shard_id| {
+            let (old, new) = (self.routes.view.get_shard(shard_id), view.get_shard(shard_id));
+            (old.leader, old.term) == (new.leader, new.term)
+        })
     }
 
     /// Divides `items` by leader, and builds a request from each part. There is at least one.
@@ -130,7 +142,8 @@ impl ProxiedRequest for messages::OffsetFetchRequest {
     }
 }
 
-/// A client asks every broker, so each lists only the groups whose coordinator it appears to be.
+/// A client asks every broker, so each lists only the groups whose coordinator it appears to be,
+/// unless `lists_all_groups`.
 impl ProxiedRequest for messages::ListGroupsRequest {
     fn split_by_leader(self, locator: &GroupLocator, _: i16) -> Parts<Self> {
         let ClientRoutes { map, view, .. } = &locator.routes;
@@ -151,6 +164,13 @@ impl ProxiedRequest for messages::ListGroupsRequest {
         caller: &GroupCaller<'_>,
         is_forwarded: bool,
     ) {
+        if locator.lists_all_groups {
+            if !is_forwarded || !locator.has_same_leaders(&caller.broker.operations.access.cluster)
+            {
+                response.error_code = ResponseError::CoordinatorLoadInProgress.code();
+            }
+            return;
+        }
         let group_count = response.groups.len();
         response.groups.retain(|group| {
             let shard_id = locator.find_shard(&group.group_id);
@@ -198,19 +218,25 @@ pub(crate) async fn proxy_request<R: ProxiedRequest>(
     client: &Client,
     caller: &GroupCaller<'_>,
     request: R,
+    lists_all_groups: bool,
 ) -> (R::Response, bool) {
     let locator = &GroupLocator {
         routes: client.create_routes(),
         namespace: caller.principal.get_group_namespace(),
         own_id: client.access.cluster.config.node_id,
         arrival_time: Instant::now(),
+        lists_all_groups,
     };
     let answer_part = |(leader, part): (_, R)| async move {
-        let (mut response, is_forwarded) = match forward_part(client, caller, leader, &part).await {
-            Ok(response) => (response, true),
-            Err(error) => {
-                tracing::debug!(error.message, "cannot forward a group request");
-                (part.coordinate(caller).await, false)
+        let (mut response, is_forwarded) = if leader == Some(locator.own_id) {
+            (part.coordinate(caller).await, true)
+        } else {
+            match forward_part(client, caller, leader, &part).await {
+                Ok(response) => (response, true),
+                Err(error) => {
+                    tracing::debug!(error.message, "cannot forward a group request");
+                    (part.coordinate(caller).await, false)
+                }
             }
         };
         R::adapt_response(&mut response, locator, caller, is_forwarded);

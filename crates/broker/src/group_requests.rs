@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::deadlines::finish_fork_work;
 use crate::group_caller::GroupCaller;
 use crate::lost_positions::{
-    compute_client_digest, compute_reader_digest, is_epoch_of_other_name,
+    compute_client_digest, compute_reader_digest, find_read_progress, is_epoch_of_other_name,
     withdraw_superseded_positions,
 };
 
@@ -45,8 +45,9 @@ impl GroupRequest for messages::OffsetCommitRequest {
                 adopt_reader_logs(&self, caller).await;
             }
             replace_foreign_epochs(&mut self, caller).await;
+            let progress = find_read_progress(&self, caller).await;
             let coordinator = caller.broker.coordinators.select(caller.principal);
-            coordinator.commit_offsets(&caller.create_context(true), self).await
+            coordinator.commit_read_offsets(&caller.create_context(true), &self, &progress).await
         })
     }
 }
@@ -106,12 +107,18 @@ async fn adopt_reader_logs(request: &messages::OffsetCommitRequest, caller: &Gro
             continue;
         }
         let name_hash = u64::from_le_bytes(compute_digest(&topic.name.as_str()));
-        let mut log_id = None;
+        let (mut readers, mut offsets) = (Vec::new(), BTreeMap::new());
         for entry in topic.partitions.iter().filter(|entry| entry.committed_leader_epoch < 0) {
             let digest = compute_reader_digest(client_digest, (name_hash, entry.partition_index));
-            let positions = &caller.broker.lost_positions;
-            log_id = log_id.max(positions.find_log_id(digest, entry.committed_offset).await);
+            readers.push((digest, u64::MAX));
+            offsets.insert(digest, entry.committed_offset);
         }
+        let cluster = &caller.broker.operations.access.cluster;
+        let states = caller.broker.lost_positions.fetch_reader_states(cluster, &readers).await;
+        let log_id = (states.into_iter().flatten())
+            .filter(|(key, state)| state.copy.position.contains_offset(offsets[&key.digest]))
+            .map(|(_, state)| state.copy.position.log_id)
+            .max();
         if let Some(log_id) = log_id {
             caller.connection_logs.set_log_id(&request.group_id, &topic.name, log_id);
         }

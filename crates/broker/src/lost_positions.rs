@@ -2,32 +2,41 @@
 //! have another leader, which would take such a position for a deliberate seek.
 
 mod committed_offsets;
+mod copy_replication;
 mod foreign_epochs;
 mod open_positions;
+mod reader_states;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use forklog_access::Principal;
 use forklog_cluster::protocol::{
-    ExchangeOpenPositions, OpenPosition, PositionChanges, PositionKey,
+    ExchangeOpenPositions, PositionChanges, PositionCopy, PositionKey, ReaderState,
 };
 use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_core::{TopicId, compute_digest};
 use forklog_env::Pool;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::timeout;
 
-pub(crate) use self::committed_offsets::withdraw_superseded_positions;
+pub(crate) use self::committed_offsets::{find_read_progress, withdraw_superseded_positions};
+use self::copy_replication::{Event, copy_open_positions};
 pub(crate) use self::foreign_epochs::is_epoch_of_other_name;
-use self::open_positions::copy_open_positions;
 pub(crate) use self::open_positions::{ReaderPositions, SharedPositions};
+pub(crate) use self::reader_states::ReaderStates;
 
 const MAX_POSITIONS_PER_NODE: usize = 65_536;
+/// Equal to the retention of a group's offsets.
+const MAX_AGE_HOURS: u8 = 7 * 24;
+/// A request waits this long at most for other nodes to store or to report a position.
+const PEER_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The hash of a name, and a partition.
 pub(crate) type PartitionKey = (u64, i32);
@@ -47,7 +56,7 @@ pub(crate) fn compute_reader_digest(client_digest: u64, key: PartitionKey) -> u6
     u64::from_le_bytes(compute_digest(&(client_digest, key)))
 }
 
-fn select_keys(digest: u64) -> RangeInclusive<PositionKey> {
+pub(crate) fn select_keys(digest: u64) -> RangeInclusive<PositionKey> {
     PositionKey { digest, announcer_id: 0 }..=PositionKey { digest, announcer_id: u64::MAX }
 }
 
@@ -71,11 +80,13 @@ fn change_table<T>(
 
 #[derive(Default)]
 pub struct LostPositions {
-    /// The announcements of all nodes.
-    log_ids: Mutex<BTreeMap<PositionKey, TopicId>>,
+    /// The announcements of all nodes, each with its age in hours.
+    log_ids: Mutex<BTreeMap<PositionKey, (TopicId, u8)>>,
     /// The copies of all nodes' positions, whether or not their logs exist.
-    copies: Mutex<BTreeMap<PositionKey, OpenPosition>>,
-    new_readers: Option<mpsc::UnboundedSender<SharedPositions>>,
+    copies: Mutex<BTreeMap<PositionKey, PositionCopy>>,
+    /// A peer has changed `copies` since they were last stored.
+    has_unstored_copies: AtomicBool,
+    events: Option<mpsc::UnboundedSender<Event>>,
     /// This node's fetching connections, by client digest and announcer ID. Each is sent the logs
     /// that another connection of its client has lost.
     listeners: Mutex<BTreeMap<(u64, u64), mpsc::Sender<TopicId>>>,
@@ -118,35 +129,83 @@ impl LostLogReceiver {
 
 impl LostPositions {
     pub(crate) fn start(cluster: &Arc<Cluster>) -> Arc<Self> {
-        let (sender, new_readers) = mpsc::unbounded_channel();
-        let positions = Arc::new(Self { new_readers: Some(sender), ..Self::default() });
-        let task = copy_open_positions(cluster.clone(), positions.clone(), new_readers);
+        let (sender, events) = mpsc::unbounded_channel();
+        let positions = Arc::new(Self { events: Some(sender), ..Self::default() });
+        let task = copy_open_positions(cluster.clone(), positions.clone(), events);
         cluster.environment.spawn(Pool::Background, task);
         positions
     }
 
+    fn send_event(&self, event: Event) {
+        if let Some(sender) = &self.events {
+            let _ = sender.send(event);
+        }
+    }
+
     pub(crate) fn register_reader(&self, reader: ReaderPositions) -> SharedPositions {
-        let reader = SharedPositions::new(reader.into());
-        self.new_readers.iter().for_each(|sender| _ = sender.send(reader.clone()));
+        let (announcer_id, reader) = (reader.announcer_id, SharedPositions::new(reader.into()));
+        self.send_event(Event::AddReader(announcer_id, reader.clone()));
         reader
+    }
+
+    /// Starts to copy a reader's eager positions. The future ends once they are on this node's disk
+    /// and on all peers that respond.
+    pub(crate) fn flush_reader(&self, announcer_id: u64) -> impl Future<Output = ()> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_event(Event::Flush(announcer_id, sender));
+        async { _ = timeout(PEER_TIMEOUT, receiver).await }
+    }
+
+    /// Call it before the process exits.
+    pub async fn store_exact_positions(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.send_event(Event::Stop(sender));
+        let _ = timeout(PEER_TIMEOUT, receiver).await;
+    }
+
+    /// Replaces or ends a copy on all nodes.
+    pub(crate) fn change_copy(&self, key: PositionKey, copy: Option<PositionCopy>) {
+        self.send_event(Event::ChangeCopy(key, copy));
+    }
+
+    pub async fn get_reader_states(
+        &self,
+        keys: Vec<PositionKey>,
+    ) -> Result<Vec<Option<ReaderState>>> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_event(Event::GetStates(keys, sender));
+        receiver.await.map_err(RequestError::not_leader)
+    }
+
+    /// Call it once an hour.
+    async fn expire_positions(&self) {
+        let increment_age = |age_hours: &mut u8| {
+            *age_hours = age_hours.saturating_add(1);
+            *age_hours <= MAX_AGE_HOURS
+        };
+        self.log_ids.lock().await.retain(|_, (_, age_hours)| increment_age(age_hours));
+        let mut copies = self.copies.lock().await;
+        self.has_unstored_copies.fetch_or(!copies.is_empty(), Ordering::SeqCst);
+        copies.retain(|_, copy| increment_age(&mut copy.age_hours));
     }
 
     async fn change_open_positions(
         &self,
-        changes: impl IntoIterator<Item = (PositionKey, Option<OpenPosition>)>,
+        changes: impl IntoIterator<Item = (PositionKey, Option<PositionCopy>)>,
     ) {
         let mut changes = changes.into_iter().peekable();
         if changes.peek().is_some() {
             change_table(&mut *self.copies.lock().await, changes);
+            self.has_unstored_copies.store(true, Ordering::SeqCst);
         }
     }
 
     pub async fn exchange_open_positions(
         &self,
         request: ExchangeOpenPositions,
-    ) -> Vec<(PositionKey, OpenPosition)> {
-        let mut copies = self.copies.lock().await;
-        change_table(&mut copies, request.changes);
+    ) -> Vec<(PositionKey, PositionCopy)> {
+        self.change_open_positions(request.changes).await;
+        let copies = self.copies.lock().await;
         copies.iter().take_while(|_| request.needs_all).map(|(key, copy)| (*key, *copy)).collect()
     }
 
@@ -167,48 +226,20 @@ impl LostPositions {
         }
         let withdrawals = entries.iter().filter(|(_, log_id)| log_id.is_none());
         self.change_open_positions(Vec::from_iter(withdrawals.map(|(key, _)| (*key, None)))).await;
-        change_table(&mut *self.log_ids.lock().await, entries);
+        let mut log_ids = self.log_ids.lock().await;
+        change_table(
+            &mut log_ids,
+            entries.into_iter().map(|(key, log_id)| (key, log_id.map(|id| (id, 0)))),
+        );
     }
 
-    /// Removes a position in a log before `log_id`, and returns the ID of its announcer. It is either
-    /// announced under `lost_digest`, or has a copy under `reader_digest` that `is_continued`.
-    pub(crate) fn claim_position(
-        &self,
-        digests @ [lost_digest, reader_digest]: [u64; 2],
-        log_id: TopicId,
-        is_continued: impl Fn(&PositionKey, &OpenPosition) -> bool,
-    ) -> Result<Option<u64>> {
+    /// Removes a position that is announced under `digest` in a log before `log_id`, and returns the
+    /// ID of its announcer.
+    pub(crate) fn claim_position(&self, digest: u64, log_id: TopicId) -> Result<Option<u64>> {
         // A production thread must not wait for a fork thread.
         let mut log_ids = self.log_ids.try_lock().map_err(RequestError::not_leader)?;
-        let mut copies = self.copies.try_lock().map_err(RequestError::not_leader)?;
-        let lost = log_ids.range(select_keys(lost_digest)).find(|&(_, &id)| id < log_id);
-        let copy =
-            copies.range(select_keys(reader_digest)).find(|(key, copy)| is_continued(key, copy));
-        let key = lost.map(|(key, _)| key).or(copy.map(|(key, _)| key));
-        let Some(announcer_id) = key.map(|key| key.announcer_id) else { return Ok(None) };
-        for key in digests.map(|digest| PositionKey { digest, announcer_id }) {
-            log_ids.remove(&key);
-            copies.remove(&key);
-        }
-        Ok(Some(announcer_id))
-    }
-
-    /// The reader's copies in logs before `log_id`. Empty while another thread has the table.
-    pub(crate) fn list_earlier_copies(
-        &self,
-        reader_digest: u64,
-        log_id: TopicId,
-    ) -> Vec<PositionKey> {
-        let Ok(copies) = self.copies.try_lock() else { return Vec::new() };
-        let copies = copies.range(select_keys(reader_digest));
-        copies.filter(|(_, copy)| copy.log_id < log_id).map(|(key, _)| *key).collect()
-    }
-
-    /// The latest log in which the reader is known to be at `offset`.
-    pub(crate) async fn find_log_id(&self, reader_digest: u64, offset: i64) -> Option<TopicId> {
-        let copies = self.copies.lock().await;
-        let copies = copies.range(select_keys(reader_digest)).map(|(_, copy)| copy);
-        copies.filter(|copy| copy.contains_offset(offset)).map(|copy| copy.log_id).max()
+        let entry = log_ids.extract_if(select_keys(digest), |_, (id, _)| *id < log_id).next();
+        Ok(entry.map(|(key, _)| key.announcer_id))
     }
 }
 
@@ -216,6 +247,7 @@ impl LostPositions {
 mod tests {
     use std::task::{Context, Wake};
 
+    use forklog_cluster::protocol::OpenPosition;
     use futures::FutureExt;
 
     use super::*;
@@ -226,6 +258,27 @@ mod tests {
     impl Wake for WakeCounter {
         fn wake(self: Arc<Self>) {
             self.0.fetch_add(1, Ordering::SeqCst);
+        }
+    }
+
+    #[test]
+    fn copies_and_announcements_expire_after_the_maximum_age() {
+        let (positions, key) =
+            (LostPositions::default(), PositionKey { digest: 1, announcer_id: 1 });
+        let position = OpenPosition { log_id: 3, min_offset: 0, max_offset: 5, fork_origin: None };
+        positions
+            .copies
+            .try_lock()
+            .unwrap()
+            .insert(key, PositionCopy { position, node_id: 1, age_hours: 0 });
+        positions.log_ids.try_lock().unwrap().insert(key, (3, 0));
+        for age_hours in 1..=MAX_AGE_HOURS + 1 {
+            positions.expire_positions().now_or_never().unwrap();
+            let counts = [
+                positions.copies.try_lock().unwrap().len(),
+                positions.log_ids.try_lock().unwrap().len(),
+            ];
+            assert_eq!(counts, [usize::from(age_hours <= MAX_AGE_HOURS); 2]);
         }
     }
 

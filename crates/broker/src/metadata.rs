@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
-use forklog_cluster::{ClientRoutes, TrafficClass};
+use forklog_cluster::{ClientRoutes, TrafficClass, wait_for_reported_map};
 use forklog_core::{LogId, NodeId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::describe_cluster_response::DescribeClusterBroker;
@@ -168,6 +168,13 @@ impl Client {
         request: MetadataRequest,
         response_permit: &mut Option<MemoryPermit>,
     ) -> io::Result<OutputBuffer> {
+        // A node that has just returned can lack partitions that were added in its absence.
+        if !self.access.cluster.config.is_replay_node() {
+            let result = wait_for_reported_map(&self.access.cluster).await;
+            result.map_err(|_| {
+                io::Error::other("this node lacks the cluster map that a peer reports")
+            })?;
+        }
         let (mut sources, mut topics) =
             self.resolve_metadata_topics(version, request.topics).await?;
         let mut partition_count = 0;

@@ -39,10 +39,14 @@ pub use self::error::{
 pub use self::identity::Identity;
 pub use self::map::{
     publish_map, wait_for_map, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
+    wait_for_reported_map,
 };
-pub use self::map_enforcement::list_nodes_without_map;
+pub use self::map_enforcement::{find_side_without_map, list_nodes_without_map};
 pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
-pub use self::node_files::{check_directory_owner, read_stored_map, store_cluster_uid, store_map};
+pub use self::node_files::{
+    check_directory_owner, load_position_copies, read_stored_map, store_cluster_uid, store_map,
+    store_position_copies,
+};
 pub use self::peer_verification::{PeerVerification, describe_duplicate};
 pub use self::peers::get_pool;
 pub use self::reports::create_node_report;

@@ -86,6 +86,12 @@ pub async fn wait_for_map(cluster: &Cluster, version: u64) -> Result<()> {
     Ok(timeout(PROPAGATION_TIMEOUT, poll_version).await?)
 }
 
+/// Waits until this node has the newest map that a live node reports.
+pub async fn wait_for_reported_map(cluster: &Cluster) -> Result<()> {
+    let version = cluster.gossip.get_view().live_nodes.values().map(|node| node.map_version).max();
+    wait_for_map(cluster, version.unwrap_or(0)).await
+}
+
 async fn wait_for_map_on_nodes(cluster: &Cluster, version: u64, node_ids: Vec<NodeId>) {
     let call_node = |node_id| cluster.call(node_id, TrafficClass::Production, AwaitMap { version });
     let calls = futures::future::join_all(node_ids.into_iter().map(call_node));

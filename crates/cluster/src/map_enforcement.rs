@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use forklog_core::NodeId;
+use forklog_core::catalog::ClusterMap;
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -45,24 +46,48 @@ async fn list_lagging_nodes<F: Future<Output = bool>>(
         .collect()
 }
 
-/// Returns the members that may still serve clients by a map below `version`, now or after a restart.
-pub async fn list_nodes_without_map(cluster: &Cluster, version: u64) -> Result<Vec<NodeId>> {
-    wait_for_map(cluster, version).await?;
-    let (map, class) = (cluster.map.load_full(), TrafficClass::Production);
-    let has_leases = map.protocol_version >= RELEASE_0_3_VERSION;
-    let has_map =
-        |node_id| async move { cluster.call(node_id, class, AwaitMap { version }).await.is_ok() };
+async fn has_map(cluster: &Cluster, node_id: NodeId, version: u64) -> bool {
+    cluster.call(node_id, TrafficClass::Production, AwaitMap { version }).await.is_ok()
+}
+
+/// Returns the storage nodes that do not confirm in time that they have stored the map `version`.
+async fn list_lagging_storage_nodes(
+    cluster: &Cluster,
+    map: &ClusterMap,
+    version: u64,
+) -> Vec<NodeId> {
     let has_stored_map = |node_id| async move {
-        if !has_leases {
-            return has_map(node_id).await;
+        if map.protocol_version < RELEASE_0_3_VERSION {
+            return has_map(cluster, node_id, version).await;
         }
-        let state = cluster.call(node_id, class, GetMapState).await;
+        let state = cluster.call(node_id, TrafficClass::Production, GetMapState).await;
         state.is_ok_and(|state| state.stored_version >= version)
     };
     let storage_ids = Vec::from_iter(map.topology.iter_members().map(|(node_id, _)| node_id));
+    list_lagging_nodes(cluster, storage_ids, has_stored_map).await
+}
+
+/// Returns the storage nodes without the map `version` if they can answer Metadata among themselves,
+/// which takes most of the nodes or a shard's leader.
+pub async fn find_side_without_map(cluster: &Cluster, version: u64) -> Result<Option<Vec<NodeId>>> {
+    wait_for_map(cluster, version).await?;
+    let map = cluster.map.load_full();
+    let lagging_ids = list_lagging_storage_nodes(cluster, &map, version).await;
+    let is_lagging = |node_id| lagging_ids.contains(&node_id);
+    let can_serve = 2 * lagging_ids.len() > map.topology.iter_members().count()
+        || map.topology.shards.iter().any(|shard| shard.configuration.has_quorum(is_lagging));
+    Ok(can_serve.then_some(lagging_ids))
+}
+
+/// Returns the members that may still serve clients by a map below `version`, now or after a restart.
+pub async fn list_nodes_without_map(cluster: &Cluster, version: u64) -> Result<Vec<NodeId>> {
+    wait_for_map(cluster, version).await?;
+    let map = cluster.map.load_full();
+    let has_leases = map.protocol_version >= RELEASE_0_3_VERSION;
+    let has_map = |node_id| has_map(cluster, node_id, version);
     let replay_ids = Vec::from_iter(map.replay.iter_members().map(|(node_id, _)| node_id));
     let check_storage_nodes =
-        async { (list_lagging_nodes(cluster, storage_ids, has_stored_map).await, Instant::now()) };
+        async { (list_lagging_storage_nodes(cluster, &map, version).await, Instant::now()) };
     let ((mut lagging_ids, confirmation_time), lagging_replay_ids) =
         join(check_storage_nodes, list_lagging_nodes(cluster, replay_ids, has_map)).await;
     // One that has not learned of its removal still renews leases on its last map.

@@ -1,5 +1,6 @@
 //! The files that name a data directory's owner, and keep its copy of the cluster map.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 
@@ -13,9 +14,10 @@ use forklog_storage::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::protocol::{RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
+use crate::protocol::{PositionCopy, PositionKey, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
 
 const CLUSTER_UID_FILE_NAME: &str = "cluster-uid";
+const POSITIONS_FILE_NAME: &str = "reader-positions";
 const AUTHENTICATION_FILE_NAME: &str = "authentication-required";
 
 fn get_map_path(config: &NodeConfig) -> PathBuf {
@@ -130,4 +132,22 @@ pub async fn store_map(
     map: &ClusterMap,
 ) -> io::Result<()> {
     write_checked_file(environment, &get_map_path(config), &encode(map)).await
+}
+
+/// An unreadable file counts as empty, since the peers have the same copies.
+pub async fn load_position_copies(
+    environment: &Environment,
+    config: &NodeConfig,
+) -> BTreeMap<PositionKey, PositionCopy> {
+    let path = config.data_dir.join(POSITIONS_FILE_NAME);
+    read_replaceable_file(environment, &path).await.ok().flatten().unwrap_or_default()
+}
+
+pub async fn store_position_copies(
+    environment: &Environment,
+    config: &NodeConfig,
+    copies: &BTreeMap<PositionKey, PositionCopy>,
+) -> io::Result<()> {
+    write_checked_file(environment, &config.data_dir.join(POSITIONS_FILE_NAME), &encode(copies))
+        .await
 }

@@ -7,7 +7,7 @@ use kafka_protocol::ResponseError;
 use tokio::time::Instant;
 
 use crate::table::{GroupScopes, GroupTable};
-use crate::{BackendError, GroupKey, KafkaResult, Scope, TopicReference};
+use crate::{BackendError, GroupBackend, GroupKey, KafkaResult, Scope, TopicReference};
 
 const FORK_SUFFIX: &str = ".fork-";
 const UNRESOLVED_SUFFIX: &str = ".unresolved";
@@ -142,8 +142,31 @@ pub fn revoke_production_forks(
     Err(ResponseError::CoordinatorLoadInProgress)
 }
 
-/// Whether a classic member of a fork's scope in production's namespace consumes one of `topics` under
-/// its dropped fork's name. It does until its next heartbeat evicts it.
+/// If `scope` is production's primary one, returns the topics that a classic member of a fork's scope
+/// consumes under its dropped fork's name. It does until its next heartbeat evicts it.
+pub fn list_topics_of_fork_members(
+    key: &GroupKey,
+    scopes: GroupScopes<'_>,
+    scope: Scope,
+    backend: &impl GroupBackend,
+) -> BTreeSet<String> {
+    if !key.is_production() || scope != Scope::Primary {
+        return BTreeSet::new();
+    }
+    list_fork_member_logs(scopes)
+        .filter(|&(name, log_id)| backend.find_topic_id(name) > Some(log_id))
+        .map(|(name, _)| name.to_owned())
+        .collect()
+}
+
+/// The names and the log IDs of the classic members of all forks' scopes.
+fn list_fork_member_logs(scopes: GroupScopes<'_>) -> impl Iterator<Item = (&str, u64)> {
+    (scopes.list_active().filter(|(scope, _)| matches!(scope, Scope::Fork(_))))
+        .flat_map(|(_, group)| group.classic.list_members())
+        .flat_map(|member| member.list_bound_logs())
+}
+
+/// Like [`list_topics_of_fork_members`], for `topics`, which can be newer than this node's map.
 pub fn has_outdated_fork_consumer(
     key: &GroupKey,
     scopes: GroupScopes<'_>,
@@ -155,10 +178,7 @@ pub fn has_outdated_fork_consumer(
     }
     let topics = topics.iter().filter_map(|(name, topic)| Some((*name, topic.ok()??)));
     let ids = BTreeMap::from_iter(topics.filter(|(_, t)| !t.is_fork).map(|(name, t)| (name, t.id)));
-    (scopes.list_active().filter(|(scope, _)| matches!(scope, Scope::Fork(_))))
-        .flat_map(|(_, group)| group.classic.list_members())
-        .flat_map(|member| member.list_bound_logs())
-        .any(|(name, log_id)| ids.get(name).is_some_and(|&id| id > log_id))
+    list_fork_member_logs(scopes).any(|(name, log_id)| ids.get(name).is_some_and(|&id| id > log_id))
 }
 
 /// Checks that a sender whose member ID belongs to `scope` may commit offsets of `topic`. A simple

@@ -11,7 +11,8 @@ use forklog_api::{RETENTION_BYTES, RETENTION_MS};
 use forklog_cluster::protocol::RELEASE_0_2_VERSION;
 use forklog_cluster::protocol::{ADD_PARTITIONS_VERSION, TopicKey};
 use forklog_cluster::{
-    Cluster, RequestError, Result, TrafficClass, commit_command, wait_for_map_everywhere,
+    Cluster, RequestError, Result, TrafficClass, commit_command, find_side_without_map,
+    wait_for_map_everywhere,
 };
 use forklog_core::TopicId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, TopicConfig};
@@ -155,7 +156,17 @@ pub async fn alter_topic(
     Ok(())
 }
 
-/// Raises the topic's partition count to `partition_count`. Its forks keep theirs.
+/// Fails while nodes without the map `version` can answer Metadata. `outcome` ends the error's message.
+async fn check_no_other_side_serves(cluster: &Cluster, version: u64, outcome: &str) -> Result<()> {
+    let Some(node_ids) = find_side_without_map(cluster, version).await? else { return Ok(()) };
+    Err(RequestError::timed_out(format!(
+        "the nodes {node_ids:?} do not respond, and can give producers the old partition count \
+         until they are back or removed; {outcome}"
+    )))
+}
+
+/// Raises the topic's partition count to `partition_count`. Its forks keep theirs. After a success,
+/// no node reports the old count.
 pub async fn add_partitions(
     access: &LogAccess,
     principal: &Principal,
@@ -173,6 +184,12 @@ pub async fn add_partitions(
     check_partition_count(partition_count)?;
     access.cluster.require_protocol_version(ADD_PARTITIONS_VERSION, "adding partitions")?;
     let (topic_id, current_count) = (topic.placement.root_id, topic.placement.partition_count);
+    // The refusal of an equal count can answer a retry, and tells it that the change is complete.
+    if !is_dry_run && partition_count >= current_count {
+        let outcome = format!("{name} has {current_count} partitions");
+        let version = access.cluster.map.load().version;
+        check_no_other_side_serves(&access.cluster, version, &outcome).await?;
+    }
     if partition_count <= current_count {
         return Err(CatalogError::PartitionCountNotHigher { current_count, partition_count }.into());
     }
@@ -181,8 +198,12 @@ pub async fn add_partitions(
             .with_detail(format!("partitions={partition_count}"));
         let time_ms = access.cluster.gossip.get_view().clock.get_append_time_ms();
         let command = CatalogCommand::AddPartitions { topic_id, partition_count, time_ms };
-        change_map(&access.cluster, access.guards.audit_command(principal, action, command))
-            .await?;
+        let command = access.guards.audit_command(principal, action, command);
+        let committed = commit_command(&access.cluster, TrafficClass::Production, command).await?;
+        wait_for_map_everywhere(&access.cluster, committed.map_version).await;
+        committed.result?;
+        let outcome = format!("{name} now has {partition_count} partitions");
+        check_no_other_side_serves(&access.cluster, committed.map_version, &outcome).await?;
     }
     Ok(())
 }

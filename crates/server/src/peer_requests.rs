@@ -78,6 +78,10 @@ impl RpcHandler for Services {
                 })
                 .await
             }
+            Request::GetReaderStates(request) => {
+                let positions = &self.broker.lost_positions;
+                respond(request, |request| positions.get_reader_states(request.keys)).await
+            }
             Request::ExchangeOpenPositions(request) => {
                 let positions = &self.broker.lost_positions;
                 respond(request, |request| positions.exchange_open_positions(request).map(Ok)).await
@@ -182,6 +186,7 @@ impl Services {
             | Request::GetTraffic(_)
             | Request::RevokeLeases(_)
             | Request::ExchangeOpenPositions(_)
+            | Request::GetReaderStates(_)
             | Request::ChangeLostPositions(_) => unreachable!("every node answers it"),
         }
     }

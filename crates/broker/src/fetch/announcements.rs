@@ -8,7 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use forklog_cluster::Result;
-use forklog_cluster::protocol::{OpenPosition, PositionKey};
+use forklog_cluster::protocol::{OpenPosition, PositionKey, ReaderState};
 use forklog_core::shard::LogSource;
 use forklog_core::{ShardId, TopicId, compute_digest};
 use forklog_logs::{LogChange, Target};
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::pass::{Content, Pass};
 use crate::connection::Connection;
-use crate::lost_positions::compute_reader_digest;
+use crate::lost_positions::{ReaderStates, compute_reader_digest, select_keys};
 use crate::session::{Announcer, FetchSession};
 
 /// A response waits this long at most for the other nodes.
@@ -34,6 +34,12 @@ fn find_fork_origin(target: &Target, source: &LogSource) -> Option<(TopicId, i64
 }
 
 impl FetchSession {
+    /// Whether the client never shows the log of its position in the slot.
+    fn is_position_eager(&self, slot_index: u32) -> bool {
+        !self.checks_epochs
+            && self.topics[self.slots[slot_index as usize].topic_index].uuid.is_nil()
+    }
+
     /// Returns the ID of a log that another connection of the client has lost. Cancel-safe.
     pub(crate) async fn wait_for_lost_log(&mut self) -> Option<TopicId> {
         self.announcer.as_mut()?.receive_log_id().await
@@ -61,7 +67,38 @@ impl Connection {
         let position =
             slot.position.and_then(|position| position.to_open_position(!topic.uuid.is_nil()));
         let key = (topic.name_hash, slot.partition);
-        self.open_announcer().set_open_position(key, position);
+        let is_eager = self.fetch_session.is_position_eager(slot_index);
+        self.open_announcer().set_open_position(key, position, is_eager);
+    }
+
+    fn compute_slot_digest(&mut self, slot_index: u32) -> u64 {
+        let slot = &self.fetch_session.slots[slot_index as usize];
+        let key = (self.fetch_session.topics[slot.topic_index].name_hash, slot.partition);
+        compute_reader_digest(self.open_announcer().client_digest, key)
+    }
+
+    /// The client's positions that the slots without a source among `slot_indexes` may continue.
+    pub(crate) async fn fetch_reader_states(
+        &mut self,
+        slot_indexes: &[u32],
+    ) -> Result<ReaderStates> {
+        let mut readers = Vec::new();
+        for &slot_index in slot_indexes {
+            let slot = &self.fetch_session.slots[slot_index as usize];
+            if let (None, Ok(target)) =
+                (&slot.source, &self.fetch_session.topics[slot.topic_index].target)
+                && target.may_have_predecessor()
+            {
+                let log_id = target.get_id();
+                readers.push((self.compute_slot_digest(slot_index), log_id));
+            }
+        }
+        if readers.is_empty() {
+            return Ok(ReaderStates::new());
+        }
+        let (positions, cluster) =
+            (&self.client.broker.lost_positions, &self.client.access.cluster);
+        Box::pin(positions.fetch_reader_states(cluster, &readers)).await
     }
 
     /// Call it when the connection ends with `error`.
@@ -111,30 +148,34 @@ impl Connection {
         slot_index: u32,
         shard_id: ShardId,
         log_id: TopicId,
+        states: &Result<ReaderStates>,
     ) -> Result<bool> {
         let position = self.fetch_session.find_position(slot_index);
         if position.is_some_and(|position| position.log_id == log_id) {
             return Ok(false);
         }
-        let is_lost = self.claim_lost_position(slot_index, shard_id, log_id)?;
+        let states = states.as_ref().map_err(Clone::clone)?;
+        let is_lost = self.claim_lost_position(slot_index, shard_id, log_id, states)?;
         if !is_lost {
-            self.withdraw_earlier_copies(slot_index, log_id);
+            self.withdraw_earlier_copies(slot_index, log_id, states);
         }
         Ok(is_lost)
     }
 
     /// Consumers with one client ID count as one reader. Once that reads the log `log_id`, its
-    /// positions in earlier logs would refuse its valid offsets on a new connection.
-    fn withdraw_earlier_copies(&mut self, slot_index: u32, log_id: TopicId) {
-        let client_digest = self.open_announcer().client_digest;
-        let slot = &self.fetch_session.slots[slot_index as usize];
-        let key = (self.fetch_session.topics[slot.topic_index].name_hash, slot.partition);
-        let digest = compute_reader_digest(client_digest, key);
-        let keys = self.client.broker.lost_positions.list_earlier_copies(digest, log_id);
-        if !keys.is_empty() {
-            let announcer = self.open_announcer();
-            announcer.unsent_changes.extend(keys.into_iter().map(|key| (key, None)));
-            announcer.send_changes().into_iter().for_each(RemoteHandle::forget);
+    /// positions in earlier logs could refuse its valid offsets on a new connection. An eager position
+    /// in `log_id` prevents that, so the earlier ones then only shrink to their last offset.
+    fn withdraw_earlier_copies(&mut self, slot_index: u32, log_id: TopicId, states: &ReaderStates) {
+        let is_eager = self.fetch_session.is_position_eager(slot_index);
+        let entries = states.range(select_keys(self.compute_slot_digest(slot_index)));
+        for (&key, state) in entries.filter(|(_, state)| state.copy.position.log_id < log_id) {
+            let (mut copy, positions) = (state.copy, &self.client.broker.lost_positions);
+            if !is_eager {
+                positions.change_copy(key, None);
+            } else if copy.position.min_offset < copy.position.max_offset {
+                copy.position.min_offset = copy.position.max_offset;
+                positions.change_copy(key, Some(copy));
+            }
         }
     }
 
@@ -143,6 +184,7 @@ impl Connection {
         slot_index: u32,
         shard_id: ShardId,
         log_id: TopicId,
+        states: &ReaderStates,
     ) -> Result<bool> {
         let session = &mut self.fetch_session;
         if session.slots[slot_index as usize].fetch_offset <= 0 {
@@ -155,11 +197,10 @@ impl Connection {
         let fetch_offset = session.slots[slot_index as usize].fetch_offset;
         let digest = self.compute_position_digest(slot_index, fetch_offset);
         let is_exposed = self.fetch_session.find_exposed_log_id(slot_index).is_some();
-        let &mut Announcer { id: own_id, client_digest, .. } = self.open_announcer();
+        let (own_id, reader_digest) =
+            (self.open_announcer().id, self.compute_slot_digest(slot_index));
         let slot = &mut self.fetch_session.slots[slot_index as usize];
         let topic = &self.fetch_session.topics[slot.topic_index];
-        let digests =
-            [digest, compute_reader_digest(client_digest, (topic.name_hash, slot.partition))];
         let fork_origin = (topic.target.as_ref().ok())
             .and_then(|target| find_fork_origin(target, &target.get_source(slot.partition as u32)));
         let is_outdated =
@@ -171,12 +212,33 @@ impl Connection {
             self.open_announcer().digests.remove(&digest);
             Some(own_id)
         } else {
-            let is_continued =
-                |key: &PositionKey, copy: &_| key.announcer_id != own_id && is_outdated(copy);
-            self.client.broker.lost_positions.claim_position(digests, log_id, is_continued)?
+            let node_id = self.client.access.cluster.config.node_id;
+            let is_continued = |&ReaderState { copy, is_connected }: &ReaderState| {
+                // A consumer has one connection to a node. That can be half-open after a fetch has
+                // timed out, but such a fetch is repeated at a bound of the last response.
+                let is_bound =
+                    [copy.position.min_offset, copy.position.max_offset].contains(&fetch_offset);
+                is_outdated(&copy.position)
+                    && (is_bound || !is_connected || copy.node_id != node_id)
+            };
+            let entries = states.range(select_keys(reader_digest));
+            let mut entries = entries.filter(|(key, _)| key.announcer_id != own_id);
+            let is_current = entries.clone().any(|(_, state)| {
+                state.copy.position.log_id == log_id
+                    && state.copy.position.contains_offset(fetch_offset)
+            });
+            let entry = entries.find(|(_, state)| !is_current && is_continued(state));
+            let positions = &self.client.broker.lost_positions;
+            let announcer_id = positions
+                .claim_position(digest, log_id)?
+                .or(entry.map(|(key, _)| key.announcer_id));
+            announcer_id.inspect(|&announcer_id| {
+                positions.change_copy(PositionKey { digest: reader_digest, announcer_id }, None)
+            })
         };
         let Some(announcer_id) = announcer_id else { return Ok(false) };
-        let withdrawals = digests.map(|digest| (PositionKey { digest, announcer_id }, None));
+        let withdrawals =
+            [digest, reader_digest].map(|digest| (PositionKey { digest, announcer_id }, None));
         self.open_announcer().unsent_changes.extend(withdrawals);
         Ok(true)
     }

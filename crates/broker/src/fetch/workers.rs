@@ -21,7 +21,7 @@ use super::pass::{Content, Pass, count_bytes};
 use crate::client::Client;
 use crate::connection::Connection;
 use crate::deadlines::{FORK_ADMISSION_TIMEOUT, finish_fork_work};
-use crate::lost_positions::is_epoch_of_other_name;
+use crate::lost_positions::{ReaderStates, is_epoch_of_other_name};
 
 pub(super) const MAX_CONCURRENT_READS: usize = 16;
 /// A production response takes this part of the memory that is free for such responses.
@@ -100,6 +100,7 @@ impl Connection {
         &mut self,
         slot_index: u32,
         has_old_epoch: bool,
+        states: &Result<ReaderStates>,
     ) -> Result<(ShardId, Arc<LogSource>)> {
         let session = &self.fetch_session;
         let slot = &session.slots[slot_index as usize];
@@ -114,7 +115,9 @@ impl Connection {
         let (map, leader_version) = (&routes.map, routes.get_leader_version(shard_id));
         let has_old_metadata = LogEpoch::identifies_log(slot.leader_epoch)
             && slot.leader_epoch < target.get_leader_epoch(map, leader_version);
-        if self.take_lost_position(slot_index, shard_id, source.log_id.owner_id)? || has_old_epoch {
+        if self.take_lost_position(slot_index, shard_id, source.log_id.owner_id, states)?
+            || has_old_epoch
+        {
             let message = "the offset belongs to a topic or fork that was dropped";
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));
         }
@@ -134,13 +137,14 @@ impl Connection {
         slot_indexes: &[u32],
         pass: &mut Pass,
     ) -> Vec<SlotRead> {
+        let states = self.fetch_reader_states(slot_indexes).await;
         let (mut resolutions, mut epoch_results) = (Vec::new(), BTreeMap::new());
         for &slot_index in slot_indexes {
             if self.fetch_session.slots[slot_index as usize].source.is_some() {
                 continue;
             }
             let has_old_epoch = self.has_old_epoch(slot_index, &mut epoch_results).await;
-            match has_old_epoch.and_then(|is_old| self.build_source(slot_index, is_old)) {
+            match has_old_epoch.and_then(|is_old| self.build_source(slot_index, is_old, &states)) {
                 Err(error) => pass.add_failure(slot_index, error),
                 Ok((shard_id, source)) if source.prefix.is_resolved() => {
                     self.fetch_session.slots[slot_index as usize].source = Some((shard_id, source));

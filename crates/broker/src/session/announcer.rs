@@ -35,6 +35,8 @@ pub(crate) struct Announcer {
     lost_log_ids: LostLogReceiver,
     /// Present once the client has had a position without an epoch.
     open_positions: Option<SharedPositions>,
+    /// A position of the current response has no copy yet.
+    needs_flush: bool,
     last_response_time: Instant,
     pub digests: BTreeSet<u64>,
     pub unsent_changes: Vec<(PositionKey, Option<TopicId>)>,
@@ -62,6 +64,7 @@ impl Announcer {
             client_digest,
             lost_log_ids,
             open_positions: None,
+            needs_flush: false,
             last_response_time: Instant::now(),
             digests,
             unsent_changes,
@@ -76,13 +79,24 @@ impl Announcer {
         self.unsent_changes.push((PositionKey { digest, announcer_id: self.id }, log_id));
     }
 
-    pub fn set_open_position(&mut self, key: PartitionKey, position: Option<OpenPosition>) {
+    pub fn set_open_position(
+        &mut self,
+        key: PartitionKey,
+        position: Option<OpenPosition>,
+        is_eager: bool,
+    ) {
         if position.is_none() && self.open_positions.is_none() {
             return;
         }
         let register =
             || self.positions.register_reader(ReaderPositions::new(self.client_digest, self.id));
-        self.open_positions.get_or_insert_with(register).lock().set_position(key, position);
+        let reader = self.open_positions.get_or_insert_with(register);
+        self.needs_flush |= reader.lock().set_position(key, position, is_eager);
+    }
+
+    /// Returns a future that the current response must wait for, if it has a position without a copy.
+    pub fn flush_open_positions(&mut self) -> Option<impl Future<Output = ()> + use<>> {
+        std::mem::take(&mut self.needs_flush).then(|| self.positions.flush_reader(self.id))
     }
 
     pub fn record_response(&mut self) {
@@ -98,6 +112,7 @@ impl Announcer {
         {
             self.digests.extend(positions.lock().withdraw_positions());
             self.open_positions = None;
+            drop(self.positions.flush_reader(self.id));
         }
     }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use forklog_api::EPOCH_CHECK_TAG;
 use forklog_cluster::{RequestError, Result};
 use forklog_core::shard::LogSource;
 use forklog_core::{ShardId, TopicId, compute_digest};
@@ -129,6 +130,8 @@ pub(crate) struct FetchSession {
     pub(crate) id: i32,
     next_epoch: i32,
     pub(crate) sent_bytes: usize,
+    /// The last request had [`EPOCH_CHECK_TAG`].
+    pub(crate) checks_epochs: bool,
     pub(crate) topics: Vec<SessionTopic>,
     topic_indexes: HashMap<(TopicName, Uuid), usize>,
     invalid_name_bytes: usize,
@@ -159,6 +162,7 @@ impl Default for FetchSession {
             id: 0,
             next_epoch: 1,
             sent_bytes: 0,
+            checks_epochs: false,
             topics,
             topic_indexes,
             invalid_name_bytes: 0,
@@ -213,6 +217,7 @@ impl FetchSession {
         } else {
             self.next_epoch = self.next_epoch.checked_add(1).unwrap_or(1);
         }
+        self.checks_epochs = request.unknown_tagged_fields.contains_key(&EPOCH_CHECK_TAG);
         self.full_request.clear();
         for topic in request.topics.iter().filter(|topic| !topic.partitions.is_empty()) {
             let topic_index = self.find_or_add_topic(&topic.topic, topic.topic_id);

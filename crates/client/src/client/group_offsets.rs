@@ -88,8 +88,9 @@ impl Client {
         offsets: &BTreeMap<TopicPartition, i64>,
     ) -> Result<()> {
         let membership = &Membership::new(group_id);
-        let attempt =
-            |connection| async move { commit_offsets(&connection, membership, offsets).await };
+        let attempt = |connection| async move {
+            commit_offsets(&connection, membership, offsets, &BTreeMap::new()).await
+        };
         self.retry_on_coordinator(group_id, attempt).await
     }
 }
@@ -133,11 +134,13 @@ pub(crate) async fn commit_offsets(
     connection: &Connection,
     membership: &Membership,
     offsets: &BTreeMap<TopicPartition, i64>,
+    log_epochs: &BTreeMap<TopicPartition, i32>,
 ) -> Result<()> {
     let partitions = offsets.iter().map(|(partition, offset)| {
         let entry =
             OffsetCommitRequestPartition::default().with_partition_index(partition.partition);
-        (partition, entry.with_committed_offset(*offset))
+        let epoch = log_epochs.get(partition).copied().unwrap_or(-1);
+        (partition, entry.with_committed_offset(*offset).with_committed_leader_epoch(epoch))
     });
     let request = OffsetCommitRequest::default()
         .with_group_id(membership.group_id.clone())

@@ -45,8 +45,9 @@ impl Client {
         offsets: &BTreeMap<TopicPartition, i64>,
     ) -> Result<()> {
         let membership = &Membership::new(group_id);
-        let attempt =
-            |connection| async move { commit_offsets(&connection, membership, offsets).await };
+        let attempt = |connection| async move {
+            commit_offsets(&connection, membership, offsets, &BTreeMap::new()).await
+        };
         self.change_offsets(group_id, previous, offsets, attempt).await
     }
 

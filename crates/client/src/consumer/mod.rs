@@ -9,7 +9,7 @@ mod session;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicI32, AtomicI64, AtomicUsize, Ordering};
 
 use forklog_env::Pool;
 use forklog_kafka::LogEpoch;
@@ -119,6 +119,7 @@ pub(crate) fn start_fetching(
     let progress = Arc::new(Progress {
         partitions: assignments.keys().cloned().collect(),
         positions: assignments.keys().map(|_| AtomicI64::new(UNRESOLVED_POSITION)).collect(),
+        log_epochs: assignments.keys().map(|_| AtomicI32::new(-1)).collect(),
         position_resolved: Notify::new(),
         buffered_byte_count: AtomicUsize::new(0),
         max_buffered_bytes: config.max_buffered_bytes.max(1),
@@ -144,6 +145,8 @@ pub(crate) struct Progress {
     pub partitions: Vec<TopicPartition>,
     /// For each partition, the offset after the last processed record, or its start offset.
     positions: Vec<AtomicI64>,
+    /// For each partition, the leader epoch of the last processed batch, or -1.
+    log_epochs: Vec<AtomicI32>,
     position_resolved: Notify,
     buffered_byte_count: AtomicUsize,
     max_buffered_bytes: usize,
@@ -154,6 +157,14 @@ impl Progress {
     pub fn get_positions(&self) -> BTreeMap<TopicPartition, i64> {
         let positions = self.positions.iter().map(|position| position.load(Ordering::SeqCst));
         self.partitions.iter().cloned().zip(positions).filter(|(_, offset)| *offset >= 0).collect()
+    }
+
+    /// The epochs that identify the logs of the positions. Call it before `get_positions`, so that no
+    /// position gets the epoch of a later log.
+    pub fn get_log_epochs(&self) -> BTreeMap<TopicPartition, i32> {
+        let epochs = self.log_epochs.iter().map(|epoch| epoch.load(Ordering::SeqCst));
+        let entries = self.partitions.iter().cloned().zip(epochs);
+        entries.filter(|(_, epoch)| LogEpoch::identifies_log(*epoch)).collect()
     }
 
     pub async fn wait_for_positions(&self) -> BTreeMap<TopicPartition, i64> {
@@ -203,8 +214,8 @@ type Item = Result<(usize, FetchedRecords), ConsumerError>;
 pub(crate) struct Receiver {
     items: mpsc::UnboundedReceiver<Item>,
     pub progress: Arc<Progress>,
-    /// The cursor index and next offset of the records last returned.
-    unconfirmed: Option<(usize, i64)>,
+    /// The cursor index, next offset and leader epoch of the records last returned.
+    unconfirmed: Option<(usize, i64, i32)>,
 }
 
 impl Receiver {
@@ -212,22 +223,24 @@ impl Receiver {
         self.confirm_processing();
         Some(self.items.recv().await?.map(|(index, records)| {
             self.progress.release_buffer_space(records.get_byte_count());
-            self.unconfirmed = Some((index, records.next_offset));
+            let epoch = records.batches.last().map_or(-1, |batch| batch.leader_epoch);
+            self.unconfirmed = Some((index, records.next_offset, epoch));
             records
         }))
     }
 
     /// Of the records last returned, only those below `end_offset` will count as processed.
     pub fn limit_processing(&mut self, end_offset: i64) {
-        if let Some((_, next_offset)) = &mut self.unconfirmed {
+        if let Some((_, next_offset, _)) = &mut self.unconfirmed {
             *next_offset = end_offset.min(*next_offset);
         }
     }
 
     /// Advances the position past the records last returned.
     pub fn confirm_processing(&mut self) {
-        if let Some((index, next_offset)) = self.unconfirmed.take() {
+        if let Some((index, next_offset, epoch)) = self.unconfirmed.take() {
             self.progress.positions[index].store(next_offset, Ordering::SeqCst);
+            self.progress.log_epochs[index].store(epoch, Ordering::SeqCst);
         }
     }
 }

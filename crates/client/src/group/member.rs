@@ -305,17 +305,20 @@ impl Member {
     /// Commits the positions that differ from their committed offsets.
     async fn commit_positions(&mut self) -> Result<()> {
         let generation = self.generation.as_ref().ok_or_else(create_no_assignment_error)?;
+        let epochs = generation.progress.get_log_epochs();
         let mut offsets = generation.progress.get_positions();
         offsets.retain(|partition, offset| generation.committed.get(partition) != Some(offset));
         if offsets.is_empty() {
             return Ok(());
         }
         let coordinator = self.get_coordinator().await?;
-        commit_offsets(&coordinator, &self.membership, &offsets).await.inspect_err(|error| {
-            if error.is_retriable() {
-                self.forget_coordinator(error);
-            }
-        })?;
+        commit_offsets(&coordinator, &self.membership, &offsets, &epochs).await.inspect_err(
+            |error| {
+                if error.is_retriable() {
+                    self.forget_coordinator(error);
+                }
+            },
+        )?;
         if let Some(generation) = &mut self.generation {
             generation.committed.append(&mut offsets);
         }

@@ -69,9 +69,12 @@ define_requests! {
         /// Changes the copies of readers' positions. With `needs_all`, it returns all that the node
         /// has. Since protocol version 5.
         ExchangeOpenPositions {
-            changes: Vec<(PositionKey, Option<OpenPosition>)>,
+            changes: Vec<(PositionKey, Option<PositionCopy>)>,
             needs_all: bool,
-        } -> Vec<(PositionKey, OpenPosition)>;
+        } -> Vec<(PositionKey, PositionCopy)>;
+        /// The exact positions behind the node's own copies, or `None` for one that has ended. Since
+        /// protocol version 5.
+        GetReaderStates { keys: Vec<PositionKey> } -> Vec<Option<ReaderState>>;
     }
 }
 
@@ -108,6 +111,21 @@ pub struct OpenPosition {
     pub max_offset: i64,
     /// The parent of a severed fork, and its fork point.
     pub fork_origin: Option<(TopicId, i64)>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PositionCopy {
+    pub position: OpenPosition,
+    /// The node that has or had the reader's connection.
+    pub node_id: NodeId,
+    /// The holder's running time since the connection was last known to be open.
+    pub age_hours: u8,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ReaderState {
+    pub copy: PositionCopy,
+    pub is_connected: bool,
 }
 
 impl OpenPosition {

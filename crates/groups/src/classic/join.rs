@@ -68,8 +68,11 @@ impl ClassicGroup {
         let mut is_subscription_unchanged = false;
         let previous_leader_id = self.leader_id.clone();
         if let Some(mut previous) = previous_member {
-            is_metadata_unchanged = previous.record.protocols == member.record.protocols;
-            is_subscription_unchanged = previous.subscription == member.subscription;
+            // The new record has no mark of a withheld topic, so that needs a rebalance now.
+            if previous.list_withheld_topics().next().is_none() {
+                is_metadata_unchanged = previous.record.protocols == member.record.protocols;
+                is_subscription_unchanged = previous.subscription == member.subscription;
+            }
             previous.fail_held_requests(match is_replacement {
                 true => ResponseError::FencedInstanceId,
                 false => ResponseError::RebalanceInProgress,

@@ -14,6 +14,8 @@ use crate::{HeldReply, KafkaResult, MemberRecord};
 
 /// No topic or fork has this ID.
 const NO_LOG_ID: u64 = 0;
+/// Replaces the ID of a topic that was removed from the leader's assignment, until the member rejoins.
+const WITHHELD_LOG_ID: u64 = u64::MAX;
 
 /// Holds at most one request of a member.
 pub(super) struct ReplySlot<T>(Option<oneshot::Sender<KafkaResult<T>>>);
@@ -94,7 +96,18 @@ impl Member {
         if *log_id == NO_LOG_ID {
             *log_id = current_id;
         }
-        Some(*log_id)
+        Some(if *log_id == WITHHELD_LOG_ID { current_id } else { *log_id })
+    }
+
+    pub(super) fn mark_withheld_topic(&mut self, name: &str) {
+        if let Some(&index) = self.log_indexes.get(name) {
+            self.record.log_ids[index] = WITHHELD_LOG_ID;
+        }
+    }
+
+    /// The subscribed topics that only another rebalance can assign.
+    pub fn list_withheld_topics(&self) -> impl Iterator<Item = &str> {
+        self.list_bound_logs().filter(|(_, id)| *id == WITHHELD_LOG_ID).map(|(name, _)| name)
     }
 
     /// Each subscribed name, with the ID of the log that it denotes for this member, or 0 for none.
@@ -105,8 +118,8 @@ impl Member {
     /// Takes over the logs in which `previous` may have positions. Fails if one has a successor.
     pub(super) fn inherit_log_ids(&mut self, previous: &Self) -> KafkaResult<()> {
         for (name, &previous_id) in previous.log_indexes.keys().zip(&previous.record.log_ids) {
-            let Some(&index) = self.log_indexes.get(name).filter(|_| previous_id != NO_LOG_ID)
-            else {
+            let has_log = ![NO_LOG_ID, WITHHELD_LOG_ID].contains(&previous_id);
+            let Some(&index) = self.log_indexes.get(name).filter(|_| has_log) else {
                 continue;
             };
             // A lower ID comes from an outdated cluster map.

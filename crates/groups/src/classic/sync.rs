@@ -1,6 +1,6 @@
 //! The second phase of a rebalance: replicates the leader's assignment, then distributes it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
@@ -8,15 +8,18 @@ use kafka_protocol::messages::{SyncGroupRequest, SyncGroupResponse};
 use tokio::time::Instant;
 
 use super::{ClassicGroup, MemberIdentity, State, WriteState};
+use crate::consumer_protocol::Assignment;
 use crate::limits::MAX_SCOPE_BYTES;
 use crate::{HeldReply, KafkaResult};
 
 impl ClassicGroup {
-    /// If the sender is the leader and `is_assignment_stale`, the group rebalances again.
+    /// If the sender is the leader and `is_assignment_stale`, the group rebalances again. No member
+    /// is assigned `withheld_topics`.
     pub fn handle_sync(
         &mut self,
         request: &SyncGroupRequest,
         is_assignment_stale: bool,
+        withheld_topics: &BTreeSet<String>,
         now: Instant,
     ) -> KafkaResult<HeldReply<SyncGroupResponse>> {
         let member_id = request.member_id.as_str();
@@ -48,7 +51,7 @@ impl ClassicGroup {
             } else if is_assignment_stale {
                 self.start_rebalance(now);
             } else {
-                self.store_assignments(request);
+                self.store_assignments(request, withheld_topics);
             }
         }
         Ok(reply)
@@ -67,7 +70,11 @@ impl ClassicGroup {
     }
 
     /// A member that the leader omits gets an empty assignment.
-    fn store_assignments(&mut self, request: &SyncGroupRequest) {
+    fn store_assignments(
+        &mut self,
+        request: &SyncGroupRequest,
+        withheld_topics: &BTreeSet<String>,
+    ) {
         let assignments: BTreeMap<&str, &[u8]> = (request.assignments.iter())
             .map(|entry| (entry.member_id.as_str(), &entry.assignment[..]))
             .collect();
@@ -75,6 +82,12 @@ impl ClassicGroup {
             // The copy releases the connection's receive buffer.
             let assignment = assignments.get(member_id.as_str()).copied().unwrap_or_default();
             member.record.assignment = Bytes::copy_from_slice(assignment);
+            if !withheld_topics.is_empty() && member.subscription.is_some() {
+                withheld_topics.iter().for_each(|name| member.mark_withheld_topic(name));
+                if let Some(assignment) = Assignment::parse(assignment) {
+                    member.record.assignment = assignment.encode_without(withheld_topics);
+                }
+            }
         }
         self.write_state = WriteState::Requested;
     }

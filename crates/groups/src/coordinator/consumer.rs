@@ -18,7 +18,9 @@ use super::subscription::ResolvedSubscription;
 use super::{Coordinator, wait_for_reply};
 use crate::consumer::{Heartbeat, HeartbeatOutcome, SubscriptionUpdate};
 use crate::request_history::RequestEffects;
-use crate::scope::{has_outdated_fork_consumer, revoke_production_forks, select_scope};
+use crate::scope::{
+    has_outdated_fork_consumer, list_topics_of_fork_members, revoke_production_forks, select_scope,
+};
 use crate::shard::Shard;
 use crate::table::GroupTable;
 use crate::{
@@ -196,7 +198,16 @@ impl<B: GroupBackend> Coordinator<B> {
                     {
                         return Err(ResponseError::CoordinatorLoadInProgress.into());
                     }
-                    subscription.into_update(key, scope)
+                    let backend = &self.dependencies.backend;
+                    let withheld_topics =
+                        list_topics_of_fork_members(key, table.get_scopes(key), scope, backend);
+                    let mut update = subscription.into_update(key, scope);
+                    if update.topics.iter().any(|topic| withheld_topics.contains(&topic.name)) {
+                        update.topics.retain(|topic| !withheld_topics.contains(&topic.name));
+                        // The next heartbeat resolves the subscription again.
+                        update.topics_version = None;
+                    }
+                    update
                 }
             });
         }

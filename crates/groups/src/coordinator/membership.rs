@@ -21,7 +21,9 @@ use crate::limits::{
     MAX_PROTOCOLS_PER_MEMBER, MAX_REBALANCE_TIMEOUT_MS, MEMBER_BYTES, SESSION_TIMEOUT_RANGE_MS,
 };
 use crate::request_history::RequestEffects;
-use crate::scope::{has_outdated_fork_consumer, revoke_production_forks, select_scope};
+use crate::scope::{
+    has_outdated_fork_consumer, list_topics_of_fork_members, revoke_production_forks, select_scope,
+};
 use crate::shard::Shard;
 use crate::table::GroupTable;
 use crate::{GroupBackend, GroupKey, KafkaResult, MemberRecord, Protocol, RequestContext, Scope};
@@ -73,8 +75,11 @@ impl<B: GroupBackend> Coordinator<B> {
                     let old_bytes = members.map(|member| member.record.assignment.len()).sum();
                     new_sizes.sum::<usize>().saturating_sub(old_bytes)
                 })?;
+                let backend = &self.dependencies.backend;
+                let withheld_topics =
+                    list_topics_of_fork_members(&key, table.get_scopes(&key), scope, backend);
                 table.update_group(&key, scope, |group| {
-                    group.classic.handle_sync(&request, is_assignment_stale, now)
+                    group.classic.handle_sync(&request, is_assignment_stale, &withheld_topics, now)
                 })
             })?;
             // No quota covers the request's buffer.
@@ -122,6 +127,7 @@ impl<B: GroupBackend> Coordinator<B> {
             shard.lock_table(|table, now| {
                 let (scope, backend) =
                     (Scope::from_member_id(member_id), &self.dependencies.backend);
+                release_withheld_topics(table, &key, member_id, backend, now);
                 table.update_group(&key, scope, |group| {
                     group.classic.handle_heartbeat(identity, request.generation_id, now)?;
                     let may_have_forks = scope != Scope::Primary || !key.is_production();
@@ -330,6 +336,23 @@ impl<B: GroupBackend> Coordinator<B> {
     fn generate_member_id(&self, record: &MemberRecord, scope: Scope) -> String {
         let prefix = record.instance_id.as_ref().unwrap_or(&record.client_id);
         scope.format_member_id(prefix, self.generate_nonce())
+    }
+}
+
+/// Starts a rebalance if a topic is withheld from the member, and no fork's member consumes it any more.
+fn release_withheld_topics(
+    table: &mut GroupTable,
+    key: &GroupKey,
+    member_id: &str,
+    backend: &impl GroupBackend,
+    now: Instant,
+) {
+    let (scopes, scope) = (table.get_scopes(key), Scope::Primary);
+    let member = scopes.get_active(scope).and_then(|group| group.classic.get_member(member_id));
+    let is_released =
+        |name: &str| !list_topics_of_fork_members(key, scopes, scope, backend).contains(name);
+    if member.is_some_and(|member| member.list_withheld_topics().any(is_released)) {
+        table.update_group(key, scope, |group| group.classic.start_rebalance(now));
     }
 }
 

@@ -206,6 +206,53 @@ async fn topic_that_replaces_a_fork_gets_no_second_owner() {
     rebalance_clients(&mut [&mut production, &mut first, &mut second]).await;
 }
 
+/// Returns a member of the fork `late`, whose name a topic has just taken.
+async fn replace_fork_under_member(production: &Client) -> Client {
+    production.backend.create_topic("late", 8, true);
+    let mut member = production.create_peer(&["late"]);
+    rebalance_clients(&mut [&mut member]).await;
+    production.backend.create_topic("late", 9, false);
+    member
+}
+
+#[tokio::test(start_paused = true)]
+async fn subscribed_topic_is_withheld_from_production_until_the_member_of_its_fork_has_left() {
+    for has_failover in [false, true] {
+        let mut production = Client::start_production().create_peer(&["late", "orders"]);
+        rebalance_clients(&mut [&mut production]).await;
+        let member = replace_fork_under_member(&production).await;
+        let assign_both = async |production: &mut Client| {
+            production.join_group().await.unwrap();
+            let mut request = production.create_sync_request();
+            request.assignments[0].assignment = encode_assignment(&["late", "orders"]);
+            production.send_sync(request).await.unwrap()
+        };
+        assert_eq!(assign_both(&mut production).await, encode_assignment(&["orders"]));
+        if has_failover {
+            production.backend.set_term(Some(2));
+        }
+        assert_eq!(production.send_heartbeat().await, Ok(()));
+        assert_eq!(member.send_heartbeat().await, Err(UnknownMemberId));
+        assert_eq!(production.send_heartbeat().await, Err(RebalanceInProgress));
+        assert_eq!(assign_both(&mut production).await, encode_assignment(&["late", "orders"]));
+        assert_eq!(production.send_heartbeat().await, Ok(()));
+        assert_eq!(production.commit_offset("late", 1).await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn subscribed_topic_is_withheld_under_the_consumer_protocol_too() {
+    let client = Client::start_production();
+    let mut production = crate::consumer::Consumer::new(&client, "consumer", &["late", "orders"]);
+    assert_eq!(production.send_heartbeat().await, Ok(4));
+    let member = replace_fork_under_member(&client).await;
+    for _ in 0..2 {
+        assert_eq!(production.send_heartbeat().await, Ok(4));
+    }
+    assert_eq!(member.send_heartbeat().await, Err(UnknownMemberId));
+    assert_eq!(production.send_heartbeat().await, Ok(8));
+}
+
 #[tokio::test(start_paused = true)]
 async fn removal_by_an_instance_id_that_two_scopes_have_is_refused() {
     let mut production = Client::start_production().with_instance_id("worker");

@@ -17,6 +17,7 @@ use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, RecordHea
 use forklog_logs::Target;
 use tokio::time::sleep;
 
+use super::key_history::check_key_history;
 use crate::forks::retry_on_target;
 
 /// A fenced attempt is repeated until its node has learned the new partition count.
@@ -280,7 +281,11 @@ async fn attempt_append(
         AppendCondition { expected_offset, idempotency_key: create_key(partition, routing) };
     let batch = build_batch(records, view.clock.get_time_ms());
     let destination = (target, partition);
-    let result = match access.directory.check_append_limits(target, &batch) {
+    let mut admission = access.directory.check_append_limits(target, &batch);
+    if admission.is_ok() && request.partition.is_none() {
+        admission = Box::pin(check_key_history(access, principal, destination, records)).await;
+    }
+    let result = match admission {
         Ok(()) => append_with_retries(access, principal, destination, &batch, condition).await?,
         Err(refusal) => {
             look_up_earlier_attempt(access, principal, destination, condition, refusal).await?

@@ -3,6 +3,7 @@
 
 mod append;
 mod diff;
+mod key_history;
 mod large_records;
 mod read;
 mod requests;

@@ -202,6 +202,40 @@ fn group_list_is_complete_while_its_coordinator_is_replaced() {
     });
 }
 
+/// Java's Admin repeats only the request that failed, so it can ask the nodes at different times.
+#[test]
+fn each_node_lists_all_groups_for_java() {
+    run_scenario(async |scenario| {
+        let offsets = BTreeMap::from([(get_partition(TOPIC), 5)]);
+        let names = Vec::from_iter((10..22).map(|index| format!("group-{index}")));
+        for name in &names {
+            scenario.client.commit_group_offsets(name, &offsets).await?;
+        }
+        let (stopped_node, others) = scenario.get_roles().await?;
+        stopped_node.host.kill_process();
+        // The listings span the elections.
+        let mut listing_count = 0;
+        for node in others.into_iter().cycle().take(100) {
+            let connection = scenario.connect(node).await?;
+            let handshake =
+                ApiVersionsRequest::default().with_client_software_name("apache-kafka-java".into());
+            connection.send_with_version(&handshake, 3, TIMEOUT).await?;
+            if let Ok(response) = connection.send(&ListGroupsRequest::default()).await
+                && response.error_code == 0
+            {
+                let mut listed =
+                    Vec::from_iter(response.groups.iter().map(|g| g.group_id.to_string()));
+                listed.sort();
+                assert_eq!(listed, names);
+                listing_count += 1;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert!(listing_count >= 10, "{listing_count} listings succeeded");
+        Ok(())
+    });
+}
+
 /// librdkafka refreshes its list of brokers only on a new connection, and after its next listing has begun.
 #[test]
 fn stock_client_must_reconnect_to_list_groups_after_an_election() {

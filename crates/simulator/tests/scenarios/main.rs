@@ -27,6 +27,7 @@ mod replay_nodes;
 mod replay_stalls;
 mod requests;
 mod retention;
+mod reused_names;
 mod revocation;
 mod scenario;
 mod security;

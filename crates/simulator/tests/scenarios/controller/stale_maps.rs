@@ -1,16 +1,21 @@
 //! A node whose cluster map is old gives no final answer from it.
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::time::Duration;
 
 use anyhow::Result;
 use forklog_api::AdminErrorKind;
+use forklog_client::protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use forklog_client::protocol::messages::describe_configs_request::DescribeConfigsResource;
+use forklog_client::protocol::messages::metadata_request::MetadataRequestTopic;
 use forklog_client::protocol::messages::{
-    DescribeConfigsRequest, FindCoordinatorRequest, GroupId, HeartbeatRequest, MetadataRequest,
+    CreatePartitionsRequest, DescribeConfigsRequest, FindCoordinatorRequest, GroupId,
+    HeartbeatRequest, MetadataRequest,
 };
 use forklog_client::{ClientError, Connection, ForkOptions, ResponseError, TopicPartition};
 use forklog_simulator::{ClusterSettings, wait_until};
+use futures::future::{join, join_all};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -77,6 +82,66 @@ async fn move_topic_off_the_voters(scenario: &Scenario) -> Result<()> {
     .await
 }
 
+/// Raises the partition count of [`TOPIC`] to 8 in one attempt, and returns the error's message.
+async fn add_partitions(connection: &Connection) -> Result<String> {
+    let topic = CreatePartitionsTopic::default()
+        .with_name(create_topic_name(TOPIC))
+        .with_count(8)
+        .with_assignments(None);
+    let request =
+        CreatePartitionsRequest::default().with_topics(vec![topic]).with_timeout_ms(30_000);
+    let result = connection.send(&request).await?.results.remove(0);
+    Ok(result.error_message.unwrap_or_default().to_string())
+}
+
+#[test]
+fn no_partition_is_added_while_nodes_that_are_cut_off_can_answer_metadata() {
+    run_scenario_with(&create_split_settings(), async |scenario| {
+        let nodes = &scenario.cluster.nodes;
+        let voter = scenario.connect(&nodes[0]).await?;
+        scenario.cluster.isolate_nodes(&nodes[3..]);
+        let message = add_partitions(&voter).await?;
+        assert!(
+            message.contains("[4, 5, 6, 7]") && message.ends_with(" has 1 partitions"),
+            "{message}"
+        );
+        scenario.cluster.get_network().heal_links(1.0);
+        Ok(scenario.client.create_partitions(TOPIC, 8).await?)
+    });
+}
+
+#[test]
+fn node_that_has_missed_added_partitions_never_reports_the_old_count() {
+    for is_restarted in [false, true] {
+        run_scenario(async |scenario| {
+            let (_, [node, _]) = scenario.get_roles().await?;
+            scenario.cluster.isolate_node(node);
+            scenario.client.create_partitions(TOPIC, 8).await?;
+            if is_restarted {
+                node.host.kill_process();
+                node.start_server()?;
+            }
+            let get_count = async || {
+                let topic =
+                    MetadataRequestTopic::default().with_name(Some(create_topic_name(TOPIC)));
+                let request = MetadataRequest::default().with_topics(Some(vec![topic]));
+                let response = scenario.connect(node).await?.send(&request).await?;
+                anyhow::Ok(response.topics[0].partitions.len())
+            };
+            assert!(get_count().await.is_err());
+            scenario.cluster.get_network().heal_links(1.0);
+            // Overlapping requests leave no interval untested.
+            let requests = (0..3000).map(async |delay_ms| {
+                sleep(Duration::from_millis(delay_ms)).await;
+                get_count().await.ok()
+            });
+            let counts = BTreeSet::from_iter(join_all(requests).await.into_iter().flatten());
+            assert_eq!(counts, [8].into());
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn side_without_the_controller_serves_production_but_denies_no_added_partition() {
     run_scenario_with(&create_split_settings(), async |scenario| {
@@ -84,9 +149,20 @@ fn side_without_the_controller_serves_production_but_denies_no_added_partition()
         scenario.set_topic_config("max.message.bytes", 5000).await?;
         let service = scenario.create_user("router", json!({"role": "service"})).await?;
         let nodes = &scenario.cluster.nodes;
-        scenario.cluster.isolate_nodes(&nodes[..3]);
+        // The cut begins while the change waits for the voters' disks.
+        let voter = scenario.connect(&nodes[0]).await?;
+        let set_hung =
+            |is_hung| nodes[..3].iter().for_each(|node| node.host.get_disk().set_hung(is_hung));
+        sleep(Duration::from_secs(1)).await;
+        set_hung(true);
+        let cut_links = async {
+            sleep(Duration::from_millis(100)).await;
+            scenario.cluster.isolate_nodes(&nodes[..3]);
+            set_hung(false);
+        };
+        let message = join(add_partitions(&voter), cut_links).await.0?;
+        assert!(message.ends_with(" now has 8 partitions"), "{message}");
         sleep(Duration::from_secs(5)).await;
-        scenario.client.create_partitions(TOPIC, 8).await?;
 
         let connection = scenario.connect(&nodes[6]).await?;
         let requests = [

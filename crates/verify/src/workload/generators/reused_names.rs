@@ -10,7 +10,7 @@ use kafka_protocol::messages::offset_for_leader_epoch_request::{
 use rand::Rng;
 
 use super::episode::{Episode, LogKind};
-use crate::history::{Batch, Request, RequestContext, Setting};
+use crate::history::{Batch, Request, RequestContext};
 use crate::workload::client::Client;
 use crate::workload::connection::{NodeConnection, Reply};
 use crate::workload::fetch::Fetcher;
@@ -66,7 +66,7 @@ impl Episode<'_> {
         if uses_epochs {
             self.reconnect_consumer(&mut consumer).await?;
         }
-        if consumer.poll_records(&self.log).await && consumer.confirm_referral(&self.log).await {
+        if consumer.poll_records(&self.log).await {
             self.client.wait_before_retry().await;
             let [leader, _] = self.connect_consumer(consumer.leader.context).await?;
             let _old_leader = std::mem::replace(&mut consumer.leader, leader);
@@ -128,15 +128,6 @@ impl Episode<'_> {
 }
 
 impl Consumer {
-    /// Only the old leader knows the position, so nothing is promised unless it reaches the new one
-    /// while it refuses a fetch. DescribeTopic shows that, because it asks each partition's leader.
-    async fn confirm_referral(&mut self, log: &Topic) -> bool {
-        let description = Request::DescribeSetting { setting: Setting::PartitionCount };
-        self.leader.execute(log, &description).await.is_ok()
-            && self.poll_records(log).await
-            && self.leader.execute(log, &description).await.is_ok()
-    }
-
     /// Ends at the error that makes a stock consumer reset its position. Returns whether the node
     /// has referred the consumer to another leader.
     async fn poll_records(&mut self, log: &Topic) -> bool {

@@ -1,0 +1,88 @@
+//! Keeps an append by Murmur2 from separating a key from its history, which librdkafka placed by CRC32.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use forklog_access::{LogAccess, Permission, Principal};
+use forklog_api::{NewRecord, PageLimits};
+use forklog_cluster::protocol::{Filter, Scan};
+use forklog_cluster::{RequestError, Result};
+use forklog_kafka::partitioner::{select_crc32_partition, select_partition};
+use forklog_logs::Target;
+use tokio::time::timeout;
+
+use super::routing::TargetReader;
+use super::scan::MAX_SCAN_BYTES;
+
+const SAMPLE_LIMITS: PageLimits =
+    PageLimits { record_count: 32, byte_count: 64 << 10, max_value_bytes: Some(0) };
+/// An append must not depend on another partition's leader, or on the object store.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_CRC32_KEY_COUNT: usize = 8;
+const MIN_CRC32_MATCH_PERCENT: usize = 90;
+
+/// Whether `samples`, the latest keys of the partition that CRC32 selects for `key`, show that the
+/// history of `key` is there.
+fn has_crc32_history(
+    samples: &BTreeSet<&[u8]>,
+    key: &[u8],
+    partition_count: usize,
+    has_grown: bool,
+) -> bool {
+    let partition = select_crc32_partition(key, partition_count);
+    let count_matches = |select: fn(&[u8], usize) -> i32| {
+        samples.iter().filter(|key| select(key, partition_count) == partition).count()
+    };
+    // With 2^32 partitions, the partition is the key's hash.
+    let hash = select_partition(key, 1 << 32) as usize;
+    let crc32_count = count_matches(select_crc32_partition);
+    let is_earlier_murmur2_partition =
+        || has_grown && (1..partition_count).any(|count| hash % count == partition as usize);
+    (samples.contains(key) && !is_earlier_murmur2_partition())
+        || (crc32_count >= MIN_CRC32_KEY_COUNT
+            && crc32_count * 100 >= samples.len() * MIN_CRC32_MATCH_PERCENT
+            && crc32_count > count_matches(select_partition))
+}
+
+/// Fails if the history of a key of `records` is known to be in another partition than `partition`.
+pub(super) async fn check_key_history(
+    access: &LogAccess,
+    principal: &Principal,
+    (target, partition): (&Target, u32),
+    records: &[NewRecord],
+) -> Result<()> {
+    let partition_count = target.get_placement().partition_count as usize;
+    let candidate = records.iter().find_map(|record| {
+        let key = record.key.as_deref().filter(|key| !key.is_empty())?;
+        let crc32_partition = select_crc32_partition(key, partition_count) as u32;
+        (crc32_partition != partition).then_some((key, crc32_partition))
+    });
+    // The refusal shows which keys the partition has.
+    let can_read = principal.authorize(Permission::Use, target).is_ok();
+    let Some((key, crc32_partition)) = candidate.filter(|_| can_read) else { return Ok(()) };
+    let scan = Scan {
+        offset: Some(-i64::from(SAMPLE_LIMITS.record_count)),
+        end_offset: None,
+        filter: Filter::ALL,
+        limits: SAMPLE_LIMITS,
+        max_scan_bytes: MAX_SCAN_BYTES,
+        is_own_only: false,
+    };
+    let reader = TargetReader { access, principal, target, class: principal.get_class(target) };
+    let Ok(Ok(page)) = timeout(SAMPLE_TIMEOUT, reader.scan_partition(crc32_partition, scan)).await
+    else {
+        return Ok(());
+    };
+    let samples = page.records.iter().filter_map(|record| record.key.as_deref());
+    let map = access.cluster.map.load();
+    let topic = map.get_topic_by_id(target.get_placement().root_id);
+    let has_grown = topic.is_none_or(|topic| !topic.earlier_partition_counts.is_empty());
+    if has_crc32_history(&samples.collect(), key, partition_count, has_grown) {
+        return Err(RequestError::invalid_request(format!(
+            "Murmur2 selects partition {partition} for the key \"{}\", but the stored records are \
+             placed by librdkafka's CRC32: name partition {crc32_partition} to append to the key's history",
+            key[..key.len().min(80)].escape_ascii()
+        )));
+    }
+    Ok(())
+}
