@@ -305,6 +305,8 @@ def test_reader_of_the_next_log_continues_on_a_new_connection(
     for connection in connections:
         fetch_end = functools.partial(connection.fetch_partition, fork, NEW_RECORD_COUNT)
         assert wait_for_error_code(fetch_end) == ErrorCode.NONE
+    # A loaded node can miss the query for these positions, so their copies must be current.
+    time.sleep(1.5)
     assert wait_for_error_code(fetch_offset) == ErrorCode.OFFSET_OUT_OF_RANGE
 
 

@@ -139,13 +139,14 @@ impl Replicator {
             let reader = self.readers.get(&key.announcer_id);
             let mut copy = *copies.get(&key)?;
             if let Some(reader) = reader.and_then(|reader| reader.try_lock()) {
-                let position = reader.find_position(key.digest)?;
+                let mut position = reader.find_position(key.digest)?;
                 // Another node can have shrunk a copy that is current.
                 if (position.log_id, position.max_offset)
-                    != (copy.position.log_id, copy.position.max_offset)
+                    == (copy.position.log_id, copy.position.max_offset)
                 {
-                    copy.position = position;
+                    position.min_offset = position.min_offset.max(copy.position.min_offset);
                 }
+                copy.position = position;
             }
             Some(ReaderState { copy, is_connected: reader.is_some_and(is_connected) })
         };
