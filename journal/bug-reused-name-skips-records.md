@@ -33,6 +33,9 @@ node stops cleanly. Copies expire 7 days after their connection. forklog's clien
 | A first copy without an upper bound, which also covers a crash during later fetches | After a crash, every later offset of the next log was refused once for that client ID. Four seed tests found such false errors, which skip records under `latest`. |
 | A checker that accepts a refusal only on the node of the earlier read | Six seed tests failed. A paused consumer can continue inside its last response on any node. |
 
+Seed 18 then showed a gap in the checker. A reader had waited at offset 156 until its fork was dropped, and later fetched that offset of the next one. The refusal is right, but the checker
+took only successful reads for positions. It now also takes the exact offset of a read that ended with `UNKNOWN_TOPIC_OR_PARTITION`.
+
 **Tests.** `scenarios::position_is_refused_in_the_next_log_although_its_node_is_cut_off_right_after_the_fetch`, `copies_and_announcements_expire_after_the_maximum_age`, `test_position_outlives_an_immediate_stop_of_all_nodes`, `test_reader_of_the_next_log_continues_on_a_new_connection`. The workload's consumer again moves to the new leader unconditionally.
 
 **Cost.** That wait, the file `reader-positions`, and a peer request; not measured.

@@ -7,6 +7,7 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from aiokafka import AIOKafkaConsumer
@@ -48,6 +49,8 @@ def pause_coordinator(cluster: Cluster, confluent: ConfluentClient, group: str) 
     description = confluent.admin.describe_consumer_groups([group])[group].result(TIMEOUT_S)
     pid = cluster.get_all_nodes()[description.coordinator.id].pid
     os.kill(pid, signal.SIGSTOP)
+    # On a loaded machine, the node still answers until one of its threads has taken the signal.
+    wait_until(lambda: "T (stopped)" in Path(f"/proc/{pid}/status").read_text(), "the pause")
     threading.Timer(PAUSE_S, os.kill, (pid, signal.SIGCONT)).start()
 
 

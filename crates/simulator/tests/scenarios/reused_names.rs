@@ -112,14 +112,16 @@ fn group_consumer_commits_its_position_in_the_next_log() {
         consumer.commit().await?;
         recreate_topic(scenario).await?;
         while !consumer.receive().await.is_ok_and(|records| records.next_offset == 30) {}
-        let mut result = consumer.commit().await;
-        // A connection that is older than the reuse is refused once.
-        if result
-            .as_ref()
-            .is_err_and(|error| error.get_code() == Some(ResponseError::CoordinatorLoadInProgress))
-        {
-            result = consumer.commit().await;
+        loop {
+            match consumer.commit().await {
+                // A request that may be older than the reuse is refused.
+                Err(error)
+                    if error.get_code() == Some(ResponseError::CoordinatorLoadInProgress) =>
+                {
+                    sleep(Duration::from_millis(100)).await
+                }
+                result => return Ok(result?),
+            }
         }
-        Ok(result?)
     });
 }

@@ -1,5 +1,7 @@
 //! Checks that a consumer's position does not outlive its log.
 
+use kafka_protocol::ResponseError;
+
 use super::names::Incarnation;
 use super::report::{Findings, Promise};
 use crate::history::{Operation, Request};
@@ -12,12 +14,13 @@ fn has_old_position(incarnation: &Incarnation, operation: &Operation) -> bool {
 /// range. A client without a position can still read where one of its reads ended, on any node.
 pub fn can_continue_old_position(incarnation: &Incarnation, read: &Operation) -> bool {
     let is_continued = |earlier: &&Operation| {
-        let (&Request::Read { partition, offset }, Some(records)) =
-            (&earlier.request, earlier.outcome.get_records())
-        else {
-            return false;
+        let Request::Read { partition, offset } = earlier.request else { return false };
+        let end_offset = match earlier.outcome.get_records() {
+            Some(records) => records.runs.last().map_or(offset, |run| run.get_end_offset()),
+            // The client keeps the offset at which it waited for records when the log was dropped.
+            None if earlier.outcome.has_error(ResponseError::UnknownTopicOrPartition) => offset,
+            None => return false,
         };
-        let end_offset = records.runs.last().map_or(offset, |run| run.get_end_offset());
         earlier.client == read.client
             && earlier.invoked_ns < incarnation.created_before_ns
             && (offset..=end_offset)
