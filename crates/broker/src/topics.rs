@@ -138,6 +138,10 @@ impl Client {
                     || Box::pin(create(&operations, principal.clone(), topic.clone(), is_dry_run));
                 let result =
                     access.confirmer.run_on_confirmed_map(&principal, dependence, attempt).await;
+                let new_name = principal.create_log_subject(&topic.name).filter(|_| !is_dry_run);
+                let refusal =
+                    access.guards.commit_refused_creation(&principal, class, new_name, result);
+                let result = Box::pin(refusal).await;
                 Box::pin(access.guards.commit_refusal(&principal, class, None, result)).await
             };
             let result = client

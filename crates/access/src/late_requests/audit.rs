@@ -10,6 +10,10 @@ use crate::principal::Principal;
 /// Keeps one client from pushing many events out of the log with a few long ones.
 const MAX_FIELD_LENGTH: usize = 1000;
 
+pub(super) fn truncate_field(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_FIELD_LENGTH)]
+}
+
 /// What a command does, in the terms of [`AuditEvent`].
 pub struct AuditedAction<'a> {
     pub action: &'static str,
@@ -35,14 +39,13 @@ impl RequestGuards {
         action: AuditedAction<'_>,
         command: CatalogCommand,
     ) -> CatalogCommand {
-        let truncate = |text: &str| text[..text.floor_char_boundary(MAX_FIELD_LENGTH)].to_owned();
         let event = AuditEvent {
             sequence: 0,
             time_ms: self.cluster.gossip.get_view().clock.get_time_ms(),
-            principal: truncate(&principal.name),
+            principal: truncate_field(&principal.name).into(),
             action: action.action.into(),
             resource: action.resource.into(),
-            detail: truncate(&action.detail),
+            detail: truncate_field(&action.detail).into(),
         };
         let class = match action.action.split_once('.') {
             Some(("fork" | "branch", _)) => TrafficClass::Fork,

@@ -14,6 +14,8 @@ pub struct GuardedRequest {
     pub class: TrafficClass,
     /// The name that must exist.
     pub name: Option<Subject>,
+    /// The name that it creates.
+    pub new_name: Option<Subject>,
     /// False if the result of its command cannot answer a repetition.
     is_deduplicated: bool,
 }
@@ -68,7 +70,13 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
         | DescribeUser { .. }
         | ListAuditEvents { .. } => return None,
     };
-    Some(GuardedRequest { class, name, is_deduplicated })
+    let new_name = match request {
+        CreateFork(ForkRequest { name, .. }) => name_log(name),
+        CreateBranch(options) => name_branch(&options.name),
+        CreateUser { settings, .. } => name_user(&settings.name),
+        _ => None,
+    };
+    Some(GuardedRequest { class, name, new_name, is_deduplicated })
 }
 
 /// An invalid name never exists, and can be too long for the catalog's log.

@@ -37,6 +37,14 @@ enum Effect {
     Change,
 }
 
+fn find_principal_name(command: &CatalogCommand) -> Option<&str> {
+    match command {
+        CatalogCommand::Audited { event, .. } => Some(&event.principal),
+        CatalogCommand::WithForkPointBounds { command, .. } => find_principal_name(command),
+        _ => None,
+    }
+}
+
 impl Catalog {
     fn find_history(&self, subject: &Subject) -> Option<&HistoryEntry> {
         self.request_history.get_entry(subject.compute_key())
@@ -218,6 +226,22 @@ impl Catalog {
         (digest, origin.is_some_and(|origin| self.check_effect(&origin, &effect).is_err()))
     }
 
+    /// Fails if another connection of the command's principal was refused one of its new names.
+    fn check_creation_not_refused(
+        &self,
+        origin: &RequestOrigin,
+        command: &CatalogCommand,
+        effects: &[(Effect, Subject)],
+    ) -> Result<(), CatalogError> {
+        let Some(principal_name) = find_principal_name(command) else { return Ok(()) };
+        let creations = effects
+            .iter()
+            .filter(|(effect, _)| matches!(effect, Effect::Create { is_name_free: true }));
+        creations
+            .map(|(_, name)| name.to_refused_creation(principal_name))
+            .try_for_each(|refusals| self.check_effect(origin, &(Effect::Change, refusals)))
+    }
+
     fn check_request_open(&self, guard: &RequestGuard) -> Result<(), CatalogError> {
         let find_outcome = |digest| self.find_history(&Subject::Request(digest))?.outcome;
         let outcome = guard.request_digest.and_then(find_outcome);
@@ -243,6 +267,10 @@ impl Catalog {
                 .iter()
                 .filter(is_checked)
                 .try_for_each(|effect| self.check_effect(origin, effect))?;
+            // A request with an ID is closed by its own refusal, and by no other.
+            if guard.request_digest.is_none() {
+                self.check_creation_not_refused(origin, &command, &effects)?;
+            }
         }
         let result = self.apply(raft_index, command);
         for (effect, subject) in effects {
@@ -283,7 +311,8 @@ impl Catalog {
         let Some(subject) = subject else { return Ok(0) };
         let result = self.find_history(&subject).map_or(0, |_| self.counters.index);
         self.update_history(&guard, &subject, |entry, event| {
-            if matches!(subject, Subject::Promotions(_) | Subject::AdminLogin) {
+            use Subject::*;
+            if matches!(subject, Promotions(_) | AdminLogin | RefusedCreation(_)) {
                 entry.change = event;
             }
         });

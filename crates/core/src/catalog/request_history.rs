@@ -66,9 +66,16 @@ pub enum Subject {
     /// a connection ID, the event has the digest of the refusing node's hash, or 0 once a node with
     /// another hash has taken note of it. Since protocol version 5.
     AdminLogin,
+    /// See [`Subject::to_refused_creation`]. Since protocol version 5.
+    RefusedCreation(u64),
 }
 
 impl Subject {
+    /// The refusals of one principal's requests to create this name. They affect no other principal.
+    pub fn to_refused_creation(&self, principal_name: &str) -> Self {
+        Self::RefusedCreation(u64::from_le_bytes(compute_digest(&(principal_name, self))))
+    }
+
     pub(super) fn compute_key(&self) -> u64 {
         u64::from_le_bytes(compute_digest(self))
     }

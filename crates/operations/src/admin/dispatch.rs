@@ -95,7 +95,8 @@ pub async fn execute_admin(
     {
         access.guards.record_refused_append(principal, source);
     }
-    let Some(GuardedRequest { class, name, .. }) = guarded_request else { return result };
+    let Some(GuardedRequest { class, name, new_name, .. }) = guarded_request else { return result };
+    let result = access.guards.commit_refused_creation(principal, class, new_name, result).await;
     access.guards.commit_refusal(principal, class, name, result).await
 }
 

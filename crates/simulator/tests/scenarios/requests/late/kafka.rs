@@ -203,6 +203,22 @@ fn late_kafka_request_of_any_kind_undoes_nothing_that_followed_its_retry() {
 }
 
 #[test]
+fn late_kafka_creation_does_not_follow_the_final_refusal_of_its_retry() {
+    run_scenario(async |scenario| {
+        let configs = [("fork.parent".to_owned(), "later".to_owned())];
+        let send = async |c: &Connection| c.create_topic(FORK, -1, &configs).await.map(drop);
+        let sender = Sender::connect(scenario, &scenario.cluster.nodes[0]).await?;
+        let later_steps = async {
+            let retry = Sender::connect(scenario, &scenario.cluster.nodes[1]).await?;
+            assert!(send(&retry.connection).await.unwrap_err().is_unknown_topic());
+            scenario.client.create_topic("later", 1, &[]).await?;
+            Ok(())
+        };
+        sender.expect_one_refusal(send, later_steps).await
+    });
+}
+
+#[test]
 fn late_group_deletion_is_refused_if_another_coordinator_took_its_retry() {
     run_scenario(async |scenario| {
         send_on_new_connections(scenario, &[ApiKey::OffsetCommit]).await?;
