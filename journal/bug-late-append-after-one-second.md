@@ -16,12 +16,11 @@ Only the end of the connection separates them, and that costs the topic records 
 
 ## A sender whose clock is ahead
 
-**Fix.** Only a topic's records with `acks=0` can be lost by a reconnection, so any other connection ends at the first late append. On the rest, the node subtracts from each timestamp
-the most by which one has been ahead of its arrival on that connection.
+**Fix.** Only a topic's records with `acks=0` can be lost by a reconnection, so any other connection ends at the first late append.
 
-**Tests.** `test_late_append_without_acks_does_not_reach_a_newer_fork` with topic traffic, and the test above with a clock that is 30 s ahead.
+**Test.** `test_late_append_without_acks_does_not_reach_a_newer_fork` with topic traffic.
 
-**Cost.** After a postdated record, a live sender's timestamps count as old, so it loses 10 s of a recreated fork's records and then its connection.
+**A failed attempt.** On the remaining connections, the node subtracted an estimate of the sender's clock lead from each timestamp. That [lost records without any fault](bug-postdated-record-blocks-fork.md), and was undone.
 
-**What remains.** A late record that is postdated by more than all earlier ones of its connection can carry exactly the timestamp of a live one. Refusing both without ending the connection
+**What remains.** The application sets timestamps, so a late record can carry exactly the timestamp of a live one. Refusing both without ending the connection
 would silently drop a live sender's records for good. Ending it [was tried](bug-recreated-fork-costs-topic-records.md), and lost production's records without any fault.

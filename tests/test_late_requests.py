@@ -219,21 +219,21 @@ def test_late_append_without_acks_does_not_reach_a_newer_fork(
     wait_until(lambda: api.read_values(fork) == ["kept", "new"], "the new connection's append")
 
 
-@pytest.mark.parametrize("clock_lead_ms", [0, 30_000])
+@pytest.mark.parametrize("first_lead_ms", [0, 3_600_000], ids=["current", "postdated"])
 def test_late_append_without_acks_to_a_fork_keeps_the_connection_of_a_topic(
-    api: HttpClient, raw: RawClient, topic: str, fork: str, clock_lead_ms: int
+    api: HttpClient, raw: RawClient, topic: str, fork: str, first_lead_ms: int
 ) -> None:
+    """The timestamp of an earlier record says nothing about the sender's clock."""
+
     def read_clock_ms() -> int:
-        return time.time_ns() // 1_000_000 + clock_lead_ms
+        return time.time_ns() // 1_000_000
 
     api.create_fork(fork, topic)
     connection, producer_id = raw.connect_leader(fork), raw.allocate_producer_id()
-    start_time_ms = read_clock_ms()
-    batch = build_batch([b"kept"], producer_id, timestamps=[start_time_ms])
+    batch = build_batch([b"kept"], producer_id, timestamps=[read_clock_ms() + first_lead_ms])
     connection.send_requests(build_produce(topic, batch, acks=0))
     wait_until(lambda: api.read_values(topic) == ["kept"], "the topic's append")
-    # The node underestimates a clock's lead by the delay of the first append.
-    send_time_ms = (start_time_ms if clock_lead_ms else read_clock_ms()) - 100
+    send_time_ms = read_clock_ms() - 100
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
     api.create_fork(fork, topic)
 

@@ -116,9 +116,6 @@ impl Connection {
                 *result = Err(error);
             }
         }
-        if request.acks == 0 {
-            self.record_clock_lead(request);
-        }
         targets
     }
 
@@ -139,29 +136,16 @@ impl Connection {
         Ok(())
     }
 
-    fn record_clock_lead(&mut self, request: &ProduceRequest) {
-        let now_ms = self.client.access.cluster.gossip.get_view().clock.get_append_time_ms();
-        let max_lead_ms = &mut self.produce_state.max_clock_lead_ms;
-        for timestamp in request.topic_data.iter().flat_map(iter_base_timestamps) {
-            *max_lead_ms = timestamp.saturating_sub(now_ms).max(*max_lead_ms);
-        }
-    }
-
     /// With `acks=0` no response makes the connection's next request more recent. So a target is
     /// checked once, and after a refusal the client needs a new connection. A fork must not cost a
-    /// topic its records, so beside those its own count as recent once the sender's clock says so.
+    /// topic its records, so beside those its own count as recent once their timestamps are.
     async fn check_unanswered_append(
         &mut self,
         target: &Target,
         topic: &TopicProduceData,
     ) -> Result<()> {
-        let ProduceState {
-            checked_ids,
-            refusal_times,
-            max_clock_lead_ms,
-            has_unanswered_topic_append,
-            ..
-        } = &mut self.produce_state;
+        let ProduceState { checked_ids, refusal_times, has_unanswered_topic_append, .. } =
+            &mut self.produce_state;
         if checked_ids.contains(&target.get_id()) {
             return Ok(());
         }
@@ -176,9 +160,7 @@ impl Connection {
             }
             let refusal_time = refusal_times.entry(target.get_id()).or_insert_with(Instant::now);
             if refusal_time.elapsed() >= LATE_REFUSAL_DELAY
-                && iter_base_timestamps(topic).all(|timestamp| {
-                    timestamp.saturating_sub(*max_clock_lead_ms) > descriptor.created_at_ms
-                })
+                && are_batches_newer(topic, descriptor.created_at_ms)
             {
                 result = Ok(());
             }
@@ -394,9 +376,12 @@ fn iter_batch_headers(topic: &TopicProduceData) -> impl Iterator<Item = BatchHea
     batches.flat_map(|batch| BatchHeader::parse(batch))
 }
 
-/// The timestamp of the first record of each batch.
-fn iter_base_timestamps(topic: &TopicProduceData) -> impl Iterator<Item = i64> {
-    iter_batch_headers(topic).map(|header| header.base_timestamp)
+/// Whether the first record of each batch has a later timestamp than `time_ms`.
+fn are_batches_newer(topic: &TopicProduceData, time_ms: i64) -> bool {
+    let batches = topic.partition_data.iter().filter_map(|data| data.records.as_ref());
+    batches
+        .flat_map(|batch| BatchHeader::parse(batch))
+        .all(|header| header.base_timestamp > time_ms)
 }
 
 /// IDs only rise, so a lower one is from an outdated lookup.

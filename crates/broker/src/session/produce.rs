@@ -43,8 +43,6 @@ pub(crate) struct ProduceState {
     pub refusal_times: HashMap<TopicId, Instant>,
     /// A topic has received records with `acks=0`, which a reconnection can lose.
     pub has_unanswered_topic_append: bool,
-    /// The most by which a timestamp with `acks=0` has been ahead of its arrival.
-    pub max_clock_lead_ms: i64,
     /// A topic has not, or a fork not for long, so its refusal ends the connection.
     pub has_late_append: bool,
     /// The only log that the client means, whatever has its name by now.
