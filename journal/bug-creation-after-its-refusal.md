@@ -9,10 +9,15 @@ The delayed attempt then created the fork, which the workload believed absent.
 
 **Cause.** A creation left a trace in the catalog's history only if its name was taken afterwards, or if it had a request ID.
 
-**Fix.** Without a request ID, every final refusal of a topic, fork, branch or user is committed before it is sent, under the digest of the principal and the name. The catalog refuses that principal's creation of the name as late
+**Fix.** Without a request ID, the final refusal of a topic, fork, branch or user is committed before it is sent, under the digest of the principal and the name. The catalog refuses that principal's creation of the name as late
 if this event is newer than its connection's last response. Recording it under the name alone would let a user without permission get others' creations refused.
+
+**A failed attempt.** The first version committed every refusal. A client that asked once a second under an exhausted pin budget then filled the disk of 4 MB in
+`stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows`, in 7 of 40 seeds against none without the fix. So a node commits nothing if it has refused the same principal and name within 2 s.
+
+**What remains.** An attempt that is sent and given up between two such refusals, so with a timeout below 2 s, can still run: `late_requests_still_run --creation`.
 
 **Tests.** `late_kafka_creation_does_not_follow_the_final_refusal_of_its_retry` and `late_creation_is_refused_after_the_refusal_of_its_own_principal_and_of_no_other`.
 The two seeds were not run again, since a seed's schedule changes with the code.
 
-**Cost.** One catalog entry for each such refusal; not measured. An idle connection of the same principal gets one retriable error for that name. It needs protocol version 5.
+**Cost.** One catalog entry for each such refusal that is no repetition; not measured. An idle connection of the same principal gets one retriable error for that name. It needs protocol version 5.

@@ -4,9 +4,15 @@ same client has reused the name on another connection, and the deletion until af
 response. It deletes the new topic. The script delays the requests by opening the connection first
 and writing them later.
 
+--creation: a fork's creation is delayed between two refusals of it that are under 2 s apart, and
+runs after the second. Its control has only the second refusal.
+--append: an append is delayed, and another node refuses its retry. It is stored once the cause of
+that refusal has ended. In its control, one node gets both.
+
 --control: no Metadata request precedes the deletion.
 """
 
+import sys
 import time
 
 from known_support import run_scenario
@@ -34,4 +40,38 @@ def run_test(cluster, is_control):
     return status == 404, f"the error code is {error}; the new topic has the status {status}"
 
 
-run_scenario(run_test, settings=["initial_shard_count=1"])
+def open_idle_connection(cluster):
+    connection = cluster.open_http(1)
+    assert cluster.send_http(1, "GET", "/v1/principal", connection=connection)[0] == 200
+    return connection
+
+
+def run_creation_test(cluster, is_control):
+    cluster.create_topic("orders", 1)
+    request = "POST", "/v1/forks", {"name": "what-if", "parent": "orders", "offsets": {"0": 1}}
+    refusals = [] if is_control else [cluster.send_http(2, *request)]
+    connection = open_idle_connection(cluster)
+    refusals.append(cluster.send_http(2, *request))
+    assert all(400 <= status < 429 for status, _ in refusals), refusals
+    cluster.append_records("orders", 0, ["order"])
+    status = cluster.send_http(1, *request, connection=connection)[0]
+    assert status in (201, 503), status
+    return status == 201, f"the delayed creation got {status}"
+
+
+def run_append_test(cluster, is_control):
+    cluster.create_topic("orders", 1, "max.message.bytes=1000")
+    body = {"records": [{"value": "x" * 5000}]}
+    request = "POST", "/v1/topics/orders/partitions/0/records", body, {"Idempotency-Key": "1"}
+    connection = open_idle_connection(cluster)
+    refusal = cluster.send_http(1 if is_control else 2, *request)
+    assert refusal[0] == 413, refusal
+    cluster.run_json("topic", "alter", "orders", "--config=max.message.bytes=10000")
+    status = cluster.send_http(1, *request, connection=connection)[0]
+    assert status in (200, 503), status
+    return status == 200, f"the delayed append got {status}"
+
+
+tests = {"--creation": run_creation_test, "--append": run_append_test}
+selected_test = next((test for mode, test in tests.items() if mode in sys.argv), run_test)
+run_scenario(selected_test, settings=["initial_shard_count=1"])

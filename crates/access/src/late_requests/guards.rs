@@ -13,8 +13,8 @@ use forklog_core::catalog::{
 use forklog_logs::Target;
 use tokio::time::timeout;
 
-use super::audit::truncate_field;
 use super::refused_appends::RefusedAppends;
+use super::refused_creations::RecentRefusals;
 use crate::principal::Principal;
 
 /// After this long without the controller, a request for a topic is refused. Its retry needs no check.
@@ -23,11 +23,12 @@ const TOPIC_CHECK_TIMEOUT: Duration = Duration::from_millis(200);
 pub struct RequestGuards {
     pub(crate) cluster: Arc<Cluster>,
     pub(super) refused_appends: [RefusedAppends; 2],
+    pub(super) refused_creations: [RecentRefusals; 2],
 }
 
 impl RequestGuards {
     pub(crate) fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, refused_appends: Default::default() }
+        Self { cluster, refused_appends: Default::default(), refused_creations: Default::default() }
     }
 
     pub fn guards_requests(&self) -> bool {
@@ -87,25 +88,6 @@ impl RequestGuards {
             let missing_name = name.filter(|_| kind == AdminErrorKind::NotFound);
             // The only refusal is that another attempt has closed the request.
             let _ = self.close_request(principal, class, missing_name, Err(kind)).await?;
-        }
-        result
-    }
-
-    /// Likewise, for a request that creates `new_name` and has no ID by which to close it.
-    pub async fn commit_refused_creation<T, E: Clone + Into<AdminError> + From<RequestError>>(
-        &self,
-        principal: &Principal,
-        class: TrafficClass,
-        new_name: Option<Subject>,
-        result: Result<T, E>,
-    ) -> Result<T, E> {
-        let kind = result.as_ref().err().map(|error| error.clone().into().kind);
-        if let Some((kind, new_name)) = kind.filter(|kind| !kind.is_retriable()).zip(new_name)
-            && principal.attempt.digest.is_none()
-            && self.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION
-        {
-            let refusals = new_name.to_refused_creation(truncate_field(&principal.name));
-            let _ = self.close_request(principal, class, Some(refusals), Err(kind)).await?;
         }
         result
     }

@@ -6,6 +6,7 @@ mod classification;
 mod guards;
 mod promotion_fences;
 mod refused_appends;
+mod refused_creations;
 mod send_time;
 
 pub use self::admin_login::check_admin_login;
