@@ -19,4 +19,4 @@ So both get the retriable error, whose message says to send the request again.
 | Execute it if the last response is recent | Clients that take turns after minutes are still refused, and a short timeout is unprotected. |
 | Close idle connections when another makes a change | A node cannot tell an idle admin client from an idle producer, and any request that crosses the close fails, also one for another topic. |
 
-DescribeConfigs on the same connection just before the change avoids the refusal.
+DescribeConfigs on the same connection just before the change avoids the refusal, unless [the name was reused](bug-active-admin-refused-after-reuse.md).
