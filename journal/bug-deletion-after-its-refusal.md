@@ -17,7 +17,8 @@ Otherwise a caller that repeats at once could write to the closing connection.
   so no time for a shutdown is safe. Its calls block, and a timeout closes the connection, so only several threads can pipeline two changes.
 - **A late request behind one that was not refused.** A node sees Metadata, its response, and then DeleteTopics, whether both were sent before the name was reused or after it.
   Refusing on every connection that is older than the reuse would separate them. It would also fail the deletions of every long-lived admin client of librdkafka, which does not retry, without any fault.
-- **An append whose retry another node refused.** The shard would have to keep the refusals; not built.
+- **An append whose retry another node refused** (`late_requests_still_run --append`). This can be told apart. Sending each refusal to all peers would cover the nodes that are reachable,
+  and keeping it in the shard all of them. Neither is built.
 
 ## A late request behind an answered one
 
