@@ -184,6 +184,20 @@ def test_manage_grant_trims_a_topic(secure: Cluster, events: str) -> None:
     assert future.result(TIMEOUT_S).low_watermark == 1
 
 
+@pytest.mark.parametrize("offset", [1, confluent_kafka.OFFSET_END])
+def test_deletion_of_records_is_audited_once(secure: Cluster, events: str, offset: int) -> None:
+    user = create_user(secure, "service", f"--manage={events}")
+    client = AdminClient(secure.get_kafka_config(user))
+    for _ in range(2):
+        [future] = client.delete_records([TopicPartition(events, 0, offset)]).values()
+        assert future.result(TIMEOUT_S).low_watermark == 1
+    lines = attempt_command(secure, "audit").stdout.splitlines()
+    audit_events = [line.split()[2:] for line in lines]
+    assert [fields[1:] for fields in audit_events if fields[0] == user["user_name"]] == [
+        ["topic.delete_records", events, "before=0:1"]
+    ]
+
+
 def test_shared_fork_names_no_hidden_ancestor(secure: Cluster, events: str) -> None:
     token = create_user(secure, "agent", f"--read={events}")["token"]
     reader, plan, view = create_user(secure, "agent"), f"{events}-plan", f"view-{uuid.uuid4()}"

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use forklog_access::Permission;
+use forklog_access::{AuditedAction, Permission};
 use forklog_api::TOPIC_ID_TAG;
-use forklog_cluster::protocol::PartitionAddress;
-use forklog_cluster::{RequestError, Result, TrafficClass};
-use forklog_core::ShardId;
+use forklog_cluster::protocol::{PartitionAddress, RELEASE_0_3_VERSION};
+use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
+use forklog_core::catalog::CatalogCommand;
 use forklog_core::fork::Prefix;
+use forklog_core::{LogId, ShardId, TopicId};
 use forklog_groups::LogEpoch;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::delete_records_response::{
@@ -27,6 +28,7 @@ use forklog_kafka::protocol::messages::{
 use forklog_kafka::records::RecordPosition;
 use forklog_logs::{PartitionReader, Target};
 use futures::StreamExt;
+use futures::future::try_join_all;
 use tokio::time::Instant;
 use uuid::Uuid;
 
@@ -286,6 +288,27 @@ impl Client {
         }
     }
 
+    /// Commits one topic's new `starts` with an audit event. Its shards apply them afterwards.
+    async fn commit_audited_starts(
+        &self,
+        name: String,
+        starts: Vec<(LogId, i64)>,
+        is_relative: bool,
+    ) -> Result<()> {
+        let offsets = starts.iter().map(|(log_id, start)| format!("{}:{start}", log_id.partition));
+        let detail = format!("before={}", Vec::from_iter(offsets).join(","));
+        let action = AuditedAction::new("topic.delete_records", &name).with_detail(detail);
+        // An audited command is always guarded, and a guard refuses only a late `AdvanceStarts`. A
+        // late deletion up to absolute offsets is harmless, so it uses the other command.
+        let command = match is_relative {
+            true => CatalogCommand::AdvanceStarts { map_version: None, starts },
+            false => CatalogCommand::ExpireRecords { configs: Vec::new(), starts },
+        };
+        let command = self.access.guards.audit_command(&self.principal, action, command);
+        commit_command(&self.access.cluster, TrafficClass::Production, command).await?.result?;
+        Ok(())
+    }
+
     pub(crate) async fn delete_records(
         &mut self,
         request: DeleteRecordsRequest,
@@ -299,6 +322,8 @@ impl Client {
         let logs = self.confirm_logs(topics, Permission::Manage).await;
         let (mut name_checks, mut is_relative) = (BTreeMap::new(), false);
         let (mut starts, mut results) = (BTreeMap::<ShardId, Vec<_>>::new(), Vec::new());
+        let is_audited = self.access.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
+        let mut advanced_topics = BTreeMap::<TopicId, (String, Vec<_>)>::new();
         let entries = request.topics.iter().flat_map(|topic| {
             let expected_uuid = topic.unknown_tagged_fields.get(&TOPIC_ID_TAG);
             topic.partitions.iter().zip(std::iter::repeat(expected_uuid))
@@ -320,6 +345,12 @@ impl Client {
                 let start = self.check_new_start(&log, partition.offset)?;
                 let PartitionAddress { shard_id, source, .. } = log.address;
                 starts.entry(shard_id).or_default().push((source.log_id, start));
+                if is_audited && start > log.contents.start {
+                    let (_, topic_starts) = advanced_topics
+                        .entry(log.target.get_id())
+                        .or_insert_with(|| (log.target.get_name().into(), Vec::new()));
+                    topic_starts.push((source.log_id, start));
+                }
                 Ok(start)
             }));
         }
@@ -330,11 +361,13 @@ impl Client {
             .create_guard(&self.principal, TrafficClass::Production)
             .filter(|_| is_relative);
         // After any failure the catalog may have the new starts, which the shards then adopt.
-        let commit = if starts.is_empty() {
-            Ok(())
-        } else {
-            self.access.appender.delete_records(guard, starts).await
-        };
+        let audited_commits = advanced_topics
+            .into_values()
+            .map(|(name, starts)| self.commit_audited_starts(name, starts, is_relative));
+        let mut commit = try_join_all(audited_commits).await.map(drop);
+        if commit.is_ok() && !starts.is_empty() {
+            commit = self.access.appender.delete_records(guard, starts).await;
+        }
         let commit = self.handle_late_refusal(start_time, commit).await;
         let commit = commit.map_err(|error| RequestError::timed_out(error.message));
         let mut results = results
