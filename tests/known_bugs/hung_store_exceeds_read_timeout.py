@@ -24,8 +24,15 @@ def run_test(cluster, is_control):
     cluster.start().create_topic("shipments", 1, "local.retention.ms=1000")
     for _ in range(60):
         cluster.append_records("shipments", 0, [create_random_value(30_000)])
-    wait_until(lambda: store.list_objects("production"), 40, "a chunk is uploaded")
-    time.sleep(10)
+
+    def sum_metric(name):
+        text = "".join(cluster.send_http(i, "GET", "/metrics")[1] for i in cluster.node_ids)
+        return sum(float(line.split()[1]) for line in text.splitlines() if line.startswith(name))
+
+    wait_until(lambda: sum_metric("forklog_object_stored_bytes"), 60, "a chunk is uploaded")
+    time.sleep(5)
+    wait_until(lambda: not sum_metric("forklog_object_local_copy_bytes"), 60, "it is evicted")
+    time.sleep(5)
     # The restart empties the caches.
     for node_id in cluster.node_ids:
         cluster.stop_node(node_id, signal.SIGTERM)

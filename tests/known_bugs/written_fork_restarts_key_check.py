@@ -17,7 +17,8 @@ ZSTD_CODEC = 4
 
 
 def fill_parent(cluster, batch, batch_counts):
-    connection, deadline = cluster.open_leader("shipments"), time.monotonic() + FILL_DURATION_S
+    connection = cluster.open_leader("shipments", timeout_s=60)
+    deadline = time.monotonic() + FILL_DURATION_S
     while time.monotonic() < deadline:
         batch_counts.append(connection.produce("shipments", 0, batch, 9000)["error"] == 0)
 
