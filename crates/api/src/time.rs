@@ -50,6 +50,11 @@ pub fn parse_time(text: &str, now_ms: i64) -> Result<i64, String> {
     Ok(now_ms.saturating_sub(age.as_millis() as i64).max(0))
 }
 
+/// Whether the result of [`parse_time`] for `text` depends on `now_ms`.
+pub fn is_relative_time(text: &str) -> bool {
+    text.trim().starts_with('-')
+}
+
 impl From<i64> for Time {
     fn from(time_ms: i64) -> Self {
         Self(time_ms.to_string())

@@ -4,15 +4,9 @@ use std::sync::atomic::Ordering;
 
 use forklog_core::catalog::CatalogTime;
 
+use crate::clock::{MAX_REPORT_LAG_MS, is_within_report_lag};
 use crate::cluster::Cluster;
 use crate::view::ClusterView;
-
-/// The delay of reports makes the cluster's time lag. Within this, the node's own clock is better.
-const MAX_REPORT_LAG_MS: i64 = 50;
-
-fn is_within_report_lag(difference_ms: i64) -> bool {
-    difference_ms.abs() <= MAX_REPORT_LAG_MS
-}
 
 impl Cluster {
     /// Returns `None` if this node's clock is behind the others, far ahead, or has just jumped.

@@ -49,6 +49,7 @@ pub fn handle_disconnection(cluster: &Cluster, peer: NodeId) {
 /// Returns when the next view is due, such as when a node would count as absent.
 fn publish_view(cluster: &Cluster) -> Instant {
     let (now, own_time_ms) = (Instant::now(), cluster.environment.get_wall_time_ms());
+    let time_since_boot = cluster.environment.get_time_since_boot();
     let mut reports = cluster.gossip.reports.lock();
     let (mut live_nodes, mut absent_nodes, mut clock_offsets_ms) =
         <(BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>)>::default();
@@ -68,7 +69,7 @@ fn publish_view(cluster: &Cluster) -> Instant {
     }
     let (previous, is_member) = (cluster.gossip.get_view(), !cluster.config.is_replay_node());
     let has_peers = !is_member || !is_only_node(&cluster.config, &cluster.map.load().topology);
-    let clock = previous.clock.update(own_time_ms, peer_times_ms, has_peers);
+    let clock = previous.clock.update(own_time_ms, time_since_boot, peer_times_ms, has_peers);
     let is_known =
         |node_id| node_id == cluster.config.node_id || cluster.peers.has_address(node_id);
     let mut view = ClusterView::new(Some(&previous), live_nodes, clock, is_known);

@@ -188,7 +188,7 @@ pub(crate) async fn advance_lease_clock(
         let elapsed_ms =
             std::mem::replace(&mut last_tick, Instant::now()).elapsed().as_millis() as u64;
         if std::mem::replace(&mut was_counting, is_counting) && is_counting {
-            let time_ms = replica.cluster.gossip.get_view().clock.get_time_ms();
+            let time_ms = replica.cluster.get_current_time_ms();
             let command = match has_reports {
                 true => CatalogCommand::AdvanceClock { elapsed_ms, reported_ms, time_ms },
                 false => CatalogCommand::Tick { elapsed_ms, time_ms },

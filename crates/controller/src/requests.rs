@@ -54,7 +54,7 @@ fn check_no_pins_omitted(mut pins: impl Iterator) -> Result<()> {
 impl Controller {
     pub(crate) async fn handle_request(&self, request: ControllerRequest) -> Bytes {
         let replica = &self.replica;
-        let now_ms = replica.cluster.gossip.get_view().clock.get_time_ms();
+        let now_ms = replica.cluster.get_current_time_ms();
         match request {
             ControllerRequest::Commit(request) => {
                 respond(request, |Commit { command, is_fork_work }| {

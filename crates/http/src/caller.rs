@@ -146,8 +146,4 @@ impl Caller {
             self.class = TrafficClass::Production;
         }
     }
-
-    pub fn get_wall_time_ms(&self) -> i64 {
-        self.server.environment.get_wall_time_ms()
-    }
 }

@@ -216,10 +216,16 @@ impl PartitionReader<'_> {
             return Ok(self);
         }
         let mut source = LogSource::clone(&self.address.source);
-        let get_inherited_offsets = |access: ShardAccess, log: &PartitionAddress| {
-            Ok(access.shard.get_log(log.source.log_id).map(|tail| tail.get_inherited_offsets()))
+        let inspect_replica = |ShardAccess { shard, .. }: ShardAccess, log: &PartitionAddress| {
+            let offsets = shard.get_log(log.source.log_id).map(|tail| tail.get_inherited_offsets());
+            Ok((offsets, shard.lacks_merged_records(&log.source)))
         };
-        match self.logs.query_shard(&self.address, get_inherited_offsets).await? {
+        let (offsets, may_lag) = self.logs.query_shard(&self.address, inspect_replica).await?;
+        if offsets.is_none() && may_lag {
+            // The search would take the topic's records after a stop for the missing ones.
+            self.logs.confirm_offsets(&self.address).await?;
+        }
+        match offsets {
             Some(offsets) => source.prefix.resolve_to(offsets),
             None => source.prefix = self.resolve_prefix(source.prefix).await?,
         }

@@ -259,7 +259,7 @@ pub async fn recover_groups(
     let mut command = CatalogCommand::SkipLostEntries { seen_index, map: map.clone() };
     if let Some((group, request)) = pending.next_if(|(group, _)| group.shard_id.is_none()) {
         if map.protocol_version >= RELEASE_0_3_VERSION {
-            let time_ms = view.clock.get_time_ms();
+            let time_ms = cluster.get_current_time_ms();
             let recovery = CatalogCommand::RecoverController { seen_index, map, time_ms };
             force_controller(cluster, (group.survivor_id, controller_ids), request, &recovery)
                 .await?;

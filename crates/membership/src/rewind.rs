@@ -62,7 +62,7 @@ pub(crate) async fn rewind_catalog(
         lost_fork_ids.dedup();
         last_checked_id = last_id;
     }
-    let time_ms = cluster.gossip.get_view().clock.get_time_ms();
+    let time_ms = cluster.get_current_time_ms();
     let rewind = ShardRewind {
         shard_id,
         forced_version,

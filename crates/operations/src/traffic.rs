@@ -93,7 +93,7 @@ pub(crate) async fn sample_traffic(
     let mut previous_totals = NodeSample::default();
     loop {
         // All nodes end their intervals at the same times.
-        let now_ms = access.cluster.gossip.get_view().clock.get_time_ms();
+        let now_ms = access.cluster.get_current_time_ms();
         let time_ms = ((now_ms + SETTLING_TIME_MS) / INTERVAL_MS + 1) * INTERVAL_MS;
         sleep(Duration::from_millis(time_ms.abs_diff(now_ms))).await;
         let totals = read_totals(access, created_forks, time_ms);
@@ -119,7 +119,7 @@ async fn fetch_samples(cluster: &Cluster, node_id: NodeId, after_ms: i64) -> Vec
 
 pub(crate) async fn get_traffic(cluster: &Cluster, after_ms: i64) -> TrafficHistory {
     let view = cluster.gossip.get_view().clone();
-    let settled_ms = view.clock.get_time_ms() - SETTLING_TIME_MS;
+    let settled_ms = cluster.get_current_time_ms() - SETTLING_TIME_MS;
     let map = cluster.map.load_full();
     let node_ids = view.live_nodes.keys().copied().chain(map.replay.iter_available_ids());
     let fetches = node_ids.map(|node_id| fetch_samples(cluster, node_id, after_ms));
@@ -145,7 +145,7 @@ pub(crate) async fn get_throttle_state(
     let view = cluster.gossip.get_view().clone();
     let leaders: std::collections::BTreeSet<_> =
         shard_ids.filter_map(|shard_id| view.get_shard(shard_id).leader).collect();
-    let after_ms = view.clock.get_time_ms() - INTERVAL_MS - SETTLING_TIME_MS;
+    let after_ms = cluster.get_current_time_ms() - INTERVAL_MS - SETTLING_TIME_MS;
     let check_leader = async |node_id: NodeId| {
         let delay_us = fetch_samples(cluster, node_id, after_ms).await.last()?.counts.fork_delay_us;
         (delay_us >= THROTTLED_DELAY_US)

@@ -97,6 +97,11 @@ impl NodeHandle {
         })
     }
 
+    /// See [`forklog_cluster::Cluster::read_current_time_ms`].
+    pub async fn read_current_time_ms(&self, needs_confirmation: bool) -> Result<i64, AdminError> {
+        Ok(self.0.access.cluster.read_current_time_ms(needs_confirmation).await?)
+    }
+
     /// Waits until the principal may do `work`. Call it on the fork pool.
     pub async fn admit_fork_work(&self, principal: &Principal, work: ForkWork) {
         self.0.access.admit_fork_work(principal, work).await;

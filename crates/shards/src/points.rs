@@ -99,7 +99,7 @@ pub(crate) async fn answer_point_query(
     query: QueryPoints,
 ) -> Result<Vec<(u32, Prefix)>> {
     let QueryPoints { catalog_index, principal_key, history_ms, shards } = query;
-    let now_ms = service.cluster.gossip.get_view().clock.get_time_ms();
+    let now_ms = service.cluster.read_current_time_ms(history_ms.is_some()).await?;
     let answer_shard = |(shard_id, mut partitions): (ShardId, Vec<PartitionQuery>)| async move {
         let create_reader = |source| {
             service.open_partition(PartitionAddress {

@@ -41,7 +41,7 @@ impl RequestGuards {
     ) -> CatalogCommand {
         let event = AuditEvent {
             sequence: 0,
-            time_ms: self.cluster.gossip.get_view().clock.get_time_ms(),
+            time_ms: self.cluster.get_current_time_ms(),
             principal: truncate_field(&principal.name).into(),
             action: action.action.into(),
             resource: action.resource.into(),

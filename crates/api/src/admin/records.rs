@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Blob, NewRecord, Record, Time};
+use crate::{Blob, NewRecord, Record, Time, is_relative_time};
 
 pub const MAX_PAGE_RECORD_COUNT: u32 = 10_000;
 pub const MAX_PAGE_BYTES: u32 = 4 << 20;
@@ -31,6 +31,12 @@ pub struct RecordFilter {
     pub since: Option<Time>,
     /// Timestamps must be below it.
     pub until: Option<Time>,
+}
+
+impl RecordFilter {
+    pub fn has_relative_time(&self) -> bool {
+        self.since.iter().chain(&self.until).any(|time| is_relative_time(&time.0))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -260,9 +260,10 @@ pub(super) async fn stream_records(
     Path(PartitionPath { name, index }): Path<PartitionPath>,
     FilteredQuery(parameters, mut filter): FilteredQuery<StreamParameters>,
 ) -> ApiResult<Response> {
+    let now_ms = caller.node.read_current_time_ms(filter.has_relative_time()).await?;
     // Each page would otherwise interpret a time such as `-2h` again. An invalid one is refused later.
     for time in [&mut filter.since, &mut filter.until].into_iter().flatten() {
-        if let Ok(time_ms) = parse_time(&time.0, caller.get_wall_time_ms()) {
+        if let Ok(time_ms) = parse_time(&time.0, now_ms) {
             time.0 = time_ms.to_string();
         }
     }

@@ -262,7 +262,7 @@ impl Ownership {
         // The previous owner can have committed a claim that it has not written.
         let previous_generation = (stored_claim.map_or(0, |claim| claim.generation) + 1)
             .max(self.get_binding()?.claim.generation);
-        let time_ms = cluster.gossip.get_view().clock.get_time_ms();
+        let time_ms = cluster.read_current_time_ms(true).await?;
         let generation = PrefixClaim::get_takeover_generation(previous_generation, time_ms);
         self.advance_claim(store_id, generation).await
     }

@@ -23,7 +23,7 @@ const READ_COUNT: usize = 2;
 
 impl Ownership {
     fn get_time_ms(&self) -> i64 {
-        self.client.cluster.gossip.get_view().clock.get_time_ms()
+        self.client.cluster.get_current_time_ms()
     }
 
     /// Runs in each pass in which this node's map does not cover `stored_claim`.

@@ -16,8 +16,6 @@ use tokio::time::timeout;
 pub(super) const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 
 const MAX_LISTED_ITEMS: usize = 8;
-/// Far above the delay of a report, which counts as an error of the clock.
-const MAX_CLOCK_ERROR_MS: i64 = 2000;
 
 pub(super) type Problem = (Health, String);
 
@@ -217,7 +215,7 @@ fn explain_live_node(
         ));
     }
     let error_ms = view.get_clock_error_ms(node_id);
-    if error_ms.abs() > MAX_CLOCK_ERROR_MS {
+    if error_ms.abs() > Cluster::MAX_CLOCK_ERROR_MS {
         add_problem(format!(
             "the clock of node {node_id} is {} s {} the cluster's; check its time synchronization",
             error_ms.abs() / 1000,

@@ -9,7 +9,7 @@ use forklog_access::{
 use forklog_api::{
     BRANCH_SEPARATOR, BRANCH_USER_PREFIX, BranchOptions, BranchSummary, CreatedBranch, Credential,
     FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP,
-    MAX_MESSAGE_BYTES, Role, Secret, format_fork_offsets, parse_time,
+    MAX_MESSAGE_BYTES, Role, Secret, format_fork_offsets, is_relative_time, parse_time,
 };
 use forklog_cluster::protocol::{FindBranch, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
@@ -126,7 +126,8 @@ async fn prepare_forks(
     parents: &[(&String, Target)],
 ) -> Result<Vec<NewFork>> {
     // A relative time means one instant for all topics.
-    let now_ms = access.cluster.gossip.get_view().clock.get_time_ms();
+    let is_relative = options.timestamp.as_ref().is_some_and(|time| is_relative_time(&time.0));
+    let now_ms = access.cluster.read_current_time_ms(is_relative).await?;
     let timestamp = options.timestamp.as_ref().map(|time| parse_time(&time.0, now_ms)).transpose();
     let timestamp = timestamp
         .map_err(|error| RequestError::invalid_config(format!("{FORK_TIMESTAMP}: {error}")))?;

@@ -196,7 +196,8 @@ pub(crate) async fn prepare_fork(
     configs: &BTreeMap<String, String>,
 ) -> Result<NewFork> {
     let parent_partition_count = parent.get_placement().partition_count;
-    let options = ForkOptions::parse(&access.cluster, principal, configs, parent_partition_count)?;
+    let options =
+        ForkOptions::parse(&access.cluster, principal, configs, parent_partition_count).await?;
     check_backlogs(access, principal, parent, &options.partitions)?;
     let default_point = match options.mode {
         ForkMode::Severed => options.timestamp.map_or(PointRequest::End, PointRequest::Timestamp),

@@ -6,7 +6,8 @@ use forklog_access::Principal;
 use forklog_api::{
     FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MIN_CREATED_AT_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT,
     FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP, ForkMode, NodeConfig,
-    PRODUCER_IDEMPOTENCE_REQUIRED, parse_fork_offsets, parse_partitions, parse_time,
+    PRODUCER_IDEMPOTENCE_REQUIRED, is_relative_time, parse_fork_offsets, parse_partitions,
+    parse_time,
 };
 use forklog_cluster::protocol::RELEASE_0_3_VERSION;
 use forklog_cluster::{Cluster, RequestError, Result};
@@ -84,13 +85,15 @@ impl ForkOptions {
         Ok(())
     }
 
-    pub fn parse(
+    pub async fn parse(
         cluster: &Cluster,
         principal: &Principal,
         configs: &BTreeMap<String, String>,
         partition_count: u32,
     ) -> Result<Self> {
-        let (node_config, now_ms) =
+        let is_relative = configs.get(FORK_TIMESTAMP).is_some_and(|text| is_relative_time(text));
+        let now_ms = cluster.read_current_time_ms(is_relative).await?;
+        let (node_config, min_time_ms) =
             (&cluster.config, cluster.gossip.get_view().clock.get_time_ms());
         let mut options = Self {
             mode: ForkMode::Severed,
@@ -121,7 +124,7 @@ impl ForkOptions {
         let stored = [
             (FORK_PROMOTE_ENABLE, options.accepts_promotions.then(|| true.to_string())),
             (FORK_TIMESTAMP, options.timestamp.map(|timestamp| timestamp.to_string())),
-            (FORK_MIN_CREATED_AT_MS, stores_min_time.then(|| now_ms.to_string())),
+            (FORK_MIN_CREATED_AT_MS, stores_min_time.then(|| min_time_ms.to_string())),
             (FORK_HISTORY_MS, options.history_ms.map(|history_ms| history_ms.to_string())),
             (
                 FORK_PARTITIONS,

@@ -279,7 +279,8 @@ async fn attempt_append(
     let partition = selection?;
     let condition =
         AppendCondition { expected_offset, idempotency_key: create_key(partition, routing) };
-    let batch = build_batch(records, view.clock.get_time_ms());
+    let is_undated = records.iter().any(|record| record.timestamp_ms.is_none());
+    let batch = build_batch(records, access.cluster.read_current_time_ms(is_undated).await?);
     let destination = (target, partition);
     let mut admission = access.directory.check_append_limits(target, &batch);
     if admission.is_ok() && request.partition.is_none() {

@@ -54,7 +54,8 @@ pub(crate) async fn read_records(
 ) -> Result<RecordPage> {
     let ReadRequest { name, partition, offset, end_offset, filter, limits, .. } = request;
     check_limits(&limits)?;
-    let filter = Filter::parse(filter, access.cluster.gossip.get_view().clock.get_time_ms())?;
+    let now_ms = access.cluster.read_current_time_ms(filter.has_relative_time()).await?;
+    let filter = Filter::parse(filter, now_ms)?;
     let target = &access.names.resolve_request_target(principal, &name, Permission::Use).await?;
     if request.expected_id.is_some_and(|id| id != target.get_id()) {
         return Err(ReadError::Dropped.into());

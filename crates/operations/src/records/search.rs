@@ -154,7 +154,7 @@ pub(crate) async fn search_records(
         Some(text) => Cursor::parse(text, target)?,
         None => Cursor {
             target_id: target.get_id(),
-            now_ms: access.cluster.gossip.get_view().clock.get_time_ms(),
+            now_ms: access.cluster.read_current_time_ms(request.filter.has_relative_time()).await?,
             partition: 0,
             offsets: None,
         },

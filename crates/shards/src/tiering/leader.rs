@@ -57,7 +57,7 @@ impl ShardLeader {
             (shard.get_objects().get_fence(), shard.get_objects().count_manifests())
         };
         let (fence, manifest_count) = tiering.query_shard(*shard_id, inspect).await?;
-        let time_ms = tiering.cluster.gossip.get_view().clock.get_time_ms();
+        let time_ms = tiering.cluster.get_current_time_ms();
         let interval_ms = get_sweep_interval_ms(&tiering.cluster.config, manifest_count);
         if fence.epoch > 0 && time_ms.abs_diff(fence.time_ms) < interval_ms {
             return Ok(fence.epoch);

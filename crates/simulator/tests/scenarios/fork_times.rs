@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use forklog_api::ForkMode;
+use forklog_api::{AdminError, AdminErrorKind, FORK_PARENT, FORK_TIMESTAMP, ForkMode};
 use forklog_client::{BatchBuilder, Client, Compression, ForkOptions, OffsetQuery, TopicPartition};
+use forklog_simulator::Node;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::scenario::*;
@@ -236,4 +238,102 @@ fn equal_parents_have_equal_children_however_they_were_cut() {
         }
         Ok(())
     });
+}
+
+async fn execute_on_node(node: &Node, request: Value) -> Result<Value> {
+    Ok(json!(node.execute_admin(serde_json::from_value(request)?).await?))
+}
+
+/// Checks the present of each request that depends on it, on `node` and on the topic `topic`.
+async fn check_current_time(scenario: &Scenario, node: &Node, topic: &str) -> Result<()> {
+    let read_clock = || scenario.client.get_environment().get_wall_time_ms();
+    let (start_ms, append) =
+        (read_clock(), json!({"name": topic, "records": [{"value": "v"}], "expected_offset": 0}));
+    execute_on_node(node, json!({"append_records": append})).await?;
+    let record =
+        scenario.client.list_offset(&get_partition(topic), OffsetQuery::Timestamp(0)).await?;
+    // A node whose own clock is wrong lags by the delay of a report.
+    let expected_ms = start_ms - 50..=read_clock();
+    assert!(expected_ms.contains(&record.timestamp), "{record:?} is not in {expected_ms:?}");
+
+    sleep(Duration::from_millis(300)).await;
+    let connection = scenario.connect(node).await?;
+    for (time, count) in [("-200ms", 1), ("-1m", 0)] {
+        let limits = json!({"record_count": 9, "byte_count": 999});
+        let search =
+            json!({"name": topic, "filter": {"headers": [], "until": time}, "limits": limits});
+        let page = execute_on_node(node, json!({"search_records": search})).await?;
+        assert_eq!(
+            page["search_records"]["records"].as_array().map(Vec::len),
+            Some(count),
+            "{page}"
+        );
+
+        let (name, configs) =
+            (format!("{topic}{time}"), [(FORK_PARENT, topic), (FORK_TIMESTAMP, time)]);
+        let configs = configs.map(|(name, value)| (name.into(), value.into()));
+        connection.create_topic(&name, -1, &configs).await?;
+        let end = scenario.client.list_offset(&get_partition(&name), OffsetQuery::Latest).await?;
+        assert_eq!(end.offset, count as i64, "{name}");
+    }
+    Ok(())
+}
+
+async fn create_topic_of_node(scenario: &Scenario, node: &Node) -> Result<String> {
+    let name = format!("orders-{}", node.get_id());
+    scenario.client.create_topic(&name, 1, &[]).await?;
+    Ok(name)
+}
+
+#[test]
+fn pause_moves_no_relative_time_or_default_timestamp() {
+    run_scenario(async |scenario| {
+        for (node, pause_ms) in scenario.cluster.nodes.iter().zip([2500, 4000, 20_000]) {
+            let topic = create_topic_of_node(scenario, node).await?;
+            sleep(Duration::from_secs(10)).await;
+            node.host.set_paused(true);
+            sleep(Duration::from_millis(pause_ms)).await;
+            node.host.set_paused(false);
+            sleep(Duration::from_secs(2)).await;
+            check_current_time(scenario, node, &topic).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn wrong_clock_of_one_of_two_live_nodes_moves_no_relative_time_or_default_timestamp() {
+    for offset_ms in [-60 * MINUTE_MS, 60 * MINUTE_MS] {
+        run_scenario(async |scenario| {
+            let nodes = &scenario.cluster.nodes;
+            nodes[2].host.kill_process();
+            nodes[1].host.set_clock_offset_ms(offset_ms);
+            sleep(Duration::from_secs(15)).await;
+            for node in &nodes[..2] {
+                let topic = create_topic_of_node(scenario, node).await?;
+                check_current_time(scenario, node, &topic).await?;
+            }
+
+            // After a restart, nothing shows which of the two clocks is wrong.
+            nodes[0].host.kill_process();
+            nodes[0].start_server()?;
+            sleep(Duration::from_secs(15)).await;
+            let append = |record| {
+                let request = json!({"append_records": {"name": TOPIC, "records": [record], "expected_offset": 0}});
+                execute_on_node(&nodes[0], request)
+            };
+            let error = append(json!({"value": "v"})).await.unwrap_err();
+            assert_eq!(
+                error.downcast_ref().map(|error: &AdminError| error.kind),
+                Some(AdminErrorKind::Unavailable)
+            );
+            assert!(error.to_string().contains("does not know the current time"), "{error}");
+            append(json!({"value": "v", "timestamp_ms": 1})).await?;
+
+            scenario.client.create_topic("invoices", 1, &[]).await?;
+            nodes[2].start_server()?;
+            sleep(Duration::from_secs(5)).await;
+            check_current_time(scenario, &nodes[0], "invoices").await
+        });
+    }
 }

@@ -18,6 +18,12 @@ impl Shard {
         log.map_or(0, |log| log.end_offset - log.base_offset) >= merge.record_count
     }
 
+    /// Whether a continuous ancestor has fewer own records here than at the creation of `source`.
+    pub fn lacks_merged_records(&self, source: &LogSource) -> bool {
+        let partition = source.log_id.partition;
+        !source.prefix.merges.iter().all(|merge| self.has_all_records(merge, partition))
+    }
+
     /// What `prefix` reads in `offsets`, in the partition of the topic's log `root_log_id`. The shard
     /// must have applied all that it had committed when the prefix was taken.
     pub(crate) fn list_exact_extents(

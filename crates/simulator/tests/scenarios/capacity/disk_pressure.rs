@@ -7,6 +7,8 @@ use anyhow::{Context, Result, ensure};
 use forklog_api::{
     AdminErrorKind, AdminRequest, FORK_PROMOTE_ENABLE, Health, PageLimits, ReadRequest,
 };
+use forklog_client::protocol::messages::FetchRequest;
+use forklog_client::protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use forklog_client::{
     BatchBuilder, Compression, FetchOptions, ForkOptions, OffsetQuery, ResponseError,
 };
@@ -130,6 +132,65 @@ fn continuous_forks_stop_before_production_lacks_space_and_keep_their_records() 
         for (name, is_stopped) in [("late-child", true), ("new", false)] {
             assert_eq!(describe_fork(scenario, name).await?["summary"]["is_stopped"], is_stopped);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn lagging_replica_does_not_resolve_a_timestamp_in_records_that_follow_a_stop() {
+    run_with_disk_limit(async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.set_topic_config("retention.ms", 5000).await?;
+        scenario.create_continuous_fork(FORK, TOPIC).await?;
+        let reader = scenario.connect(scenario.get_roles().await?.0).await?;
+        run_under_load(scenario, 80, async |_| {
+            let options = FetchOptions { partition_max_bytes: 1, ..FetchOptions::default() };
+            Ok(reader.fetch(&get_partition(FORK), 0, options).await.map(drop)?)
+        })
+        .await?;
+        let stop_offset = read_stopped_fork(scenario, FORK).await?.len() as i64;
+        // This resets the pin budget.
+        scenario.restart_cluster().await?;
+        scenario.append_records(FORK, 0..1).await?;
+
+        let (leader, mut followers) = scenario.get_roles().await?;
+        let controller_id = leader.get_cluster_status().await?.controller_leader;
+        followers.sort_by_key(|node| Some(node.get_id()) == controller_id);
+        let [lagging, other] = followers;
+        cluster.get_network().block_link(&leader.host, &lagging.host);
+        scenario.append_records(FORK, 1..10).await?;
+        // Only the topic's records after the stop have this timestamp or a later one.
+        let options = ForkOptions { timestamp: Some(stop_offset + 2), ..ForkOptions::new(FORK) };
+        scenario.connect(leader).await?.create_topic("child", -1, &options.to_configs()).await?;
+        sleep(Duration::from_secs(3)).await;
+
+        // A fetch session keeps the fork point that its node has resolved.
+        let session = scenario.connect(lagging).await?;
+        let partition = FetchPartition::default().with_partition_max_bytes(1);
+        let topic = FetchTopic::default().with_topic(create_topic_name("child"));
+        let request =
+            FetchRequest::default().with_topics(vec![topic.with_partitions(vec![partition])]);
+        let response = session.send(&request.clone().with_session_epoch(0)).await?;
+        assert_eq!(
+            response.responses[0].partitions[0].error_code,
+            ResponseError::NotLeaderOrFollower.code()
+        );
+
+        cluster.get_network().heal_links(0.0);
+        cluster.wait_until_healthy().await?;
+        other.host.kill_process();
+        scenario.append_records(TOPIC, 0..1).await?;
+        leader.host.kill_process();
+        other.start_server()?;
+        let (request, epoch) = (request.with_session_id(response.session_id), Cell::new(0));
+        let end_offset = wait_until(TIMEOUT, async || {
+            epoch.update(|epoch| epoch + 1);
+            let response = session.send(&request.clone().with_session_epoch(epoch.get())).await?;
+            let partition = &response.responses.first().context("no topic")?.partitions[0];
+            ensure!(partition.error_code == 0, "error_code is {}", partition.error_code);
+            Ok(partition.high_watermark)
+        });
+        assert_eq!(end_offset.await?, stop_offset + 10);
         Ok(())
     });
 }
