@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -497,6 +498,27 @@ def test_replay_of_buffered_records_notices_a_drop(
     records = fork.replay_records()
     next(records)
     fork.drop()
-    time.sleep(5)
     with pytest.raises(forklog.NotFoundError):
-        next(records)
+        for _ in records:
+            time.sleep(0.2)
+
+
+def test_replay_does_not_wait_for_a_renewal(
+    service: forklog.Client, api: HttpClient, topic: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    api.append_values(topic, ["buffered"] * 10)
+    handle = service.get_topic(topic)
+    records = handle.replay_records()
+    next(records)
+    has_started, is_released, has_returned = (threading.Event() for _ in range(3))
+
+    def block_request(*_: object, **__: object) -> None:
+        has_started.set()
+        is_released.wait(30)
+        has_returned.set()
+
+    monkeypatch.setattr(handle, "_read_page", block_request)
+    time.sleep(1.1)
+    assert len(list(records)) == 9
+    assert has_started.wait(30) and not has_returned.is_set()
+    is_released.set()

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import operator
+import threading
 import time
 from collections.abc import Callable, Generator
 from typing import Any
@@ -126,15 +127,29 @@ def renew_during_iteration(
     """Yields `records`, and calls `renew_lease` with a record's partition about once a second.
 
     No other request renews a fork's lease while records come from a page or a full prefetch queue.
+    The call runs on another thread, so that a failed node delays no record. Its error, unless that
+    is an outage, is raised before a later record.
     """
+    errors: list[ForklogError] = []
+
+    def run_renewal(index: int) -> None:
+        try:
+            renew_lease(index)
+        except UnavailableError:
+            pass
+        except ForklogError as error:
+            errors.append(error)
+
     with contextlib.closing(records):
-        renewal_time = time.monotonic()
+        renewal_time, thread = time.monotonic(), None
         for record in records:
-            if time.monotonic() - renewal_time >= _RENEWAL_INTERVAL_S:
-                # The record has arrived, so an outage does not end the iteration here.
-                with contextlib.suppress(UnavailableError):
-                    renew_lease(record.partition)
+            is_due = time.monotonic() - renewal_time >= _RENEWAL_INTERVAL_S
+            if is_due and not (thread and thread.is_alive()):
                 renewal_time = time.monotonic()
+                thread = threading.Thread(target=run_renewal, args=(record.partition,), daemon=True)
+                thread.start()
+            if errors:
+                raise errors[0]
             yield record
 
 
