@@ -11,6 +11,7 @@ use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::catalog::ClusterMap;
 use forklog_core::{TopicId, decode, encode};
 use forklog_kafka::partitioner::{select_crc32_partition, select_partition};
+use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -96,6 +97,7 @@ async fn fill_page(
 ) -> Result<SearchPage> {
     let (deadline, mut page, mut width) =
         (Instant::now() + MAX_SCAN_TIME, SearchPage::default(), 1);
+    let first_position = pending.front().copied();
     while !pending.is_empty() && page.scanned_bytes < MAX_SCAN_BYTES && Instant::now() < deadline {
         let share = PageLimits { byte_count: limits.byte_count.div_ceil(width as u32), ..limits };
         let max_scan_bytes = (MAX_SCAN_BYTES - page.scanned_bytes).div_ceil(width as u64);
@@ -116,6 +118,12 @@ async fn fill_page(
         page.scanned_bytes += results.iter().flatten().map(|part| part.scanned_bytes).sum::<u64>();
         width = (width * 4).min(MAX_CONCURRENT_PARTITIONS);
         for result in results {
+            // A retry would spend the quota on the same records again.
+            if result.as_ref().is_err_and(|error| error.is(ResponseError::ThrottlingQuotaExceeded))
+                && pending.front() != first_position.as_ref()
+            {
+                return Ok(page);
+            }
             let (part, (_, offset, end_offset)) = (result?, &mut pending[0]);
             for record in part.records {
                 let size = record.get_size().try_into().unwrap_or(u32::MAX);

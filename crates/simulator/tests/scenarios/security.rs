@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use forklog_api::{AdminErrorKind, AdminRequest};
 use forklog_client::protocol::messages::DescribeClusterRequest;
-use forklog_client::{FetchOptions, ForkOptions, ResponseError};
+use forklog_client::{FetchOptions, ForkOptions, ResponseError, TopicPartition};
 use forklog_simulator::{ClusterSettings, wait_until};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -634,6 +634,29 @@ fn isolated_node_gives_no_final_answer_about_a_user_that_it_may_have_missed() {
         {
             let error = scenario.connect(node).await?.execute_admin(&request).await.unwrap_err();
             assert_eq!(get_error_kind(&error.into()), Some(AdminErrorKind::Unavailable));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn search_keeps_its_progress_when_the_replay_quota_is_used_up() {
+    run_scenario(async |scenario| {
+        scenario.client.create_topic("wide", 2, &[]).await?;
+        for partition in [0; 15].into_iter().chain([1]) {
+            let batch = scenario.prepare_batch(0..4000).await?;
+            scenario.append_batch(&TopicPartition::new("wide", partition), &batch).await?;
+        }
+        let quotas = json!({"replay_mb_per_second": 1});
+        let settings = json!({"role": "agent", "grants": {"read": ["wide"]}, "quotas": quotas});
+        let agent = scenario.create_user("planner", settings).await?;
+        let limits = json!({"record_count": 100, "byte_count": 1 << 20});
+        let filter = json!({"headers": [["carrier", null]]});
+        let mut search = json!({"name": "wide", "filter": filter, "limits": limits});
+        for expected_count in [1, 0] {
+            let page = agent.execute_json(json!({"search_records": search})).await?;
+            assert_eq!(page["remaining_partition_count"], expected_count, "{page}");
+            search["cursor"] = page["next_cursor"].clone();
         }
         Ok(())
     });
