@@ -1,5 +1,6 @@
 """The `forklog` package with TLS and credentials: branches, promotion and failover."""
 
+import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -88,6 +89,34 @@ def test_refused_promotion_names_its_conflicts(admin: forklog.Client, topic: for
             fork.promote_records()
         assert failure.value.report.partitions[0].conflicts == [forklog.Conflict(b"\xff", 1, 1)]
         assert fork.promote_records(check="none").status == "promoted"
+
+
+def test_branch_of_a_fork_copies_the_offsets_of_the_agents_own_group(
+    agent: forklog.Client, topic: forklog.Topic
+) -> None:
+    with agent.fork(topic.name) as fork:
+        with contextlib.closing(Consumer({**agent.kafka_config, "group.id": "router"})) as consumer:
+            consumer.commit(offsets=[TopicPartition(fork.name, 0, 1)], asynchronous=False)
+        with (
+            agent.branch([fork.name], copy_groups=["router"]) as branch,
+            contextlib.closing(Consumer({**branch.kafka_config, "group.id": "router"})) as consumer,
+        ):
+            assert consumer.committed([TopicPartition(fork.name, 0)], TIMEOUT_S)[0].offset == 1
+
+
+def test_dropped_users_are_not_listed_or_counted_as_shares(
+    cluster: Cluster, admin: forklog.Client, topic: forklog.Topic, name: str
+) -> None:
+    user_names = [f"{name}-{index}" for index in range(65)]
+    for user_name in user_names:
+        cluster.run_command("user", "create", user_name, "--role=agent")
+    with admin.fork(topic) as fork:
+        cluster.run_command("fork", "share", fork.name, "--with", ",".join(user_names[:64]))
+        cluster.run_command("user", "drop", user_names[0])
+        cluster.run_command("user", "create", user_names[0], "--role=agent")
+        description = admin._api.send_request("GET", f"/v1/forks/{fork.name}")
+        assert description["shared_with"] == user_names[1:64]
+        cluster.run_command("fork", "share", fork.name, "--with", user_names[64])
 
 
 def test_application_runs_on_a_branch(

@@ -19,7 +19,12 @@ pub(crate) fn summarize_fork(catalog: &Catalog, entry: &ForkEntry, now_ms: i64) 
         owner: fork.owner.clone(),
         mode: get_mode(fork),
         is_stopped: catalog.is_stopped(entry),
-        shared_with: fork.shared_with.iter().map(|user| user.name.clone()).collect(),
+        shared_with: fork
+            .shared_with
+            .iter()
+            .filter(|user| catalog.has_user(user))
+            .map(|user| user.name.clone())
+            .collect(),
         depth: fork.depth,
         partition_count: fork.placement.partition_count,
         inherited_partition_count: entry.inherited_partition_count,

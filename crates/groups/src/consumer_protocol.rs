@@ -30,14 +30,39 @@ pub fn parse_subscription(protocol_type: &str, protocols: &[Protocol]) -> Option
 
 /// Whether the member keeps partitions through this rebalance, which it says since version 1.
 pub fn has_owned_partitions(protocols: &[Protocol]) -> bool {
-    let count_owned_topics = |mut metadata: &[u8]| {
-        for _ in 0..read_topic_count(&mut metadata)? {
-            read_string(&mut metadata)?;
-        }
-        let user_data_length = metadata.try_get_i32().ok()?.max(0) as usize;
-        metadata.get(user_data_length..)?.try_get_i32().ok()
-    };
+    let count_owned_topics = |metadata| find_owned_topics(metadata)?.try_get_i32().ok();
     protocols.iter().any(|protocol| count_owned_topics(&protocol.metadata) > Some(0))
+}
+
+/// Whether the member joined with a partition that `assignment` lacks. It then has to revoke that
+/// partition and join again, and only that rebalance gives the partition to another member.
+pub fn has_revoked_partitions(protocols: &[Protocol], assignment: &[u8]) -> bool {
+    let assigned =
+        assignment.get(size_of::<i16>()..).and_then(parse_partitions).unwrap_or_default();
+    (protocols.iter())
+        .filter_map(|protocol| parse_partitions(find_owned_topics(&protocol.metadata)?))
+        .any(|owned| !owned.is_subset(&assigned))
+}
+
+/// Returns `metadata` from its array of owned topics.
+fn find_owned_topics(mut metadata: &[u8]) -> Option<&[u8]> {
+    for _ in 0..read_topic_count(&mut metadata)? {
+        read_string(&mut metadata)?;
+    }
+    let user_data_length = metadata.try_get_i32().ok()?.max(0) as usize;
+    metadata.get(user_data_length..)
+}
+
+/// Parses an array of topics, each with an array of partition indexes.
+fn parse_partitions(mut input: &[u8]) -> Option<BTreeSet<(&str, i32)>> {
+    let mut partitions = BTreeSet::new();
+    for _ in 0..input.try_get_i32().ok()? {
+        let name = read_string(&mut input)?;
+        for _ in 0..input.try_get_i32().ok()? {
+            partitions.insert((name, input.try_get_i32().ok()?));
+        }
+    }
+    Some(partitions)
 }
 
 /// An assignment, split into its topics.

@@ -14,6 +14,8 @@ use crate::fork::ForkDescriptor;
 /// Every node receives all users after each change of the map.
 const MAX_USER_COUNT: usize = 10_000;
 pub const MAX_SHARES_PER_FORK: usize = 64;
+/// From this protocol version, a change of a fork's shares removes those of dropped users.
+const SHARE_REMOVAL_VERSION: u32 = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct User {
@@ -129,6 +131,11 @@ impl Catalog {
         Ok(id)
     }
 
+    /// It is false if the user was dropped, even if its name is reused.
+    pub fn has_user(&self, reference: &UserReference) -> bool {
+        self.map.users.get(&reference.name).is_some_and(|user| user.id == reference.id)
+    }
+
     pub(super) fn share_fork(
         &mut self,
         fork_id: TopicId,
@@ -137,6 +144,9 @@ impl Catalog {
     ) -> CatalogResult {
         let mut descriptor =
             self.forks.get(&fork_id).ok_or(CatalogError::NotFound)?.descriptor.as_ref().clone();
+        if self.map.protocol_version >= SHARE_REMOVAL_VERSION {
+            descriptor.shared_with.retain(|user| self.has_user(user));
+        }
         descriptor.shared_with.retain(|user| !added.contains(&user.name));
         for name in added {
             let user = self.map.users.get(name).ok_or(CatalogError::UserNotFound)?.get_reference();

@@ -7,7 +7,7 @@ use kafka_protocol::messages::JoinGroupResponse;
 use tokio::time::Instant;
 
 use super::{ClassicGroup, Member, MemberIdentity, State, WriteState};
-use crate::consumer_protocol::{Subscription, has_owned_partitions};
+use crate::consumer_protocol::{Subscription, has_owned_partitions, has_revoked_partitions};
 use crate::limits::{MAX_MEMBERS_PER_SCOPE, MAX_SCOPE_BYTES};
 use crate::{HeldReply, KafkaResult, MemberRecord, Scope};
 
@@ -66,6 +66,7 @@ impl ClassicGroup {
         let reply = member.join_slot.hold_request();
         let mut is_metadata_unchanged = false;
         let mut is_subscription_unchanged = false;
+        let mut is_revocation_pending = false;
         let previous_leader_id = self.leader_id.clone();
         if let Some(mut previous) = previous_member {
             // The new record has no mark of a withheld topic, so that needs a rebalance now.
@@ -73,6 +74,8 @@ impl ClassicGroup {
                 is_metadata_unchanged = previous.record.protocols == member.record.protocols;
                 is_subscription_unchanged = previous.subscription == member.subscription;
             }
+            is_revocation_pending = is_replacement
+                && has_revoked_partitions(&previous.record.protocols, &previous.record.assignment);
             previous.fail_held_requests(match is_replacement {
                 true => ResponseError::FencedInstanceId,
                 false => ResponseError::RebalanceInProgress,
@@ -99,6 +102,7 @@ impl ClassicGroup {
         // During `CompletingRebalance` the leader assigns partitions to the replaced member ID.
         let is_static_restart = is_replacement
             && is_subscription_unchanged
+            && !is_revocation_pending
             && self.state == State::Stable
             && self.select_protocol() == self.protocol_name;
         if is_retry {

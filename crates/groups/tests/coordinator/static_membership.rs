@@ -1,4 +1,9 @@
 use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::{
+    ConsumerProtocolAssignment, ConsumerProtocolSubscription, TopicName,
+    consumer_protocol_assignment, consumer_protocol_subscription,
+};
+use kafka_protocol::protocol::Encodable;
 use tokio::join;
 
 use crate::client::*;
@@ -52,6 +57,38 @@ async fn restart_with_another_subscription_rebalances() {
         heartbeat
     });
     assert_eq!((join, heartbeat), (Ok(()), Err(RebalanceInProgress)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_rebalances_only_if_the_old_member_had_partitions_to_revoke() {
+    for (owned_indexes, expected_generation_id) in [(vec![0], 2), (vec![0, 1], 3)] {
+        let mut member = Client::start_production().with_instance_id("first");
+        rebalance_clients(&mut [&mut member]).await;
+        let name = TopicName("orders".into());
+        let owned = consumer_protocol_subscription::TopicPartition::default()
+            .with_topic(name.clone())
+            .with_partitions(owned_indexes);
+        let subscription = ConsumerProtocolSubscription::default()
+            .with_topics(vec![name.0.clone()])
+            .with_owned_partitions(vec![owned]);
+        let mut metadata = bytes::BytesMut::from(&1i16.to_be_bytes()[..]);
+        subscription.encode(&mut metadata, 1).unwrap();
+        let mut request = member.create_join_request();
+        request.protocols[0].metadata = metadata.freeze();
+        member.joined = member.send_join(request).await;
+        let assigned = consumer_protocol_assignment::TopicPartition::default()
+            .with_topic(name)
+            .with_partitions(vec![0]);
+        let mut request = member.create_sync_request();
+        request.assignments[0].assignment = encode_payload(
+            &ConsumerProtocolAssignment::default().with_assigned_partitions(vec![assigned]),
+        );
+        member.send_sync(request).await.unwrap();
+
+        let mut restarted = member.create_peer(&["orders"]).with_instance_id("first");
+        restarted.join_group().await.unwrap();
+        assert_eq!(restarted.joined.generation_id, expected_generation_id);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -21,6 +21,7 @@ const CONCURRENT_SHARD_QUERIES: usize = 16;
 const MAX_COPIED_BYTES: usize = 1 << 20;
 
 /// Returns the offsets of `targets` in the groups that match `patterns`, in `parent` or in production.
+/// For a fork outside a branch, those of the principal's own groups take precedence.
 pub(crate) async fn copy_group_offsets(
     access: &LogAccess,
     principal: &Principal,
@@ -34,9 +35,14 @@ pub(crate) async fn copy_group_offsets(
     let topic_ids: Vec<_> = targets.iter().map(Target::get_id).collect();
     let namespace =
         parent.map(|parent| Principal::format_branch_namespace(parent.id)).unwrap_or_default();
-    let query_shard = |shard_id| {
-        let (namespace, topic_ids, patterns) =
-            (namespace.clone(), topic_ids.clone(), patterns.to_vec());
+    let (own_namespace, mut sources) =
+        (principal.get_group_namespace(), vec![(namespace.clone(), topic_ids.clone())]);
+    let fork_ids = Vec::from_iter(targets.iter().filter(|t| t.is_fork()).map(Target::get_id));
+    if parent.is_none() && own_namespace != namespace && !fork_ids.is_empty() {
+        sources.push((own_namespace, fork_ids));
+    }
+    let query_shard = |(shard_id, (namespace, topic_ids))| {
+        let patterns = patterns.to_vec();
         access.cluster.call_shard_leader(
             TrafficClass::Fork,
             shard_id,
@@ -44,7 +50,12 @@ pub(crate) async fn copy_group_offsets(
         )
     };
     let shard_ids = 0..access.cluster.map.load().topology.shards.len() as ShardId;
-    let committed: Vec<_> = futures::stream::iter(shard_ids)
+    let queries = Vec::from_iter(
+        sources
+            .into_iter()
+            .flat_map(|source| shard_ids.clone().map(move |shard_id| (shard_id, source.clone()))),
+    );
+    let committed: Vec<_> = futures::stream::iter(queries)
         .map(query_shard)
         .buffered(CONCURRENT_SHARD_QUERIES)
         .try_collect()
