@@ -7,7 +7,7 @@ Node 1 was down throughout, and every block of node 2 is equal, inodes and times
 In run A they must serve: a shard is available with two replicas after a power loss. Waiting for all three after each crash would make one dead node an outage.
 
 **Two file copies.** Run A: all nodes stop, the directories of nodes 2 and 3 are copied to new disks, and all start. Run B: after the same copies, nodes 2 and 3 take the records on the old disks, and
-then start on the copies. All three disks are equal in both runs, and none has the records, so a refusal would save nothing. It would stop run A, which has lost no data, until an operator forces a
+then start on the copies. All three disks are equal in both runs, and none has the records, so a refusal would save them only if the old disks still exist. It would stop run A, which has lost no data, until an operator forces a
 recovery, and that revokes every share and branch credential. Run B has lost synced data on two replicas, which the guarantees exclude.
 
 **What is detected.** Any peer that has seen a later position [starts a recovery](replica-recovery.md). When node 3 returns in the first case, it keeps its log, and the status names it.

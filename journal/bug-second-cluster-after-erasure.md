@@ -9,7 +9,10 @@ refuses to start until it has `seed_addresses`. The cost is one setting during t
 **`cluster init` on erased initial nodes that are cut off** still forms a cluster. No fix can prevent that: empty disks, the same settings, no message from another node and an
 operator's request are also exactly what the nodes of a new cluster see, so a refusal would refuse every formation.
 
-What can be told apart is handled. The two clusters have different UIDs, so neither accepts [anything of the other](bug-foreign-data-directory.md) when the network heals.
+That holds for nodes without seeds. One whose seed does not answer could refuse the request, which would cover the first node of a grown one-node cluster. That was not tried: a new
+cluster's seeds can name nodes that start later, as in every simulated cluster with spare nodes.
+
+The two clusters have different UIDs, so neither accepts [anything of the other](bug-foreign-data-directory.md) when the network heals.
 And `cluster init` is refused while a cluster contacts an initial node, unless that cluster is evidently another one.
 
 Three further ways were examined, and none separates the two runs. A cluster UID in the settings or in the command is also what the first formation was given. Waiting for all of `seed_addresses` would

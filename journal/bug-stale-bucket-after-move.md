@@ -12,6 +12,9 @@ Accepting only the latest claim was rejected: the node with the old bucket write
 was rejected, since one node's fault would stop all uploads. So if a majority has the old URL, the cluster goes on in the old bucket
 and reports the other nodes, and the move must be repeated from its last copy.
 
+That case equals one in which a minority has the URL of a copy by mistake, where the majority must go on, and an ordinary restart while the moved node is down. Suspending all
+uploads while any live node finds another copy of the prefix would stop the first case only while that node runs. It was not tried.
+
 **Test.** `a_node_with_the_old_url_after_a_move_changes_no_object`.
 
 **Cost.** The comparison needs protocol 5. A restarted node uploads, evicts and deletes nothing until the controller has a leader and a

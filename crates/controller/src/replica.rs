@@ -8,6 +8,7 @@ use bytes::Bytes;
 use forklog_cluster::protocol::{Committed, GetCatalogSnapshot};
 use forklog_cluster::{Cluster, RequestError, Result, list_peer_addresses, publish_map};
 use forklog_core::catalog::{Catalog, CatalogCommand};
+use forklog_core::membership::TopologyCommand;
 use forklog_core::{NodeId, encode};
 use forklog_env::Pool;
 use forklog_replication::{
@@ -165,18 +166,26 @@ impl CatalogReplica {
                 let _ = output.map(|output| sender.send(output));
             });
         }
+        let environment = self.cluster.environment.clone();
         let propose = move |replicas: &mut Replicas<CatalogMachine>| {
             let replica = replicas.get_mut(CONTROLLER_GROUP_ID)?;
             let is_expected = |term: &u64| expected_term.is_none_or(|expected| expected == *term);
-            replica.get_leader_term().filter(is_expected).ok_or(ReplicaError::NotLeader)?;
+            let term =
+                replica.get_leader_term().filter(is_expected).ok_or(ReplicaError::NotLeader)?;
             if is_new_fork && replica.get_machine().catalog.get_fork_count() >= MAX_FORK_COUNT {
                 let message = format!(
                     "the cluster has {MAX_FORK_COUNT} live forks, which is the limit; drop some"
                 );
                 return Err(RequestError::refused(message));
             }
-            check_catalog_index(&replica.get_machine().catalog, seen_index)
-                .map(|()| replica.propose(command, reply))
+            check_catalog_index(&replica.get_machine().catalog, seen_index)?;
+            if replica.get_machine().catalog.can_reuse_abandoned_ids(term) {
+                let random_value = environment.generate_random_u64();
+                let skip = TopologyCommand::SkipAbandonedIds { term, random_value };
+                replica.propose(encode(&CatalogCommand::Topology(skip)), oneshot::channel().0);
+            }
+            replica.propose(command, reply);
+            Ok(())
         };
         self.host.call(Priority::High, propose).await?;
         let committed = result.await.unwrap_or(Err(ReplicaError::OutcomeUnknown))?;

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::{InitialNode, NodeConfig};
-use forklog_cluster::protocol::{GetFormationState, GetMap};
+use forklog_cluster::protocol::{FormationState, GetFormationState, GetMap};
 use forklog_cluster::{Cluster, RequestError, Result, publish_map};
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::Topology;
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
+use crate::contacts::list_contacts;
 use crate::formation::{DISCOVERY_DURATION, list_initial_node_ids};
 use crate::membership::{Membership, list_replica_statuses};
 
@@ -24,7 +25,7 @@ pub(crate) struct DeclinedOffers {
     foreign_cluster_uid: Option<u64>,
     /// The time and the sender's address of the last offer that can be of this node's cluster.
     last_undecided: Option<(Instant, String)>,
-    /// The senders of the maps that [`adopt_contact_map`] has refused.
+    /// The senders of the maps that can be of an abandoned history.
     logged_addresses: BTreeSet<String>,
 }
 
@@ -58,8 +59,7 @@ fn has_configured_addresses(topology: &Topology, config: &NodeConfig) -> bool {
 async fn has_contradicting_member(cluster: &Cluster, topology: &Topology) -> bool {
     let initial_ids = &list_initial_node_ids(&cluster.config);
     let is_contradicting = async |node_id, address| {
-        let call = timeout(MEMBER_TIMEOUT, cluster.peers.call_address(address, GetFormationState));
-        let Ok(Ok(state)) = call.await else { return false };
+        let Some(state) = query_formation_state(cluster, address).await else { return false };
         let has_other_ids =
             !state.initial_node_ids.is_empty() && state.initial_node_ids != *initial_ids;
         state.is_cluster_known && (has_other_ids || initial_ids.contains(&node_id))
@@ -69,6 +69,26 @@ async fn has_contradicting_member(cluster: &Cluster, topology: &Topology) -> boo
         .filter(|(node_id, _)| !initial_ids.is_empty() && *node_id != cluster.config.node_id);
     let checks = members.map(|(node_id, entry)| is_contradicting(node_id, &entry.peer_address));
     join_all(Vec::from_iter(checks)).await.contains(&true)
+}
+
+async fn query_formation_state(cluster: &Cluster, address: &str) -> Option<FormationState> {
+    timeout(MEMBER_TIMEOUT, cluster.peers.call_address(address, GetFormationState)).await.ok()?.ok()
+}
+
+/// Whether the node at `address` can have joined after a backup from which a contact of this empty
+/// node is restored. That contact is still a member in `topology`, so it can supply the map instead.
+async fn can_be_later_node(cluster: &Cluster, topology: &Topology, address: &str) -> bool {
+    let contacts = list_contacts(&cluster.config);
+    if contacts.contains(address) {
+        return false;
+    }
+    let addresses = topology.iter_members().map(|(_, entry)| entry.peer_address.as_str());
+    let member_contacts = addresses.filter(|address| contacts.contains(address));
+    let probe = |address| timeout(MEMBER_TIMEOUT, cluster.peers.dialer.probe_address(address));
+    let results = join_all(Vec::from_iter(member_contacts.map(probe))).await;
+    results.iter().any(|result| !matches!(result, Ok(Ok(Some(peer))) if peer.cluster_uid == 0))
+        && (query_formation_state(cluster, address).await)
+            .is_none_or(|state| state.initial_node_ids.is_empty())
 }
 
 /// Adopts the map of the node at `address` if it lists this node, and agrees with its settings.
@@ -112,6 +132,16 @@ pub(crate) async fn consider_offer(
                 tracing::warn!(
                     "the cluster at {address} has a member with this node_id, but not all of this \
                      node's seed_addresses and initial_nodes; to rejoin it, set seed_addresses={address}"
+                );
+            }
+            return Ok(());
+        }
+        if can_be_later_node(cluster, &map.topology, address).await {
+            if declined.lock().logged_addresses.insert(address.into()) {
+                tracing::warn!(
+                    "ignoring the cluster map of the node at {address} until a node in seed_addresses \
+                     or initial_nodes answers; if the cluster was restored from a backup, erase that \
+                     node's data_dir; otherwise set seed_addresses={address}"
                 );
             }
             return Ok(());

@@ -10,13 +10,13 @@ use bytes::Bytes;
 use forklog_access::handle_direct_append;
 use forklog_admission::{ForkWork, MemoryUse};
 use forklog_cluster::protocol::{
-    AwaitMap, ChangeLostPositions, ForwardDeleteRecords, GetMap, GetReport, GetTraffic,
-    PromoteWithFencing, Relay, Report, Request, RevokeLeases, ShardRequest, encode_error, respond,
-    respond_now,
+    AwaitMap, CatalogQuery, ChangeLostPositions, ControllerRequest, ForwardDeleteRecords, GetMap,
+    GetReport, GetTraffic, PromoteWithFencing, Relay, Report, Request, RevokeLeases, ShardRequest,
+    encode_error, respond, respond_now,
 };
 use forklog_cluster::{
-    DiskReport, LedShard, LocalNode, NodeReport, RequestError, create_node_report, get_pool,
-    handle_disconnection, handle_report, wait_for_map,
+    Cluster, DiskReport, LedShard, LocalNode, NodeReport, RequestError, create_node_report,
+    get_pool, handle_disconnection, handle_report, wait_for_map,
 };
 use forklog_core::{NodeId, decode};
 use forklog_env::{Pool, Stream};
@@ -28,6 +28,34 @@ use futures::future::OptionFuture;
 
 use self::guests::serve_guest;
 use crate::services::{Services, StorageServices};
+
+/// A node that the map lacks has either just joined, or is of a history that a restore has abandoned.
+/// So it reaches no shard, changes nothing in the catalog, and gets no confirmation of its map.
+fn check_sender(cluster: &Cluster, sender: NodeId, request: &Request) -> Result<(), RequestError> {
+    let needs_membership = match request {
+        Request::Controller(request) => matches!(
+            request,
+            ControllerRequest::Commit(_)
+                | ControllerRequest::CommitGuarded(_)
+                | ControllerRequest::Query(CatalogQuery::GetMapVersion(_))
+        ),
+        Request::Shard(_)
+        | Request::Mirror(_)
+        | Request::PromoteWithFencing(_)
+        | Request::ForwardAppends(_)
+        | Request::ForwardGroupRequest(_)
+        | Request::ForwardDeleteRecords(_) => true,
+        _ => false,
+    };
+    let map = cluster.map.load();
+    if needs_membership && map.version > 0 && map.get_node_state(sender).is_none() {
+        let node_id = cluster.config.node_id;
+        return Err(RequestError::not_leader(format!(
+            "the cluster map of node {node_id} lacks node {sender}"
+        )));
+    }
+    Ok(())
+}
 
 #[async_trait]
 impl RpcHandler for Services {
@@ -50,6 +78,9 @@ impl RpcHandler for Services {
             }
             decoded => (peer, decoded),
         };
+        if let Err(error) = check_sender(cluster, peer, &decoded) {
+            return Ok(encode_error(error));
+        }
         Ok(match decoded {
             Request::Report(Report { report, wall_time_ms }) => {
                 handle_report(cluster, peer, report, wall_time_ms);

@@ -38,6 +38,8 @@ pub(super) enum Key {
     Promotion(TopicId),
     /// Since protocol version 5.
     Tombstone(TopicId),
+    /// Since protocol version 5.
+    IdSkipTerm,
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -61,6 +63,7 @@ impl Catalog {
                 Key::Stops => Some(encode(&self.stops)),
                 Key::Promotion(id) => self.get_started_promotion(*id).map(encode),
                 Key::Tombstone(id) => self.tombstones.get_entry(*id).map(encode),
+                Key::IdSkipTerm => Some(encode(&self.id_skip_term)),
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
@@ -102,6 +105,7 @@ impl Catalog {
                 Key::Stops => catalog.stops = decode(&value)?,
                 Key::Promotion(_) => catalog.insert_promotion(decode(&value)?),
                 Key::Tombstone(id) => catalog.tombstones.insert_entry(id, decode(&value)?),
+                Key::IdSkipTerm => catalog.id_skip_term = decode(&value)?,
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {
                     drop(catalog.start_offsets.insert(topic_id, decode(&value)?))

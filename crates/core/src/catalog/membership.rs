@@ -5,13 +5,22 @@ use std::sync::Arc;
 use forklog_api::{AuditEvent, NodeRole, REPLAY_PROTOCOL_VERSION, Secret};
 
 use super::{Branch, BranchEntry, Catalog, CatalogError, ClusterMap, Key};
-use crate::membership::{TopologyCommand, TopologyError};
+use crate::membership::{LINEAGE_VERSION, TERM_AND_VERSION_STEP, TopologyCommand, TopologyError};
 use crate::replay::{ReplayCommand, ReplaySet};
 
 /// Far more than the entries by which one replica can lag, each of which takes one ID at most.
 const SKIPPED_ENTRY_COUNT: u64 = 1 << 28;
+/// A restore skips up to twice this many IDs, at random, since a backup can be restored again.
+const ABANDONED_ID_COUNT: u64 = 1 << 27;
 
 impl Catalog {
+    /// Whether the leader of `term` must commit [`TopologyCommand::SkipAbandonedIds`] before any
+    /// other command. A restore and a forced recovery each add a step to the controller's term.
+    pub fn can_reuse_abandoned_ids(&self, term: u64) -> bool {
+        self.map.protocol_version >= LINEAGE_VERSION
+            && term >= self.id_skip_term + TERM_AND_VERSION_STEP
+    }
+
     pub(super) fn change_topology(&mut self, command: TopologyCommand) -> Result<(), CatalogError> {
         let is_outdated = matches!(&command,
             TopologyCommand::ApplyPlan { map_version, .. } if *map_version != self.map.version);
@@ -30,6 +39,13 @@ impl Catalog {
             TopologyCommand::RecordLeader { boot_id } => {
                 let previous_version = self.map.version;
                 self.get_map_mut().lineage.add_leader(previous_version, boot_id);
+            }
+            TopologyCommand::SkipAbandonedIds { term, random_value }
+                if self.can_reuse_abandoned_ids(term) =>
+            {
+                self.id_skip_term = term;
+                self.dirty_keys.insert(Key::IdSkipTerm);
+                self.counters.last_id += ABANDONED_ID_COUNT + random_value % ABANDONED_ID_COUNT;
             }
             _ => {}
         }

@@ -96,6 +96,8 @@ pub struct Catalog {
     expirations: BTreeSet<(u64, TopicId)>,
     /// By bucket of names: the root and the epoch base of the last topic or fork dropped there.
     epoch_floors: BTreeMap<u32, (TopicId, u32)>,
+    /// The controller's term when it last skipped the IDs of an abandoned history, or 0.
+    id_skip_term: u64,
     /// The names of the topics that were deleted last, each with the index of its deletion. Their
     /// clients may still be running.
     reserved_names: BTreeMap<String, u64>,
@@ -312,13 +314,18 @@ impl Catalog {
     /// Returns an epoch base that keeps the leader epochs of `name` rising. With another root its
     /// partitions are on other shards, whose terms may be lower.
     fn get_epoch_base(&self, name: &str, root_id: TopicId, highest_term: u32) -> u32 {
-        self.epoch_floors.get(&get_epoch_bucket(name)).map_or(0, |&(previous_root_id, base)| {
-            base.saturating_add(if previous_root_id == root_id {
-                1
-            } else {
-                highest_term.saturating_add(1)
-            })
-        })
+        // An abandoned history can have used any name.
+        let min_base = u32::from(self.id_skip_term > 0);
+        self.epoch_floors.get(&get_epoch_bucket(name)).map_or(
+            min_base,
+            |&(previous_root_id, base)| {
+                base.saturating_add(if previous_root_id == root_id {
+                    1
+                } else {
+                    highest_term.saturating_add(1)
+                })
+            },
+        )
     }
 
     fn raise_epoch_floor(&mut self, name: &str, root_id: TopicId, epoch_base: u32) {

@@ -36,6 +36,9 @@ pub enum TopologyCommand {
     ApplyPlan { map_version: u64, plan: Plan },
     /// Adds the controller's leader to the map's lineage. Since protocol version 5.
     RecordLeader { boot_id: u64 },
+    /// Skips the log IDs that an abandoned history can have used, if the controller's `term` shows
+    /// one. Since protocol version 5.
+    SkipAbandonedIds { term: u64, random_value: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,7 +161,7 @@ impl Topology {
                 }
             }
             TopologyCommand::ApplyPlan { plan, .. } => self.apply_plan(plan),
-            TopologyCommand::RecordLeader { .. } => {}
+            TopologyCommand::RecordLeader { .. } | TopologyCommand::SkipAbandonedIds { .. } => {}
         }
         self.finish_removals();
         Ok(())

@@ -42,6 +42,7 @@ struct Bound {
     term: u64,
     last: LogPosition,
     commit_index: u64,
+    is_recovering: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -108,7 +109,7 @@ impl Recovery {
         }
     }
 
-    fn is_sole_voter(&self) -> bool {
+    pub fn is_sole_voter(&self) -> bool {
         self.configurations.iter().all(|c| c.has_quorum(|voter| voter == self.node_id))
     }
 
@@ -159,13 +160,14 @@ impl Recovery {
 
     /// `report` answers a query with the current nonce.
     pub fn add_report(&mut self, from: NodeId, report: RecoveryReport, new_nonce: u64) {
-        let RecoveryReport { term, last, commit_index, .. } = report;
+        let RecoveryReport { term, last, commit_index, is_recovering, .. } = report;
         if let Some(last) = report.barrier.filter(|_| !self.is_bounded()) {
-            self.bounds = [(from, Bound { term, last, commit_index: last.index })].into();
+            self.bounds =
+                [(from, Bound { term, last, commit_index: last.index, is_recovering })].into();
             self.evidence = Evidence::Barrier;
         }
         self.has_seen_entries |= last.index > 0 || commit_index > 0;
-        if report.is_recovering {
+        if is_recovering {
             self.intact_members.remove(&from);
             self.recovering_members.insert(from);
         } else {
@@ -183,7 +185,7 @@ impl Recovery {
             }
         }
         if self.evidence == Evidence::Incomplete && self.nonce == nonce {
-            self.bounds.entry(from).or_insert(Bound { term, last, commit_index });
+            self.bounds.entry(from).or_insert(Bound { term, last, commit_index, is_recovering });
         }
         self.check_completeness();
         // Any answer to the nonce is a valid bound. Keeping each member's lowest position fixes the
@@ -239,6 +241,13 @@ impl Recovery {
 
     pub fn get_highest_term(&self) -> u64 {
         self.bounds.values().map(|bound| bound.term).max().unwrap_or(0)
+    }
+
+    /// Whether all replicas can be old copies, so that none knows the terms that clients have seen.
+    pub fn can_be_group_restore(&self) -> bool {
+        self.cause == RecoveryCause::SuspectDisk
+            && self.is_group_formed()
+            && self.bounds.values().all(|bound| bound.is_recovering)
     }
 
     /// Whether a log that ends at `last` has all that this replica can have acknowledged.

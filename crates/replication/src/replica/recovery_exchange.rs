@@ -1,11 +1,12 @@
 //! Sends and answers the queries of [`Recovery`].
 
+use forklog_core::membership::TERM_AND_VERSION_STEP;
 use raft::eraftpb::Entry;
 
 use super::log::LogPosition;
 use super::recovery::{Recovery, RecoveryCause, RecoveryReport};
 use super::{Context, Replica};
-use crate::{NodeId, StateMachine};
+use crate::{Channel, NodeId, StateMachine};
 
 /// Election timeouts without an answer after which a member counts as down.
 const ANSWER_TIMEOUTS: u32 = 2;
@@ -114,7 +115,14 @@ impl<M: StateMachine> Replica<M> {
         let was_bounded = recovery.is_bounded();
         update(recovery);
         self.is_poll_required = true;
-        let term = recovery.get_highest_term();
+        let mut term = recovery.get_highest_term();
+        // A shard's sole voter is the leader that its clients know. It can also be the first node of
+        // a grown cluster, whose views would then ignore the lower terms of the real leaders.
+        let is_only_shard_leader =
+            recovery.is_sole_voter() && context.outbox.channel == Channel::ShardRaft;
+        if recovery.can_be_group_restore() && !is_only_shard_leader {
+            term = term.max(self.raft.raft.term) + TERM_AND_VERSION_STEP;
+        }
         if !was_bounded && recovery.is_bounded() && term >= self.raft.raft.term {
             // It may have voted in that term. A vote for itself prevents a second one.
             self.raft.raft.become_follower(term, raft::INVALID_ID);

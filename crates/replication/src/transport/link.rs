@@ -74,7 +74,7 @@ struct OutboundLink {
 /// Collects messages by peer until the host flushes them.
 pub(crate) struct Outbox {
     dialer: Dialer,
-    channel: Channel,
+    pub channel: Channel,
     pool: Pool,
     events: mpsc::Sender<LinkEvent>,
     addresses: BTreeMap<NodeId, String>,

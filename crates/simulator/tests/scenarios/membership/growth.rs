@@ -343,6 +343,59 @@ fn node_that_joined_after_the_backup_changes_nothing_in_the_restored_cluster() {
     });
 }
 
+/// Copies nodes 1 to 3, adds node 4 and 50 topics, and then stops all and restores the copies.
+async fn abandon_later_node(scenario: &Scenario) -> Result<()> {
+    let (cluster, mut images) = (&scenario.cluster, Vec::new());
+    scenario.append_records(TOPIC, 0..10).await?;
+    cluster.nodes.iter().for_each(|node| node.host.kill_process());
+    for node in &cluster.nodes[..3] {
+        images.push(node.host.get_disk().copy_files().await);
+    }
+    cluster.start_servers()?;
+    scenario.join_spare_nodes().await?;
+    for index in 0..50 {
+        scenario.client.create_topic(&format!("abandoned-{index}"), 1, &[]).await?;
+    }
+    sleep(Duration::from_secs(2)).await;
+    cluster.nodes.iter().for_each(|node| node.host.kill_process());
+    cluster.nodes.iter().zip(&images).for_each(|(node, image)| node.host.restore_disk(image));
+    Ok(())
+}
+
+#[test]
+fn restored_cluster_answers_no_request_of_a_later_node() {
+    run_scenario_with(&create_settings(3, 1, 1), async |scenario| {
+        abandon_later_node(scenario).await?;
+        scenario.cluster.nodes.iter().try_for_each(Node::start_server)?;
+        for _ in 0..40 {
+            sleep(Duration::from_millis(500)).await;
+            let request = AdminRequest::ListTopics { after_name: None, limit: 100 };
+            let result = scenario.cluster.get_node(4).execute_admin(request).await;
+            assert!(result.is_err(), "node 4 answered {result:?}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn erased_node_of_a_restored_cluster_takes_no_map_from_a_later_node() {
+    run_scenario_with(&create_settings(3, 1, 1), async |scenario| {
+        abandon_later_node(scenario).await?;
+        let (cluster, mut erased) = (&scenario.cluster, scenario.cluster.get_node(3).clone());
+        erased.config.seed_addresses.clear();
+        erased.host.erase_disk();
+        [cluster.get_node(4), &erased].into_iter().try_for_each(Node::start_server)?;
+        sleep(Duration::from_secs(10)).await;
+        cluster.nodes[..2].iter().try_for_each(Node::start_server)?;
+        sleep(Duration::from_secs(10)).await;
+        for node in &cluster.nodes[..3] {
+            let status = node.get_cluster_status().await?;
+            assert_eq!((status.nodes.len(), status.topic_count), (3, 1));
+        }
+        Ok(())
+    });
+}
+
 /// Runs only node 1 and node 4, which is among its seeds, and then only nodes 1 to 3.
 async fn run_beside_later_node(cluster: &Cluster) -> Result<()> {
     cluster.nodes.iter().for_each(|node| node.host.kill_process());

@@ -1,0 +1,15 @@
+# A node that joined after a backup read and wrote the restored cluster's topics
+
+**Found by** the independent test of the operator's tools.
+
+**Symptom.** Such a node started on its own disk. It listed the abandoned topics, and acknowledged an append to one of them, which was stored in the restored cluster's topic with the same ID.
+
+**Cause.** A node accepts calls from an unknown node with the cluster's UID, which can have joined after its map. So the controller confirmed that node's map, and the shards served it.
+
+**Fix.** A sender that the receiver's map lacks gets a retriable error for requests to shards, for commits, and for the confirmation of its map.
+
+Refusing its other reads of the catalog was tried. A client that still asked that node for Metadata then never found a fork.
+
+**Test.** `scenarios::restored_cluster_answers_no_request_of_a_later_node`.
+
+**Cost.** A node refuses a new member's requests until it has the map with that member.
