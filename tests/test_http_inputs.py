@@ -38,6 +38,15 @@ def test_every_route_refuses_what_it_would_ignore(api: HttpClient, topic: str, f
     api.fetch_json("DELETE", f"/v1/forks/{fork}?", {})
 
 
+def test_header_name_that_is_not_utf8_is_refused(api: HttpClient, topic: str) -> None:
+    headers = [{"key": "valid", "value": {"base64": "/wA="}}, {"key": {"base64": "/wA="}}]
+    body = {"records": [{"value": "a", "headers": headers}], "expected_offset": 0}
+    response = api.send_request("POST", get_records_path(topic), body)
+    assert response.get_error() == INVALID
+    assert b"records[0].headers[1].key is not valid UTF-8" in response.body
+    assert api.read_values(topic) == []
+
+
 def test_dry_run_in_the_query_promotes_nothing(
     api: HttpClient, confluent: ConfluentClient, name: str, fork: str
 ) -> None:

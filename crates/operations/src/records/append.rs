@@ -24,6 +24,16 @@ use crate::forks::retry_on_target;
 const FENCED_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_FENCED_ATTEMPT_COUNT: usize = 20;
 
+fn describe_invalid_record((index, record): (usize, &NewRecord)) -> Option<String> {
+    if record.timestamp_ms.is_some_and(i64::is_negative) {
+        return Some(format!("records[{index}].timestamp_ms is negative"));
+    }
+    // Kafka's format defines it as a string, and some consumers cannot read past any other.
+    let header_index =
+        record.headers.iter().position(|header| str::from_utf8(&header.key).is_err())?;
+    Some(format!("records[{index}].headers[{header_index}].key is not valid UTF-8"))
+}
+
 fn check_request(request: &AppendRequest) -> Result<()> {
     let key_length = request.idempotency_key.as_ref().map(String::len);
     let message = match (key_length, request.expected_offset) {
@@ -37,12 +47,8 @@ fn check_request(request: &AppendRequest) -> Result<()> {
         }
         (_, Some(offset @ ..0)) => format!("expected_offset must not be negative, but is {offset}"),
         _ if request.records.is_empty() => "records is empty".to_owned(),
-        _ => match request
-            .records
-            .iter()
-            .position(|record| record.timestamp_ms.is_some_and(i64::is_negative))
-        {
-            Some(index) => format!("records[{index}].timestamp_ms is negative"),
+        _ => match (0..).zip(&request.records).find_map(describe_invalid_record) {
+            Some(message) => message,
             None => return Ok(()),
         },
     };
