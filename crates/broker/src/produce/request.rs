@@ -97,8 +97,11 @@ impl Connection {
             (topic.name.clone(), target)
         });
         let mut targets: Vec<_> = targets.collect();
-        self.produce_state.has_unanswered_topic_append |= request.acks == 0
-            && targets.iter().any(|(_, target)| matches!(target, Ok(Target::Topic(_))));
+        if request.acks == 0 {
+            let topics =
+                targets.iter().flat_map(|(_, target)| target).filter(|target| !target.is_fork());
+            self.produce_state.unanswered_topic_ids.extend(topics.map(Target::get_id));
+        }
         for ((name, result), topic) in targets.iter_mut().zip(&request.topic_data) {
             if let (Ok(target), Some(fork_id)) = (&*result, self.produce_state.bound_fork_id)
                 && let Err(error) = check_bound_fork(name, target, fork_id)
@@ -144,7 +147,7 @@ impl Connection {
         target: &Target,
         topic: &TopicProduceData,
     ) -> Result<()> {
-        let ProduceState { checked_ids, refusal_times, has_unanswered_topic_append, .. } =
+        let ProduceState { checked_ids, refusal_times, unanswered_topic_ids, .. } =
             &mut self.produce_state;
         if checked_ids.contains(&target.get_id()) {
             return Ok(());
@@ -152,7 +155,7 @@ impl Connection {
         let mut result = self.client.check_name_not_reused(target).await;
         let mut is_refusal_permanent = !target.is_fork() || is_refused_as_late(&result);
         if let Target::Fork { descriptor, .. } = target
-            && *has_unanswered_topic_append
+            && !unanswered_topic_ids.is_empty()
             && is_refused_as_late(&result)
         {
             if refusal_times.len() >= MAX_CHECKED_ID_COUNT {

@@ -41,9 +41,9 @@ pub(crate) struct ProduceState {
     pub checked_ids: HashSet<TopicId>,
     /// When each fork that has not was first refused, if a topic shares the connection.
     pub refusal_times: HashMap<TopicId, Instant>,
-    /// A topic has received records with `acks=0`, which a reconnection can lose.
-    pub has_unanswered_topic_append: bool,
-    /// A topic has not, or a fork not for long, so its refusal ends the connection.
+    /// The topics that have received records with `acks=0`, which a reconnection can lose.
+    pub unanswered_topic_ids: HashSet<TopicId>,
+    /// A topic has failed the check for a reused name, or a fork has for long, which ends the connection.
     pub has_late_append: bool,
     /// The only log that the client means, whatever has its name by now.
     pub bound_fork_id: Option<TopicId>,
