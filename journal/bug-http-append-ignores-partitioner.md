@@ -6,12 +6,15 @@
 
 **Cause.** librdkafka's default partitioner is CRC32, and the API's is Murmur2. A topic does not record its producers' partitioner.
 
-**Fix.** If the two differ for a key, the append first reads the last 32 records of CRC32's partition. It fails with 400 and names that partition if they have the key, or if CRC32 explains 90% of at least 8 keys.
+**Fix.** If the two differ for a key, the append first reads the last 32 records of CRC32's partition. It fails with 400 and names that partition if they have the key. If CRC32 explains 90% of at least 8 keys, it searches the last 10,000 for the key.
 Following CRC32 silently was rejected: the sample can change between two attempts, and a retry would then be stored in a second partition.
 
-**What remains.** The sample can be too small, or unreadable for the caller or within 1 s. The Python package selects the partition in librdkafka, and a node cannot tell that from a partition that the
+**A failed attempt.** The first version refused on that 90% alone. The independent test of the fixes showed that it refused a service's own keys beside a librdkafka producer,
+and named a partition that had none of their records. `test_keyed_append_is_accepted_beside_other_keys_of_crc32` covers that.
+
+**What remains.** The key's records can be older than those, or unreadable for the caller or within 1 s. The Python package selects the partition in librdkafka, and a node cannot tell that from a partition that the
 application named. It would need a detection of its own, which was not built.
 
 **Test.** `test_keyed_append_never_separates_a_key_from_its_history`.
 
-**Cost.** That read; not measured.
+**Cost.** Those reads; not measured.

@@ -268,3 +268,18 @@ def test_keyed_append_never_separates_a_key_from_its_history(
             assert f"name partition {partitions[key]} " in str(response.body)
         else:
             assert response.parse_json()["partition"] == partitions[key]
+
+
+def test_keyed_append_is_accepted_beside_other_keys_of_crc32(
+    api: HttpClient, cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    confluent.create_topic(name, 4)
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
+    producer = confluent_kafka.Producer(config)
+    for index in range(400):
+        producer.produce(name, b"loaded", f"shipment-{index}")
+    assert producer.flush(60) == 0
+    for key in (f"route-{index}" for index in range(8)):
+        body = {"records": [{"key": key, "value": "planned"}]}
+        path, headers = f"/v1/topics/{name}/records", {"Idempotency-Key": key}
+        assert "partition" in api.fetch_json("POST", path, body, headers=headers)

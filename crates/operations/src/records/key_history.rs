@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use forklog_access::{LogAccess, Permission, Principal};
-use forklog_api::{NewRecord, PageLimits};
+use forklog_api::{NewRecord, PageLimits, RecordFilter};
 use forklog_cluster::protocol::{Filter, Scan};
 use forklog_cluster::{RequestError, Result};
 use forklog_kafka::partitioner::{select_crc32_partition, select_partition};
@@ -18,30 +18,54 @@ const SAMPLE_LIMITS: PageLimits =
     PageLimits { record_count: 32, byte_count: 64 << 10, max_value_bytes: Some(0) };
 /// An append must not depend on another partition's leader, or on the object store.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// If the sample's other keys are placed by CRC32, this many of the latest records are searched.
+const SEARCHED_RECORD_COUNT: i64 = 10_000;
 const MIN_CRC32_KEY_COUNT: usize = 8;
 const MIN_CRC32_MATCH_PERCENT: usize = 90;
 
-/// Whether `samples`, the latest keys of the partition that CRC32 selects for `key`, show that the
-/// history of `key` is there.
-fn has_crc32_history(
-    samples: &BTreeSet<&[u8]>,
-    key: &[u8],
-    partition_count: usize,
-    has_grown: bool,
-) -> bool {
-    let partition = select_crc32_partition(key, partition_count);
+/// Whether CRC32 explains nearly all `samples`, the latest keys of `partition`.
+fn is_placed_by_crc32(samples: &BTreeSet<&[u8]>, partition: u32, partition_count: usize) -> bool {
     let count_matches = |select: fn(&[u8], usize) -> i32| {
-        samples.iter().filter(|key| select(key, partition_count) == partition).count()
+        samples.iter().filter(|key| select(key, partition_count) as u32 == partition).count()
     };
-    // With 2^32 partitions, the partition is the key's hash.
-    let hash = select_partition(key, 1 << 32) as usize;
     let crc32_count = count_matches(select_crc32_partition);
-    let is_earlier_murmur2_partition =
-        || has_grown && (1..partition_count).any(|count| hash % count == partition as usize);
-    (samples.contains(key) && !is_earlier_murmur2_partition())
-        || (crc32_count >= MIN_CRC32_KEY_COUNT
-            && crc32_count * 100 >= samples.len() * MIN_CRC32_MATCH_PERCENT
-            && crc32_count > count_matches(select_partition))
+    crc32_count >= MIN_CRC32_KEY_COUNT
+        && crc32_count * 100 >= samples.len() * MIN_CRC32_MATCH_PERCENT
+        && crc32_count > count_matches(select_partition)
+}
+
+/// Whether the latest records of `partition`, which CRC32 selects for `key`, show that the history
+/// of `key` is there. Other keys prove nothing, since a topic can have producers of both kinds.
+async fn has_crc32_history(reader: TargetReader<'_>, partition: u32, key: &[u8]) -> Result<bool> {
+    let placement = reader.target.get_placement();
+    let partition_count = placement.partition_count as usize;
+    let scan = Scan {
+        offset: Some(-i64::from(SAMPLE_LIMITS.record_count)),
+        end_offset: None,
+        filter: Filter::ALL,
+        limits: SAMPLE_LIMITS,
+        max_scan_bytes: MAX_SCAN_BYTES,
+        is_own_only: false,
+    };
+    let page = reader.scan_partition(partition, scan.clone()).await?;
+    let samples = page.records.iter().filter_map(|record| record.key.as_deref()).collect();
+    if !is_placed_by_crc32(&samples, partition, partition_count) {
+        let map = reader.access.cluster.map.load();
+        let topic = map.get_topic_by_id(placement.root_id);
+        let has_grown = topic.is_none_or(|topic| !topic.earlier_partition_counts.is_empty());
+        // With 2^32 partitions, the partition is the key's hash.
+        let hash = select_partition(key, 1 << 32) as usize;
+        let is_earlier_murmur2_partition =
+            has_grown && (1..partition_count).any(|count| hash % count == partition as usize);
+        return Ok(samples.contains(key) && !is_earlier_murmur2_partition);
+    }
+    let search = Scan {
+        offset: Some(-SEARCHED_RECORD_COUNT),
+        filter: Filter::parse(RecordFilter { key: Some(key.into()), ..Default::default() }, 0)?,
+        limits: PageLimits { record_count: 1, ..SAMPLE_LIMITS },
+        ..scan
+    };
+    Ok(samples.contains(key) || !reader.scan_partition(partition, search).await?.records.is_empty())
 }
 
 /// Fails if the history of a key of `records` is known to be in another partition than `partition`.
@@ -60,24 +84,9 @@ pub(super) async fn check_key_history(
     // The refusal shows which keys the partition has.
     let can_read = principal.authorize(Permission::Use, target).is_ok();
     let Some((key, crc32_partition)) = candidate.filter(|_| can_read) else { return Ok(()) };
-    let scan = Scan {
-        offset: Some(-i64::from(SAMPLE_LIMITS.record_count)),
-        end_offset: None,
-        filter: Filter::ALL,
-        limits: SAMPLE_LIMITS,
-        max_scan_bytes: MAX_SCAN_BYTES,
-        is_own_only: false,
-    };
     let reader = TargetReader { access, principal, target, class: principal.get_class(target) };
-    let Ok(Ok(page)) = timeout(SAMPLE_TIMEOUT, reader.scan_partition(crc32_partition, scan)).await
-    else {
-        return Ok(());
-    };
-    let samples = page.records.iter().filter_map(|record| record.key.as_deref());
-    let map = access.cluster.map.load();
-    let topic = map.get_topic_by_id(target.get_placement().root_id);
-    let has_grown = topic.is_none_or(|topic| !topic.earlier_partition_counts.is_empty());
-    if has_crc32_history(&samples.collect(), key, partition_count, has_grown) {
+    let check = Box::pin(has_crc32_history(reader, crc32_partition, key));
+    if let Ok(Ok(true)) = timeout(SAMPLE_TIMEOUT, check).await {
         return Err(RequestError::invalid_request(format!(
             "Murmur2 selects partition {partition} for the key \"{}\", but the stored records are \
              placed by librdkafka's CRC32: name partition {crc32_partition} to append to the key's history",
