@@ -86,9 +86,13 @@ pub async fn wait_for_map(cluster: &Cluster, version: u64) -> Result<()> {
     Ok(timeout(PROPAGATION_TIMEOUT, poll_version).await?)
 }
 
-/// Waits until this node has the newest map that a live node reports.
+/// Waits until this node has the newest map that a live, known node reports. An unknown one can be of a
+/// history that a restore has abandoned, whose map this node never takes.
 pub async fn wait_for_reported_map(cluster: &Cluster) -> Result<()> {
-    let version = cluster.gossip.get_view().live_nodes.values().map(|node| node.map_version).max();
+    let version = (cluster.gossip.get_view().live_nodes.iter())
+        .filter(|(node_id, _)| cluster.peers.has_address(**node_id))
+        .map(|(_, report)| report.map_version)
+        .max();
     wait_for_map(cluster, version.unwrap_or(0)).await
 }
 

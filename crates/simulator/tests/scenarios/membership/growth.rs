@@ -373,7 +373,8 @@ fn restored_cluster_answers_no_request_of_a_later_node() {
             let result = scenario.cluster.get_node(4).execute_admin(request).await;
             assert!(result.is_err(), "node 4 answered {result:?}");
         }
-        Ok(())
+        // Node 4 reports a higher map version than the restored cluster has.
+        scenario.query_leader(scenario.cluster.get_node(1)).await.map(drop)
     });
 }
 
