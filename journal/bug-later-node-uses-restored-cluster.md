@@ -13,3 +13,6 @@ Refusing its other reads of the catalog was tried. A client that still asked tha
 **Test.** `scenarios::restored_cluster_answers_no_request_of_a_later_node`.
 
 **Cost.** A node refuses a new member's requests until it has the map with that member.
+
+**A regression beside it.** The fix for old partition counts made Metadata wait for the highest map version of any live node. While the later node ran, the restored nodes therefore closed those connections.
+That wait now counts only nodes with a known address, as the fetch of a newer map does. `restored_cluster_answers_no_request_of_a_later_node` checks it.

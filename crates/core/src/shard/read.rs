@@ -215,6 +215,10 @@ impl Shard {
         max_bytes: usize,
     ) -> Result<(Location, i64), ReadError> {
         let Span { log_id, offsets, shift } = self.find_source_span(source, offset)?;
+        if offsets.is_empty() {
+            // `offset` is past a stop, in own records that this replica has not applied yet.
+            return Err(ReadError::Unavailable);
+        }
         let log = self.get_log(log_id).ok_or(ReadError::Unavailable)?;
         let (state, end_offset) = (log.get_state(), offsets.end.saturating_add(shift));
         let first_part =

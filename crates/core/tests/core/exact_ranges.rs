@@ -5,7 +5,7 @@ use std::ops::Range;
 use forklog_core::catalog::{
     CatalogCommand, RECOVERY_DROP_ACTION, ShardHoldings, ShardRewind, UsageTable,
 };
-use forklog_core::shard::{HeldChunk, Shard, ShardCommand};
+use forklog_core::shard::{HeldChunk, ReadError, Shard, ShardCommand};
 use forklog_core::{LogId, TopicId};
 
 use crate::cluster::{Cluster, describe_fork};
@@ -223,5 +223,21 @@ fn recovery_limits_a_stopped_ancestor_to_its_stop_offset() {
         let lost_id = cluster.create_fork("lost", parent_id, 0..5);
         create_continuous_fork(&mut cluster, "lost-follower", lost_id);
         assert_eq!(recover_shard(&mut cluster, &survivor), ["lost", "lost-follower"]);
+    }
+}
+
+#[test]
+fn lagging_replica_locates_no_batch_past_the_stop_of_a_fork() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(0);
+    let fork_id = create_continuous_fork(&mut cluster, "fork", topic_id);
+    append_chunks(&mut cluster, &[topic_id], 0..4);
+    cluster.commit_to_shard(0, &ShardCommand::StopForks { topic_id, stop_ids: vec![fork_id] });
+    append_chunks(&mut cluster, &[topic_id], 4..10);
+    let follower = copy_survivor(&mut cluster);
+    append_chunks(&mut cluster, &[fork_id], 10..12);
+    let source = cluster.get_target(fork_id).get_source(0);
+    assert!(follower.locate_batches(&source, 3, 1).is_ok());
+    for offset in [4, 5] {
+        assert!(matches!(follower.locate_batches(&source, offset, 1), Err(ReadError::Unavailable)));
     }
 }
