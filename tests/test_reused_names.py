@@ -4,7 +4,6 @@ A program in clients/ takes BOOTSTRAP_SERVERS NAME MODE RESET_POLICY. It consume
 of NAME in the group NAME, and prints each value. MODE is a group protocol, or `assign`.
 """
 
-import asyncio
 import contextlib
 import functools
 import json
@@ -19,7 +18,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-import aiokafka
 import confluent_kafka
 import forklog
 import pytest
@@ -413,35 +411,33 @@ def test_member_commits_and_reads_a_position_of_a_dropped_log_with_another_name(
         assert consumer.commit(offsets=positions, asynchronous=False)[0].error is None
 
 
-def test_member_without_an_epoch_is_reset_only_once(
-    cluster: Cluster, api: HttpClient, topic: str, fork: str
+@pytest.mark.parametrize("reader_offset", [OLD_RECORD_COUNT - 1, NEW_RECORD_COUNT])
+def test_other_readers_position_does_not_decide_a_members_commit(
+    cluster: Cluster, raw: RawClient, reader_offset: int
 ) -> None:
-    """Its commit in the next log can cost it its membership, but not its position."""
-
-    async def read_after_commit() -> None:
-        async with aiokafka.AIOKafkaConsumer(
-            fork,
-            bootstrap_servers=cluster.bootstrap_servers,
-            group_id=fork,
-            enable_auto_commit=False,
-        ) as consumer:
-
-            async def append_until_read(value: str) -> None:
-                while True:
-                    await asyncio.to_thread(api.append_values, fork, [value])
-                    for records in (await consumer.getmany(timeout_ms=200)).values():
-                        if records[-1].value.decode() == value:
-                            return
-
-            await append_until_read("old")
-            api.fetch_json("DELETE", f"/v1/forks/{fork}")
-            api.create_fork(fork, topic)
-            await append_until_read("new")
-            with contextlib.suppress(aiokafka.errors.CommitFailedError):
-                await consumer.commit()
-            assert await consumer.committed(aiokafka.TopicPartition(fork, 0)) is not None
-
-    api.append_values(topic, ["inherited"])
-    api.create_fork(f"{fork}-parent", topic)
-    api.create_fork(fork, f"{fork}-parent")
-    asyncio.run(asyncio.wait_for(read_after_commit(), 2 * TIMEOUT_S))
+    """The reader has the member's client ID, and is below or above the member's old position."""
+    log = ReusedName(cluster, is_fork=False)
+    log.create_log("old", OLD_RECORD_COUNT)
+    config = {
+        "bootstrap.servers": cluster.bootstrap_servers,
+        "client.id": raw.connect_node().client_id,
+        "group.id": log.name,
+        "auto.offset.reset": "earliest",
+        "enable.auto.commit": False,
+    }
+    with contextlib.closing(confluent_kafka.Consumer(config)) as member:
+        member.subscribe([log.name])
+        old_count = OLD_RECORD_COUNT * len(PARTITIONS)
+        assert len(member.consume(old_count, TIMEOUT_S)) == old_count
+        log.admin.delete_topic(log.name)
+        log.create_log("new", NEW_RECORD_COUNT)
+        reader = raw.connect_leader(log.name)
+        wait_until(
+            lambda: reader.fetch_partition(log.name, reader_offset).error_code == ErrorCode.NONE,
+            "a position in the new log",
+        )
+        old_position = confluent_kafka.TopicPartition(log.name, 0, OLD_RECORD_COUNT)
+        with pytest.raises(confluent_kafka.KafkaException):
+            member.commit(offsets=[old_position], asynchronous=False)
+        committed = member.committed([confluent_kafka.TopicPartition(log.name, 0)], TIMEOUT_S)
+        assert committed[0].offset == confluent_kafka.OFFSET_INVALID

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::deadlines::finish_fork_work;
 use crate::group_caller::GroupCaller;
 use crate::lost_positions::{
-    compute_client_digest, compute_reader_digest, find_read_progress, is_epoch_of_other_name,
+    compute_client_digest, compute_reader_digest, is_epoch_of_other_name,
     withdraw_superseded_positions,
 };
 
@@ -45,9 +45,8 @@ impl GroupRequest for messages::OffsetCommitRequest {
                 adopt_reader_logs(&self, caller).await;
             }
             replace_foreign_epochs(&mut self, caller).await;
-            let progress = find_read_progress(&self, caller).await;
             let coordinator = caller.broker.coordinators.select(caller.principal);
-            coordinator.commit_read_offsets(&caller.create_context(true), &self, &progress).await
+            coordinator.commit_offsets(&caller.create_context(true), self).await
         })
     }
 }

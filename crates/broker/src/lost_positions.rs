@@ -26,7 +26,7 @@ use forklog_env::Pool;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::timeout;
 
-pub(crate) use self::committed_offsets::{find_read_progress, withdraw_superseded_positions};
+pub(crate) use self::committed_offsets::withdraw_superseded_positions;
 use self::copy_replication::{Event, copy_open_positions};
 pub(crate) use self::foreign_epochs::is_epoch_of_other_name;
 pub(crate) use self::open_positions::{ReaderPositions, SharedPositions};

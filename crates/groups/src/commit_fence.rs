@@ -56,17 +56,6 @@ impl ConnectionLogs {
     }
 }
 
-/// How far a committing client has read a partition, if it has no position left in an earlier log.
-#[derive(Clone, Copy)]
-pub struct ReadProgress {
-    pub log_id: u64,
-    /// Of its last fetch. A position up to this offset skips no record that it was not sent.
-    pub fetch_offset: i64,
-}
-
-/// By name and partition index.
-pub type ReadProgressMap<'request> = BTreeMap<(&'request str, i32), ReadProgress>;
-
 /// Returns `offset` as `log` stores it. `is_sender_outdated` is whether the sender last knew the name
 /// as an earlier log's.
 pub(crate) fn admit_offset(

@@ -31,7 +31,7 @@ pub use command::{
     CommittedOffset, ConsumerChanges, GroupCommand, GroupKey, MemberRecord, Membership,
     PartitionId, Protocol, Scope, Silences,
 };
-pub use commit_fence::{ConnectionLogs, ReadProgress, ReadProgressMap};
+pub use commit_fence::ConnectionLogs;
 pub use connection_flags::ConnectionFlag;
 pub use consumer::{
     Assignor, ConsumerProfile, ConsumerRecord, ConsumerSettings, Partitions, SubscribedTopic,

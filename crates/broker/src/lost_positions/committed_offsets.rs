@@ -1,17 +1,15 @@
 //! An offset that OffsetFetch returns belongs to the current log, so the copies of other readers'
-//! positions in earlier logs must not refuse its fetch. In turn, a reader's position in the current log
-//! shows that its commits belong there.
+//! positions in earlier logs must not refuse its fetch.
 
 use std::collections::BTreeMap;
 
 use forklog_cluster::TrafficClass;
 use forklog_cluster::protocol::{PositionChanges, TopicKey};
 use forklog_core::compute_digest;
-use forklog_groups::{ReadProgress, ReadProgressMap};
-use forklog_kafka::protocol::messages::{OffsetCommitRequest, OffsetFetchResponse, TopicName};
+use forklog_kafka::protocol::messages::{OffsetFetchResponse, TopicName};
 use tokio::time::timeout;
 
-use super::{PEER_TIMEOUT, compute_client_digest, compute_reader_digest, select_keys};
+use super::{compute_client_digest, compute_reader_digest, select_keys};
 use crate::deadlines::SHARED_METADATA_TIMEOUT;
 use crate::group_caller::GroupCaller;
 use crate::session::broadcast_position_changes;
@@ -75,59 +73,4 @@ pub(crate) async fn withdraw_superseded_positions(
         let _ = timeout(SHARED_METADATA_TIMEOUT, &mut task).await;
         task.forget();
     }
-}
-
-/// For each offset without an epoch in a member's `request`, how far the member has read a later log
-/// than its connection knows. Readers with one client ID count as one, so the slowest decides.
-pub(crate) async fn find_read_progress<'request>(
-    request: &'request OffsetCommitRequest,
-    caller: &GroupCaller<'_>,
-) -> ReadProgressMap<'request> {
-    let (mut progress, mut entries) = (ReadProgressMap::new(), Vec::new());
-    if request.generation_id_or_member_epoch < 0 {
-        return progress;
-    }
-    let client_digest =
-        compute_client_digest(caller.principal, caller.client_id, caller.remote_address);
-    for topic in &request.topics {
-        let name = topic.name.as_str();
-        let name_hash = u64::from_le_bytes(compute_digest(&name));
-        let known_id = caller.connection_logs.get_log_id(&request.group_id, name);
-        for entry in topic.partitions.iter().filter(|entry| entry.committed_leader_epoch < 0) {
-            let digest = compute_reader_digest(client_digest, (name_hash, entry.partition_index));
-            entries.push(((name, entry.partition_index), digest, known_id));
-        }
-    }
-    if entries.is_empty() {
-        return progress;
-    }
-    let positions = &caller.broker.lost_positions;
-    let Ok(copies) = timeout(PEER_TIMEOUT, positions.copies.lock()).await else { return progress };
-    let readers = entries.iter().filter(|&&(_, digest, known_id)| {
-        copies.range(select_keys(digest)).any(|(_, copy)| Some(copy.position.log_id) > known_id)
-    });
-    let readers = Vec::from_iter(readers.map(|&(_, digest, _)| (digest, u64::MAX)));
-    drop(copies);
-    if readers.is_empty() {
-        return progress;
-    }
-    let cluster = &caller.broker.operations.access.cluster;
-    let states = positions.fetch_reader_states(cluster, &readers).await.unwrap_or_default();
-    let mut log_ids = BTreeMap::new();
-    for &(key, digest, _) in &entries {
-        let positions = states.range(select_keys(digest)).map(|(_, state)| state.copy.position);
-        if let Some((log_id, fetch_offset)) = positions.map(|p| (p.log_id, p.min_offset)).min() {
-            progress.insert(key, ReadProgress { log_id, fetch_offset });
-            log_ids.insert(key.0, log_id);
-        }
-    }
-    // A position at offset 0 has no copy.
-    for topic in &request.topics {
-        let Some(&log_id) = log_ids.get(topic.name.as_str()) else { continue };
-        for entry in topic.partitions.iter().filter(|entry| entry.committed_offset == 0) {
-            let key = (topic.name.as_str(), entry.partition_index);
-            progress.entry(key).or_insert(ReadProgress { log_id, fetch_offset: 0 });
-        }
-    }
-    progress
 }

@@ -22,7 +22,7 @@ use super::offset_fetch_response::{
 };
 use super::{CATALOG_TIMEOUT, Coordinator, get_error_code};
 use crate::classic::MemberIdentity;
-use crate::commit_fence::{ReadProgressMap, admit_offset};
+use crate::commit_fence::admit_offset;
 use crate::consumer_protocol::PROTOCOL_TYPE;
 use crate::limits::MAX_OFFSET_METADATA_BYTES;
 use crate::request_history::RequestEffects;
@@ -47,20 +47,10 @@ impl<B: GroupBackend> Coordinator<B> {
         context: &RequestContext<B::Principal>,
         request: OffsetCommitRequest,
     ) -> OffsetCommitResponse {
-        self.commit_read_offsets(context, &request, &ReadProgressMap::new()).await
-    }
-
-    /// `progress` shows which offsets of a member that joined for an earlier log are in the current one.
-    pub async fn commit_read_offsets(
-        &self,
-        context: &RequestContext<B::Principal>,
-        request: &OffsetCommitRequest,
-        progress: &ReadProgressMap<'_>,
-    ) -> OffsetCommitResponse {
-        let results = self.try_commit_offsets(context, request, progress).await;
+        let results = self.try_commit_offsets(context, &request).await;
         let results = self.confirm_fencing(context, &request.group_id, results).await;
         let mut error_codes = results.iter().flatten().map(get_error_code);
-        let topics = request.topics.iter().map(|topic| {
+        let topics = request.topics.into_iter().map(|topic| {
             let partitions = topic.partitions.iter().map(|partition| {
                 OffsetCommitResponsePartition::default()
                     .with_partition_index(partition.partition_index)
@@ -68,7 +58,7 @@ impl<B: GroupBackend> Coordinator<B> {
             });
             OffsetCommitResponseTopic::default()
                 .with_partitions(partitions.collect())
-                .with_name(topic.name.clone())
+                .with_name(topic.name)
         });
         OffsetCommitResponse::default().with_topics(topics.collect())
     }
@@ -121,7 +111,6 @@ impl<B: GroupBackend> Coordinator<B> {
         &self,
         context: &RequestContext<B::Principal>,
         request: &OffsetCommitRequest,
-        progress: &ReadProgressMap<'_>,
     ) -> KafkaResult<Vec<KafkaResult<()>>> {
         let (key, shard) = self.locate_group(context, &request.group_id).await?;
         let topics = request.topics.iter().map(|topic| {
@@ -182,7 +171,7 @@ impl<B: GroupBackend> Coordinator<B> {
                     ),
                 })?;
             }
-            let (mut offsets, mut is_evicted, mut must_rejoin) = (BTreeMap::new(), false, false);
+            let (mut offsets, mut is_evicted) = (BTreeMap::new(), false);
             for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
                 let (name, partitions) = (&requested_topic.name, &requested_topic.partitions);
                 let log = self.require_log(context, name, resolution).and_then(|log| {
@@ -219,20 +208,9 @@ impl<B: GroupBackend> Coordinator<B> {
                 let may_evict = is_outdated && member_log_id.is_some() && consumer_scope.is_none();
                 results.extend(partitions.iter().map(|partition| {
                     let partition_id = require_partition(log.topic, partition.partition_index)?;
-                    let offset = parse_offset(partition)?;
-                    let fetch_offset = (progress.get(&(name.as_str(), partition.partition_index)))
-                        .filter(|progress| may_evict && progress.log_id == log.topic.id)
-                        .map(|progress| progress.fetch_offset);
-                    let is_read = fetch_offset.is_some_and(|end| offset.offset <= end);
-                    must_rejoin |= is_read;
-                    match admit_offset(log, is_outdated && !is_read, offset) {
+                    match admit_offset(log, is_outdated, parse_offset(partition)?) {
                         Err(_) if may_evict => {
                             is_evicted = true;
-                            // It has begun to read this log, so its rejoin must not reset it again.
-                            if let Some(offset) = fetch_offset {
-                                let offset = CommittedOffset { offset, ..parse_offset(partition)? };
-                                offsets.insert(partition_id, offset);
-                            }
                             Err(ResponseError::UnknownMemberId)
                         }
                         offset => offset.map(|offset| _ = offsets.insert(partition_id, offset)),
@@ -241,9 +219,6 @@ impl<B: GroupBackend> Coordinator<B> {
             }
             if is_evicted {
                 table.update_group(&key, scope, |group| group.classic.evict_member(member_id, now));
-            } else if must_rejoin {
-                // That binds the member to the current logs.
-                table.update_group(&key, scope, |group| group.classic.start_rebalance(now));
             }
             if offsets.is_empty() {
                 return Ok(None);

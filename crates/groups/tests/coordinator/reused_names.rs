@@ -1,4 +1,3 @@
-use forklog_groups::ReadProgress;
 use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::consumer_protocol_subscription::TopicPartition;
 use kafka_protocol::messages::{ConsumerProtocolSubscription, TopicName};
@@ -38,25 +37,6 @@ async fn member_that_commits_for_a_replaced_log_loses_its_membership() {
         assert_eq!(member.create_peer(&[]).fetch_offset(name).await, Ok(-1));
         rebalance_clients(&mut [&mut member]).await;
         assert_eq!(member.commit_offset(name, 1).await, Ok(()));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn member_that_has_read_the_next_log_commits_no_further_than_its_last_fetch() {
-    let evicted = Err(UnknownMemberId);
-    for (log_id, fetch_offset, expected) in
-        [(SUCCESSOR_ID, 5, (Ok(()), 5)), (SUCCESSOR_ID, 3, (evicted, 3)), (1, 5, (evicted, -1))]
-    {
-        let member = start_outdated_member("orders").await;
-        let progress = [(("orders", 0), ReadProgress { log_id, fetch_offset })].into();
-        let (context, request) =
-            (member.create_context(3), member.create_commit_request("orders", 5));
-        let response = member.coordinator.commit_read_offsets(&context, &request, &progress).await;
-        let result = check_code(response.topics[0].partitions[0].error_code);
-        assert_eq!(
-            (result, member.create_peer(&[]).fetch_offset("orders").await.unwrap()),
-            expected
-        );
     }
 }
 
