@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import signal
 import threading
@@ -20,6 +21,8 @@ from support.waiting import TIMEOUT_S, wait_until
 
 COMMITTED_OFFSET = 10
 PAUSE_S = 2
+# librdkafka logs this if it has closed the connection of an unanswered OffsetFetch.
+LOCAL_FAILURE_MESSAGE = "Offset fetch error: Local: Broker transport failure"
 
 
 @pytest.fixture(scope="module")
@@ -71,9 +74,15 @@ def test_aiokafka_resumes_after_deposed_coordinator(
 
 @pytest.mark.parametrize("changes_assignment", [False, True])
 def test_librdkafka_resumes_after_deposed_coordinator(
-    cluster: Cluster, confluent: ConfluentClient, group: str, changes_assignment: bool
+    cluster: Cluster,
+    confluent: ConfluentClient,
+    group: str,
+    changes_assignment: bool,
+    caplog: pytest.LogCaptureFixture,
 ) -> None:
+    caplog.set_level(logging.DEBUG, logger=group)
     config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": group}
+    config |= {"debug": "cgrp", "logger": logging.getLogger(group)}
     partitions = [TopicPartition(group, index) for index in range(2)]
     with contextlib.closing(Consumer(config)) as consumer:
         consumer.committed([TopicPartition(group, 0)], TIMEOUT_S)
@@ -91,5 +100,10 @@ def test_librdkafka_resumes_after_deposed_coordinator(
                     first_offsets.setdefault(message.partition(), message.offset())
             return len(first_offsets) == len(partitions)
 
-        wait_until(poll_first_offsets, "a record of each partition")
+        try:
+            wait_until(poll_first_offsets, "a record of each partition")
+        except TimeoutError:
+            if changes_assignment and LOCAL_FAILURE_MESSAGE in caplog.text:
+                pytest.xfail("librdkafka repeats no failed OffsetFetch of an earlier assignment")
+            raise
         assert first_offsets == {0: COMMITTED_OFFSET, 1: COMMITTED_OFFSET}

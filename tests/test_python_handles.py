@@ -12,10 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 import forklog
 import pytest
 from confluent_kafka.admin import AdminClient, NewPartitions
+from kafka.record.default_records import DefaultRecordBatchBuilder
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster
 from support.http import HttpClient
+from support.raw import BATCH_HEADER_SIZE, RawClient, replace_payload
 
 OVERSIZED_VALUE = bytes(5000)
 
@@ -451,12 +453,17 @@ def test_search_finds_a_header_whose_name_has_an_equals_sign(
 
 
 def test_replay_replaces_invalid_bytes_in_a_header_name(
-    service: forklog.Client, api: HttpClient, topic: str
+    service: forklog.Client, raw: RawClient, topic: str
 ) -> None:
-    header = {"key": {"base64": "/w=="}, "value": "x"}
+    builder = DefaultRecordBatchBuilder(2, 0, False, raw.allocate_producer_id(), 0, 0, 1 << 30)
     # The interpreter specializes the calls of a loop after its first iterations.
-    records = [{"value": "first", "headers": [header]}, {"value": "second"}] * 50
-    api.append_records(topic, records)
+    for offset, record in enumerate([(b"first", [("~", b"x")]), (b"second", [])] * 50):
+        builder.append(offset, None, None, *record)
+    # Only Produce accepts such a name, and the builder cannot encode it.
+    batch = bytes(builder.build())
+    payload = batch[BATCH_HEADER_SIZE:].replace(b"\x02~\x02x", b"\x02\xff\x02x")
+    batch = replace_payload(batch, "none", payload)
+    assert raw.connect_leader(topic).produce_batch(topic, batch).error_code == 0
     replayed = service.get_topic(topic).replay_records()
     assert [(record.value, record.headers) for record in replayed] == [
         (b"first", [("\ufffd", b"x")]),
