@@ -2,7 +2,8 @@
 //! connection, or its node, can be gone by the time that the name is reused.
 //!
 //! A position is copied once it has lasted an interval. An eager one is also copied before the first
-//! response from its log, and keeps its last copy while it moves, so that other nodes ask for it.
+//! response from its log, and keeps a copy while it moves, so that other nodes ask for it. That copy
+//! loses the offsets that the reader has left, since it counts as the position after a crash.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,6 +25,17 @@ struct PartitionEntry {
     /// It has changed since the last interval.
     is_moving: bool,
     has_had_copy: bool,
+}
+
+/// Returns `copy` without the offsets outside `position`. All empty ranges are `0..=-1`, so an empty
+/// copy does not change while the position moves.
+fn intersect_offsets(copy: OpenPosition, position: OpenPosition) -> OpenPosition {
+    let min_offset = copy.min_offset.max(position.min_offset);
+    let max_offset = copy.max_offset.min(position.max_offset);
+    if min_offset > max_offset {
+        return OpenPosition { min_offset: 0, max_offset: -1, ..copy };
+    }
+    OpenPosition { min_offset, max_offset, ..copy }
 }
 
 pub(super) struct CopyChange {
@@ -100,10 +112,14 @@ impl ReaderPositions {
                 return true;
             }
             let is_moving = std::mem::take(&mut entry.is_moving);
+            let mut position = entry.position.filter(|_| !is_moving);
             if is_moving && entry.is_eager && entry.position.is_some() {
-                return true;
+                let pair = entry.copy.zip(entry.position);
+                position = pair.map(|(copy, current)| intersect_offsets(copy, current));
+                if position == entry.copy {
+                    return true;
+                }
             }
-            let position = entry.position.filter(|_| !is_moving);
             if std::mem::replace(&mut entry.copy, position).or(position).is_some() {
                 let key = PositionKey { digest: entry.digest, announcer_id: *announcer_id };
                 let is_first = !std::mem::replace(&mut entry.has_had_copy, true);

@@ -68,6 +68,26 @@ fn position_is_refused_in_the_next_log_although_its_node_is_cut_off_right_after_
 }
 
 #[test]
+fn first_response_of_a_moving_reader_is_not_refused_in_the_next_log_after_a_crash() {
+    run_scenario(async |scenario| {
+        scenario.append_records(TOPIC, 0..10).await?;
+        let (leader, [observer, _]) = scenario.get_roles().await?;
+        let connection = scenario.connect(leader).await?;
+        fetch_at(&connection, 0, -1).await?;
+        for index in 10..30 {
+            scenario.append_records(TOPIC, index..index + 1).await?;
+            fetch_at(&connection, index, -1).await?;
+            sleep(Duration::from_millis(50)).await;
+        }
+        leader.host.kill_process();
+        scenario.wait_for_successor(leader).await?;
+        recreate_topic(scenario).await?;
+        assert!(!is_refused(scenario, observer, 5).await?);
+        Ok(())
+    });
+}
+
+#[test]
 fn slow_controller_does_not_reset_a_position_from_a_log_of_another_name() {
     run_scenario(async |scenario| {
         scenario.append_records(TOPIC, 0..10).await?;
