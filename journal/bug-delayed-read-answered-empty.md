@@ -9,3 +9,11 @@
 **Tests.** `scenarios::delayed_partition_is_not_empty_beside_a_failed_one`, `scenarios::delayed_partition_is_not_empty_with_zero_min_bytes`.
 
 **Cost.** The client refreshes its metadata for that partition.
+
+## Beside a metadata refresh
+
+**Found by** the simulator, with seed 4 and an object store, again after a shift of its timing. A fetch at offset 0 of a fork with 40 records returned no record and no error.
+
+**Cause.** The error that makes a client refresh its metadata replaced the only records of the response, after the check for delayed reads.
+
+**Fix.** The partitions whose read is then outstanding get that error too. **Test:** seed 4 of `seeds_with_an_object_store_have_no_violation`.

@@ -95,11 +95,18 @@ impl Connection {
             let slot_index = self.fetch_session.slots.iter().position(|slot| slot.is_member);
             contents.extend(slot_index.map(|slot_index| (slot_index as u32, Content::Empty)));
         }
-        let contents = contents.iter_mut().map(|(_, content)| content);
-        for content in
-            contents.filter(|content| !matches!(content, Content::Failed(_))).take(max_count)
-        {
+        let valid_contents =
+            contents.iter_mut().filter(|(_, content)| !matches!(content, Content::Failed(_)));
+        for (_, content) in valid_contents.take(max_count) {
             *content = Content::Failed(error.clone());
+        }
+        // In a response without records, a delayed or postponed read would look like the end of its log.
+        if contents.iter().all(|(_, content)| content.count_bytes() == 0) {
+            for (_, content) in contents {
+                if matches!(content, Content::Batches(_)) {
+                    *content = Content::Failed(error.clone());
+                }
+            }
         }
     }
 
