@@ -14,9 +14,12 @@ import pytest
 from aiokafka import AIOKafkaConsumer
 from aiokafka import TopicPartition as AsyncTopicPartition
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, TopicPartition
+from kafka.protocol.metadata import MetadataRequest
 
 from support.clients import ConfluentClient, make_values
-from support.cluster import Cluster, run_cluster
+from support.cluster import Cluster, Node, run_cluster
+from support.proxy import run_proxy
+from support.raw import Connection
 from support.waiting import TIMEOUT_S, wait_until
 
 COMMITTED_OFFSET = 10
@@ -47,14 +50,42 @@ def group(confluent: ConfluentClient, name: str) -> str:
     return name
 
 
-def pause_coordinator(cluster: Cluster, confluent: ConfluentClient, group: str) -> None:
+@contextlib.contextmanager
+def pause_coordinator(cluster: Cluster, confluent: ConfluentClient, group: str) -> Iterator[None]:
     """The coordinator loses its shard, and then answers the requests in its sockets."""
     description = confluent.admin.describe_consumer_groups([group])[group].result(TIMEOUT_S)
     pid = cluster.get_all_nodes()[description.coordinator.id].pid
     os.kill(pid, signal.SIGSTOP)
     # On a loaded machine, the node still answers until one of its threads has taken the signal.
     wait_until(lambda: "T (stopped)" in Path(f"/proc/{pid}/status").read_text(), "the pause")
-    threading.Timer(PAUSE_S, os.kill, (pid, signal.SIGCONT)).start()
+    timer = threading.Timer(PAUSE_S, os.kill, (pid, signal.SIGCONT))
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.join()
+
+
+def assign_partitions(consumer: Consumer, topic: str, changes_assignment: bool) -> None:
+    partitions = [TopicPartition(topic, index) for index in range(2)]
+    consumer.incremental_assign(partitions[:1] if changes_assignment else partitions)
+    if changes_assignment:
+        # The OffsetFetch of the first partition is then in the paused node's socket.
+        time.sleep(PAUSE_S / 4)
+        consumer.incremental_assign(partitions[1:])
+
+
+def read_first_offsets(consumer: Consumer) -> dict[int, int]:
+    first_offsets: dict[int, int] = {}
+
+    def poll_first_offsets() -> bool:
+        for message in consumer.consume(100, 0.1):
+            if not message.error():
+                first_offsets.setdefault(message.partition(), message.offset())
+        return len(first_offsets) == 2
+
+    wait_until(poll_first_offsets, "a record of each partition")
+    return first_offsets
 
 
 def test_aiokafka_resumes_after_deposed_coordinator(
@@ -65,9 +96,9 @@ def test_aiokafka_resumes_after_deposed_coordinator(
         async with AIOKafkaConsumer(bootstrap_servers=servers, group_id=group) as consumer:
             consumer.assign([AsyncTopicPartition(group, 0)])
             await consumer.getone()
-            pause_coordinator(cluster, confluent, group)
-            consumer.assign([AsyncTopicPartition(group, 1)])
-            return await consumer.position(AsyncTopicPartition(group, 1))
+            with pause_coordinator(cluster, confluent, group):
+                consumer.assign([AsyncTopicPartition(group, 1)])
+                return await consumer.position(AsyncTopicPartition(group, 1))
 
     assert asyncio.run(asyncio.wait_for(read_first_offset(), TIMEOUT_S)) == COMMITTED_OFFSET
 
@@ -83,27 +114,56 @@ def test_librdkafka_resumes_after_deposed_coordinator(
     caplog.set_level(logging.DEBUG, logger=group)
     config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": group}
     config |= {"debug": "cgrp", "logger": logging.getLogger(group)}
-    partitions = [TopicPartition(group, index) for index in range(2)]
     with contextlib.closing(Consumer(config)) as consumer:
         consumer.committed([TopicPartition(group, 0)], TIMEOUT_S)
-        pause_coordinator(cluster, confluent, group)
-        consumer.incremental_assign(partitions[:1] if changes_assignment else partitions)
-        if changes_assignment:
-            # The OffsetFetch of the first partition is then in the paused node's socket.
-            time.sleep(PAUSE_S / 4)
-            consumer.incremental_assign(partitions[1:])
-        first_offsets: dict[int, int] = {}
-
-        def poll_first_offsets() -> bool:
-            for message in consumer.consume(100, 0.1):
-                if not message.error():
-                    first_offsets.setdefault(message.partition(), message.offset())
-            return len(first_offsets) == len(partitions)
-
-        try:
-            wait_until(poll_first_offsets, "a record of each partition")
-        except TimeoutError:
-            if changes_assignment and LOCAL_FAILURE_MESSAGE in caplog.text:
-                pytest.xfail("librdkafka repeats no failed OffsetFetch of an earlier assignment")
-            raise
+        with pause_coordinator(cluster, confluent, group):
+            assign_partitions(consumer, group, changes_assignment)
+            try:
+                first_offsets = read_first_offsets(consumer)
+            except TimeoutError:
+                if changes_assignment and LOCAL_FAILURE_MESSAGE in caplog.text:
+                    pytest.xfail(
+                        "librdkafka repeats no failed OffsetFetch of an earlier assignment"
+                    )
+                raise
         assert first_offsets == {0: COMMITTED_OFFSET, 1: COMMITTED_OFFSET}
+
+
+@pytest.mark.parametrize("changes_assignment", [False, True])
+def test_librdkafka_resumes_after_deposed_coordinator_that_metadata_never_omits(
+    cluster: Cluster, confluent: ConfluentClient, group: str, changes_assignment: bool
+) -> None:
+    """librdkafka keeps its connection, so it always gets the deposed coordinator's response."""
+    is_metadata_allowed = threading.Event()
+
+    def delay_metadata(request: bytes) -> None:
+        if int.from_bytes(request[:2], "big") == MetadataRequest.API_KEY:
+            is_metadata_allowed.wait(TIMEOUT_S)
+
+    def count_brokers(node: Node) -> int:
+        # A resumed node closes the connection until it has reached its peers.
+        with (
+            contextlib.suppress(AssertionError, ConnectionError),
+            contextlib.closing(Connection(node.kafka_address)) as connection,
+        ):
+            return len(connection.call(MetadataRequest(version=1, topics=[])).brokers)
+        return 0
+
+    def allow_metadata() -> None:
+        nodes = cluster.nodes.values()
+        wait_until(lambda: min(map(count_brokers, nodes)) == len(nodes), "all nodes in Metadata")
+        is_metadata_allowed.set()
+
+    allow_metadata()
+    with (
+        run_proxy(
+            cluster, lambda frame, forward: forward(frame), delay_metadata, is_pipelined=True
+        ) as address,
+        contextlib.closing(Consumer({"bootstrap.servers": address, "group.id": group})) as consumer,
+    ):
+        consumer.committed([TopicPartition(group, 0)], TIMEOUT_S)
+        is_metadata_allowed.clear()
+        with pause_coordinator(cluster, confluent, group):
+            assign_partitions(consumer, group, changes_assignment)
+        allow_metadata()
+        assert read_first_offsets(consumer) == {0: COMMITTED_OFFSET, 1: COMMITTED_OFFSET}
