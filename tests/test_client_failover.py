@@ -1,17 +1,20 @@
 """Stock clients while a node is silent or restarts."""
 
+import asyncio
 import contextlib
 import os
 import signal
 from collections.abc import Iterator
 from pathlib import Path
 
+import aiokafka
 import confluent_kafka
 import pytest
 
 from support.clients import ConfluentClient, KafkaPythonClient
 from support.cluster import Cluster, run_cluster
-from support.waiting import wait_until
+from support.raw import RawClient
+from support.waiting import TIMEOUT_S, wait_until
 
 PARTITION_COUNT = 48
 
@@ -87,3 +90,30 @@ def test_kafka_python_follows_a_leader_that_its_metadata_lacks(
         cluster.restart_nodes([2])
         wait_until(is_leading_again, "the restarted node to lead")
         check_delivery(b"after")
+
+
+def test_aiokafka_resets_its_position_after_a_change_of_leader(
+    cluster: Cluster, raw: RawClient, topic: str
+) -> None:
+    raw.append_values(topic, [b"first"])
+    partition = aiokafka.TopicPartition(topic, 0)
+
+    def restart_leader(node_id: int) -> None:
+        cluster.restart_nodes([node_id])
+        wait_until(lambda: raw.find_leader(topic) == node_id, "the return of the leadership")
+
+    async def read_first_value() -> bytes:
+        preferred_id = raw.describe_topic(topic).partitions[0].replica_nodes[0]
+        cluster.kill_nodes([preferred_id], signal.SIGTERM)
+        address = cluster.nodes[raw.find_leader(topic)].kafka_address
+        async with aiokafka.AIOKafkaConsumer(bootstrap_servers=address) as consumer:
+            consumer.assign([partition])
+            # The error of a fetch would refresh the metadata.
+            consumer.pause(partition)
+            assert await consumer.position(partition) == 1
+            await asyncio.to_thread(restart_leader, preferred_id)
+            await consumer.seek_to_beginning(partition)
+            consumer.resume(partition)
+            return (await consumer.getone()).value
+
+    assert asyncio.run(asyncio.wait_for(read_first_value(), TIMEOUT_S)) == b"first"

@@ -38,6 +38,8 @@ OLD_RECORD_COUNT = 5
 NEW_RECORD_COUNT = 6
 # Every client fetches at least once in this time, except kafkajs.
 GAP_S = 2
+KAFKAJS_RETRY_DELAY_S = 0.3
+MAX_REFUSAL_COUNT = 8
 PYTHON = [sys.executable, "python/follow_log.py"]
 CONSUMERS = [
     *(([*PYTHON, "confluent-kafka"], mode) for mode in ["classic", "consumer", "assign"]),
@@ -145,6 +147,32 @@ def test_consumer_skips_no_record_of_the_next_log(
         ]
     for check in checks:
         check.result()
+
+
+def test_kafkajs_is_refused_until_it_has_reset_its_position(
+    cluster: Cluster, api: HttpClient, name: str
+) -> None:
+    """The leaders stay. The first commit that resets a position gets a retriable error."""
+    log = ReusedName(cluster, is_fork=True)
+    log.admin.create_topic(name, len(PARTITIONS))
+
+    def create_fork(prefix: str, record_count: int) -> None:
+        api.create_fork(log.name, name)
+        for index in PARTITIONS:
+            api.append_values(log.name, list_values(prefix, index, record_count), index)
+
+    create_fork("old", OLD_RECORD_COUNT)
+    with log.run_consumer(["node", "kafkajs/follow_log.mjs"], "classic") as process:
+        log.wait_for_values("old", OLD_RECORD_COUNT)
+        time.sleep(GAP_S)
+        process.send_signal(signal.SIGSTOP)
+        api.fetch_json("DELETE", f"/v1/forks/{log.name}")
+        create_fork("new", NEW_RECORD_COUNT)
+        process.send_signal(signal.SIGCONT)
+        log.wait_for_values("new", NEW_RECORD_COUNT)
+    for index in PARTITIONS:
+        expected = list_values("new", index, NEW_RECORD_COUNT)
+        assert [line for line in dict.fromkeys(log.lines) if line in expected] == expected
 
 
 def recreate_fork(api: HttpClient, topic: str, fork: str) -> None:
@@ -327,6 +355,27 @@ def test_commit_in_the_next_log_is_not_taken_for_another_readers_position(
     assert wait_for_error_code(lambda: coordinator.call(commit).topics[0].partitions[0]) == 0
     assert fetch_commit().committed_offset == 1
     fetch_offset = functools.partial(raw.connect_leader(fork).fetch_partition, fork, 1)
+    assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
+
+
+@pytest.mark.parametrize("fetches_commit", [False, True])
+def test_repeated_refusal_ends_with_an_offset_fetch_or_at_its_maximum_count(
+    api: HttpClient, raw: RawClient, topic: str, fork: str, fetches_commit: bool
+) -> None:
+    """The connection sends only Fetch 11, like that of kafkajs."""
+    recreate_fork_under_idle_reader(api, raw, topic, fork)
+    leader, coordinator = raw.connect_leader(fork), raw.connect_coordinator(fork)
+    fetch_offset = functools.partial(leader.fetch_partition, fork, OLD_RECORD_COUNT, version=11)
+    for _ in range(2 if fetches_commit else MAX_REFUSAL_COUNT):
+        assert wait_for_error_code(fetch_offset) == ErrorCode.OFFSET_OUT_OF_RANGE
+        time.sleep(KAFKAJS_RETRY_DELAY_S)
+    if fetches_commit:
+        # A response waits for a loaded peer only up to a timeout.
+        time.sleep(1.5)
+        entry = OffsetFetchRequest.OffsetFetchRequestTopic(name=fork, partition_indexes=[0])
+        request = OffsetFetchRequest(version=3, group_id=fork, topics=[entry])
+        assert wait_for_error_code(lambda: coordinator.call(request)) == ErrorCode.NONE
+        time.sleep(1.5)
     assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
 
 

@@ -6,12 +6,19 @@ use std::time::Duration;
 
 use forklog_cluster::{RequestError, Result};
 use forklog_core::replay::ReplayNode;
-use forklog_kafka::protocol::messages::ApiKey;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::{ApiKey, ListOffsetsResponse};
+use tokio::time::Instant;
 
 use crate::client::Client;
 
 /// A node in a minority serves the shards that it knows, but then makes an idle client try another.
 const MINORITY_DISCOVERY_TIME: Duration = Duration::from_secs(1);
+/// A client that refreshes its metadata leaves a former leader within this time.
+const MISROUTED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+const KAFKAJS_FETCH_VERSION: i16 = 11;
+/// `forklog-client` sends a later version of ListOffsets.
+const MAX_AIOKAFKA_LOOKUP_VERSION: i16 = 5;
 
 impl Client {
     /// Fails while the client's routes do not lead to this node, or it has no lease on its map.
@@ -51,10 +58,31 @@ impl Client {
         Err(RequestError::not_leader("a node has failed; refresh the metadata, and retry"))
     }
 
+    /// While aiokafka resets a position, it repeats a refused ListOffsets at the same node until its
+    /// metadata expires, after 5 minutes. Only a closed connection makes it refresh that earlier.
+    pub(crate) fn check_lookup_route(
+        &mut self,
+        version: i16,
+        response: &ListOffsetsResponse,
+    ) -> io::Result<()> {
+        let mut partitions = response.topics.iter().flat_map(|topic| &topic.partitions);
+        let is_misrouted = self.has_api_versions_0
+            && version <= MAX_AIOKAFKA_LOOKUP_VERSION
+            && partitions
+                .any(|entry| entry.error_code == ResponseError::NotLeaderOrFollower.code());
+        let start_time = self.misrouted_lookup_time.unwrap_or_else(Instant::now);
+        self.misrouted_lookup_time = is_misrouted.then_some(start_time);
+        if is_misrouted && start_time.elapsed() > MISROUTED_LOOKUP_TIMEOUT {
+            return Err(io::Error::other("the client repeats ListOffsets at a former leader"));
+        }
+        Ok(())
+    }
+
     /// Clients send these requests to an idle node, which an isolated one is, and stay with it for
     /// as long as it responds. Only a closed connection makes them select another.
     pub(crate) fn check_discovery(&mut self, key: ApiKey, version: i16) -> io::Result<()> {
         use ApiKey::*;
+        self.is_fetch_only &= (key, version) == (Fetch, KAFKAJS_FETCH_VERSION);
         let is_discovery = match key {
             Metadata | FindCoordinator | InitProducerId => true,
             // Each command starts with these two, and `cluster status` and `recover` must reach any node.

@@ -135,7 +135,10 @@ impl Connection {
                 call_handler!(describe_log_dirs)
             }
             ApiKey::ListOffsets => {
-                call_handler!(list_offsets, version)
+                let request = decode!();
+                let response = Box::pin(self.client.list_offsets(version, request)).await;
+                self.client.check_lookup_route(version, &response)?;
+                respond!(response)
             }
             ApiKey::OffsetForLeaderEpoch => {
                 call_handler!(find_epoch_ends)

@@ -56,6 +56,12 @@ pub(crate) fn compute_reader_digest(client_digest: u64, key: PartitionKey) -> u6
     u64::from_le_bytes(compute_digest(&(client_digest, key)))
 }
 
+/// The digest of a copy that holds a refused offset and the refusing log. It ends with the reader's
+/// next OffsetFetch, which shows that the reader has discarded that offset.
+pub(crate) fn compute_refusal_digest(reader_digest: u64) -> u64 {
+    !reader_digest
+}
+
 pub(crate) fn select_keys(digest: u64) -> RangeInclusive<PositionKey> {
     PositionKey { digest, announcer_id: 0 }..=PositionKey { digest, announcer_id: u64::MAX }
 }
@@ -231,6 +237,11 @@ impl LostPositions {
             &mut log_ids,
             entries.into_iter().map(|(key, log_id)| (key, log_id.map(|id| (id, 0)))),
         );
+    }
+
+    pub(crate) fn find_copy(&self, key: PositionKey) -> Result<Option<PositionCopy>> {
+        // A production thread must not wait for a fork thread.
+        Ok(self.copies.try_lock().map_err(RequestError::not_leader)?.get(&key).copied())
     }
 
     /// Removes a position that is announced under `digest` in a log before `log_id`, and returns the

@@ -54,6 +54,8 @@ impl Broker {
             has_api_versions_0: false,
             is_java_or_kafka_python: false,
             has_produced: false,
+            is_fetch_only: true,
+            misrouted_lookup_time: None,
             accept_time: Instant::now(),
             late_refusal_flag: Some(Arc::default()),
             reported_loss_time: access.cluster.gossip.get_view().silent_loss_time,

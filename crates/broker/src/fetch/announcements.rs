@@ -8,7 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use forklog_cluster::Result;
-use forklog_cluster::protocol::{OpenPosition, PositionKey, ReaderState};
+use forklog_cluster::protocol::{OpenPosition, PositionKey, RELEASE_0_3_VERSION, ReaderState};
 use forklog_core::shard::LogSource;
 use forklog_core::{ShardId, TopicId, compute_digest};
 use forklog_logs::{LogChange, Target};
@@ -18,13 +18,17 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::pass::{Content, Pass};
 use crate::connection::Connection;
-use crate::lost_positions::{ReaderStates, compute_reader_digest, select_keys};
+use crate::lost_positions::{
+    ReaderStates, compute_reader_digest, compute_refusal_digest, select_keys,
+};
 use crate::session::{Announcer, FetchSession};
 
 /// A response waits this long at most for the other nodes.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// It then waits this long for the announcements of the client's other connections.
 const SIBLING_DELAY: Duration = Duration::from_millis(50);
+/// Above the number of retries after which kafkajs restarts its consumer.
+const MAX_REFUSAL_COUNT: u8 = 8;
 
 /// See [`OpenPosition::fork_origin`].
 fn find_fork_origin(target: &Target, source: &LogSource) -> Option<(TopicId, i64)> {
@@ -155,11 +159,51 @@ impl Connection {
             return Ok(false);
         }
         let states = states.as_ref().map_err(Clone::clone)?;
-        let is_lost = self.claim_lost_position(slot_index, shard_id, log_id, states)?;
-        if !is_lost {
+        let is_lost = self.claim_lost_position(slot_index, shard_id, log_id, states)?
+            || self.is_refusal_pending(slot_index, log_id)?;
+        if is_lost {
+            self.record_refusal(slot_index, log_id);
+        } else {
+            self.fetch_session.slots[slot_index as usize].refusal_count = 0;
             self.withdraw_earlier_copies(slot_index, log_id, states);
         }
         Ok(is_lost)
+    }
+
+    fn describe_refusal(
+        &mut self,
+        slot_index: u32,
+        log_id: TopicId,
+    ) -> (PositionKey, OpenPosition) {
+        let digest = compute_refusal_digest(self.compute_slot_digest(slot_index));
+        let offset = self.fetch_session.slots[slot_index as usize].fetch_offset;
+        (
+            PositionKey { digest, announcer_id: self.open_announcer().id },
+            OpenPosition { log_id, min_offset: offset, max_offset: offset, fork_origin: None },
+        )
+    }
+
+    /// kafkajs resets a position with a commit, and fetches the same offset again if that fails. So
+    /// its refusal lasts until its next OffsetFetch, which only a coordinator of release 0.3 reports.
+    fn record_refusal(&mut self, slot_index: u32, log_id: TopicId) {
+        if self.client.is_fetch_only
+            && self.client.access.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION
+        {
+            let count = &mut self.fetch_session.slots[slot_index as usize].refusal_count;
+            *count = count.saturating_add(1);
+            let (key, position) = self.describe_refusal(slot_index, log_id);
+            self.open_announcer().publish_refusal(key, position);
+        }
+    }
+
+    fn is_refusal_pending(&mut self, slot_index: u32, log_id: TopicId) -> Result<bool> {
+        let refusal_count = self.fetch_session.slots[slot_index as usize].refusal_count;
+        if !self.client.is_fetch_only || !(1..MAX_REFUSAL_COUNT).contains(&refusal_count) {
+            return Ok(false);
+        }
+        let (key, position) = self.describe_refusal(slot_index, log_id);
+        let copy = self.client.broker.lost_positions.find_copy(key)?;
+        Ok(copy.is_some_and(|copy| copy.position == position))
     }
 
     /// Consumers with one client ID count as one reader. Once that reads the log `log_id`, its

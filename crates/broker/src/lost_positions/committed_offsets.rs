@@ -1,5 +1,5 @@
 //! An offset that OffsetFetch returns belongs to the current log, so the copies of other readers'
-//! positions in earlier logs must not refuse its fetch.
+//! positions in earlier logs must not refuse its fetch. The request also ends its sender's refusals.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use forklog_core::compute_digest;
 use forklog_kafka::protocol::messages::{OffsetFetchResponse, TopicName};
 use tokio::time::timeout;
 
-use super::{compute_client_digest, compute_reader_digest, select_keys};
+use super::{compute_client_digest, compute_reader_digest, compute_refusal_digest, select_keys};
 use crate::deadlines::SHARED_METADATA_TIMEOUT;
 use crate::group_caller::GroupCaller;
 use crate::session::broadcast_position_changes;
@@ -39,14 +39,18 @@ pub(crate) async fn withdraw_superseded_positions(
     for (name, commits) in list_commits(response) {
         let name_hash = u64::from_le_bytes(compute_digest(&name.as_str()));
         let positions = &caller.broker.lost_positions;
-        let mut commits = Vec::from_iter(
-            commits.into_iter().filter(|(_, offset)| *offset > 0).map(|(partition, offset)| {
-                (compute_reader_digest(client_digest, (name_hash, partition)), offset)
-            }),
-        );
+        let mut commits = Vec::from_iter(commits.into_iter().map(|(partition, offset)| {
+            (compute_reader_digest(client_digest, (name_hash, partition)), offset)
+        }));
         {
             let copies = positions.copies.lock().await;
-            commits.retain(|&(digest, _)| copies.range(select_keys(digest)).next().is_some());
+            for &(digest, _) in &commits {
+                let refusals = copies.range(select_keys(compute_refusal_digest(digest)));
+                entries.extend(refusals.map(|(key, _)| (*key, None)));
+            }
+            commits.retain(|&(digest, offset)| {
+                offset > 0 && copies.range(select_keys(digest)).next().is_some()
+            });
         }
         if commits.is_empty() {
             continue;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cluster::protocol::{
-    ChangeLostPositions, OpenPosition, PositionChanges, PositionKey, RELEASE_0_2_VERSION,
+    ChangeLostPositions, OpenPosition, PositionChanges, PositionCopy, PositionKey,
+    RELEASE_0_2_VERSION,
 };
 use forklog_cluster::{Cluster, TrafficClass};
 use forklog_core::{NodeId, TopicId};
@@ -92,6 +93,13 @@ impl Announcer {
             || self.positions.register_reader(ReaderPositions::new(self.client_digest, self.id));
         let reader = self.open_positions.get_or_insert_with(register);
         self.needs_flush |= reader.lock().set_position(key, position, is_eager);
+    }
+
+    /// Sends `position` to all nodes before the current response.
+    pub fn publish_refusal(&mut self, key: PositionKey, position: OpenPosition) {
+        let copy = PositionCopy { position, node_id: self.cluster.config.node_id, age_hours: 0 };
+        self.positions.change_copy(key, Some(copy));
+        self.needs_flush = true;
     }
 
     /// Returns a future that the current response must wait for, if it has a position without a copy.

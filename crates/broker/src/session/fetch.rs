@@ -54,6 +54,8 @@ pub(crate) struct Slot {
     /// Of the client's last batch, or -1.
     pub last_fetched_epoch: i32,
     pub position: Option<Position>,
+    /// The consecutive fetches that were refused for a position in an earlier log.
+    pub refusal_count: u8,
     pub max_bytes: usize,
     /// The client currently fetches it.
     pub is_member: bool,
@@ -277,6 +279,7 @@ impl FetchSession {
                 leader_epoch: -1,
                 last_fetched_epoch: -1,
                 position: None,
+                refusal_count: 0,
                 max_bytes: 0,
                 is_member: false,
                 source: None,
