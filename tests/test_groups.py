@@ -16,7 +16,7 @@ from confluent_kafka import (
     TopicPartition,
 )
 
-from support.clients import ConfluentClient, make_values
+from support.clients import ConfluentClient, make_values, resume_pending_join
 from support.cluster import Cluster, run_cluster
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -200,6 +200,7 @@ def test_classic_member_joins_with_a_missing_topic(cluster: Cluster, topic: str)
 
         def poll_members() -> bool:
             first.poll(0.1)
+            resume_pending_join(second)
             second.poll(100)
             # The range assignor prefers the lower member ID, which is kafka-python's.
             return bool(second.assignment())

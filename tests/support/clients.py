@@ -256,6 +256,13 @@ class KafkaPythonProducer(Producer):
             self.producer.close(5)
 
 
+def resume_pending_join(consumer: kafka.KafkaConsumer) -> None:
+    """Call it before `poll`. If that times out during a join that a change of the metadata has
+    started, kafka-python 3.0.13 never applies the assignment that it has received."""
+    if consumer._coordinator.rejoining:
+        consumer._coordinator.request_rejoin()
+
+
 class KafkaPythonConsumer(Consumer):
     def __init__(self, bootstrap_servers: str, group_id: str | None, **config: int) -> None:
         self.consumer = kafka.KafkaConsumer(
@@ -269,6 +276,7 @@ class KafkaPythonConsumer(Consumer):
         )
 
     def poll_records(self) -> list[Record]:
+        resume_pending_join(self.consumer)
         batches = self.consumer.poll(POLL_TIMEOUT_MS, max_records=10_000).values()
         return [Record(item.partition, item.offset, item.value) for b in batches for item in b]
 

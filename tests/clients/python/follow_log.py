@@ -43,6 +43,9 @@ def follow_with_kafka_python() -> None:
     else:
         consumer.subscribe([NAME])
     while is_running():
+        # See `resume_pending_join` in support/clients.py.
+        if consumer._coordinator.rejoining:
+            consumer._coordinator.request_rejoin()
         for messages in consumer.poll(100).values():
             for message in messages:
                 print(message.value.decode(), flush=True)
