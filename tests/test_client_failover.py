@@ -92,11 +92,13 @@ def test_kafka_python_follows_a_leader_that_its_metadata_lacks(
         check_delivery(b"after")
 
 
+@pytest.mark.parametrize("is_fork", [False, True])
 def test_aiokafka_resets_its_position_after_a_change_of_leader(
-    cluster: Cluster, raw: RawClient, topic: str
+    cluster: Cluster, confluent: ConfluentClient, raw: RawClient, topic: str, is_fork: bool
 ) -> None:
     raw.append_values(topic, [b"first"])
-    partition = aiokafka.TopicPartition(topic, 0)
+    confluent.create_fork("what-if", topic)
+    partition = aiokafka.TopicPartition("what-if" if is_fork else topic, 0)
 
     def restart_leader(node_id: int) -> None:
         cluster.restart_nodes([node_id])

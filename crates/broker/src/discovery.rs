@@ -16,7 +16,6 @@ use crate::client::Client;
 const MINORITY_DISCOVERY_TIME: Duration = Duration::from_secs(1);
 /// A client that refreshes its metadata leaves a former leader within this time.
 const MISROUTED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
-const KAFKAJS_FETCH_VERSION: i16 = 11;
 /// `forklog-client` sends a later version of ListOffsets.
 const MAX_AIOKAFKA_LOOKUP_VERSION: i16 = 5;
 
@@ -58,6 +57,11 @@ impl Client {
         Err(RequestError::not_leader("a node has failed; refresh the metadata, and retry"))
     }
 
+    /// Whether a ListOffsets of `version` needs [`Self::check_lookup_route`].
+    pub(crate) fn is_aiokafka_lookup(&self, version: i16) -> bool {
+        self.has_api_versions_0 && version <= MAX_AIOKAFKA_LOOKUP_VERSION
+    }
+
     /// While aiokafka resets a position, it repeats a refused ListOffsets at the same node until its
     /// metadata expires, after 5 minutes. Only a closed connection makes it refresh that earlier.
     pub(crate) fn check_lookup_route(
@@ -66,8 +70,7 @@ impl Client {
         response: &ListOffsetsResponse,
     ) -> io::Result<()> {
         let mut partitions = response.topics.iter().flat_map(|topic| &topic.partitions);
-        let is_misrouted = self.has_api_versions_0
-            && version <= MAX_AIOKAFKA_LOOKUP_VERSION
+        let is_misrouted = self.is_aiokafka_lookup(version)
             && partitions
                 .any(|entry| entry.error_code == ResponseError::NotLeaderOrFollower.code());
         let start_time = self.misrouted_lookup_time.unwrap_or_else(Instant::now);
@@ -82,7 +85,6 @@ impl Client {
     /// as long as it responds. Only a closed connection makes them select another.
     pub(crate) fn check_discovery(&mut self, key: ApiKey, version: i16) -> io::Result<()> {
         use ApiKey::*;
-        self.is_fetch_only &= (key, version) == (Fetch, KAFKAJS_FETCH_VERSION);
         let is_discovery = match key {
             Metadata | FindCoordinator | InitProducerId => true,
             // Each command starts with these two, and `cluster status` and `recover` must reach any node.

@@ -24,6 +24,7 @@ use crate::paced_output::FORK_WRITE_TIMEOUT;
 
 /// librdkafka sends one partition in each request.
 const MAX_PIPELINED_REQUESTS: usize = 1024;
+const KAFKAJS_FETCH_VERSION: i16 = 11;
 /// A ListOffsets request for one partition of the longest name.
 const MAX_OVERLAPPING_LOOKUP_SIZE: usize = 320;
 const MAX_PIPELINED_BYTES: usize = 16 << 20;
@@ -175,6 +176,10 @@ impl Connection {
             if next_key.is_some_and(|key| key != ADMIN_API_KEY) {
                 self.client.check_principal().await?;
             }
+            if let Some((header, _)) = &self.next_request {
+                self.client.is_fetch_only &= header.request_api_key == ApiKey::Fetch as i16
+                    && header.request_api_version == KAFKAJS_FETCH_VERSION;
+            }
             match self.next_request.take() {
                 Some((header, body)) if header.request_api_key == ApiKey::Produce as i16 => {
                     let size = body.len();
@@ -193,6 +198,7 @@ impl Connection {
                 Some((header, body))
                     if header.request_api_key == ApiKey::ListOffsets as i16
                         && class == TrafficClass::Fork
+                        && !self.client.is_aiokafka_lookup(header.request_api_version)
                         && body.len() <= MAX_OVERLAPPING_LOOKUP_SIZE =>
                 {
                     Box::pin(self.start_offset_lookup(header, body)).await?;

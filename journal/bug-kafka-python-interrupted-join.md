@@ -1,0 +1,12 @@
+# kafka-python never applied its assignment
+
+**Found by** a developer who repeated `test_consumer_skips_no_record_of_the_next_log` under load.
+
+**Symptom.** A new member of a classic group returned no record for 60 s, before any name was reused.
+
+**Cause.** A bug of kafka-python 3.0.13. Its first Metadata response came after its first join, so it assigned itself nothing, and joined again. `poll(100)` timed out during that join, which
+went on in the background, and computed the assignment. That made `need_rejoin` false, so no later `poll` took the result. The client's log shows a correct SyncGroup response.
+
+To repeat it, add a partition under a group's only member, wait for its metadata, and call `poll(1)`. It then read nothing from that partition in 3 of 3 runs, and read it in 3 of 3 with the workaround.
+
+**Fix.** None in the server. The tests' consumers with short polls call `request_rejoin` while a join is pending (`resume_pending_join`). No assertion, timeout or workload has changed.
