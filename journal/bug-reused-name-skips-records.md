@@ -36,6 +36,9 @@ node stops cleanly. Copies expire 7 days after their connection. forklog's clien
 Seed 18 then showed a gap in the checker. A reader had waited at offset 156 until its fork was dropped, and later fetched that offset of the next one. The refusal is right, but the checker
 took only successful reads for positions. It now also takes the exact offset of a read that ended with `UNKNOWN_TOPIC_OR_PARTITION`.
 
+Seed 810050 with `--object-store` on `b572a35` is a case of the known issue `idle_consumer_resets_other_seek`. Node 2 copied a reader's position at offsets 1 to 4, and lost power before the reader got
+that response. The copy outlived the fork, and refused that client's seek to offset 2 of the next one, 14 s later. The checker is right to report it, and is unchanged.
+
 **Tests.** `scenarios::position_is_refused_in_the_next_log_although_its_node_is_cut_off_right_after_the_fetch`, `copies_and_announcements_expire_after_the_maximum_age`, `test_position_outlives_an_immediate_stop_of_all_nodes`, `test_reader_of_the_next_log_continues_on_a_new_connection`. The workload's consumer again moves to the new leader unconditionally.
 
 **Cost.** That wait, the file `reader-positions`, and a peer request; not measured.
