@@ -6,6 +6,12 @@
 
 **Cause.** Each such append reads the last 32 records of the partition that CRC32 selects, as a read of its principal.
 
-**Fix.** None yet. Not tried: a lower limit on the scanned bytes, or remembering a partition's result for some seconds.
+The independent test of the clients found a worse form. The search for the key examined 10,000 records of 8 KB, so one append got the agent's reads refused for 76 s.
+By reading, a check that waited over 1 s for the quota was also skipped.
 
-**Test.** The expected failure `keyed_append_waits_for_quota`.
+**Fix.** The check's reads neither wait for the replay quota nor use it, since the principal does not get their records. Each is limited to 8 MiB instead of 256 MiB.
+A search reads forward, so it starts about 4 MiB before the end, by the sample's value sizes. A lower limit alone would still have left a debt of seconds, and was not measured.
+
+**Cost.** With records above 420 bytes, the search covers fewer than 10,000 records. An agent's keyed appends cause scans outside its quota, for up to 1 s each; the leader paces them like its other work.
+
+**Test.** `test_check_uses_no_replay_quota` in `tests/test_key_history.py`. The 30 appends of the first script take 0.6 s.

@@ -12,12 +12,14 @@ from concurrent.futures import ThreadPoolExecutor
 import forklog
 import pytest
 from confluent_kafka.admin import AdminClient, NewPartitions
+from kafka.partitioner.default import murmur2
 from kafka.record.default_records import DefaultRecordBatchBuilder
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster
 from support.http import HttpClient
 from support.raw import BATCH_HEADER_SIZE, RawClient, replace_payload
+from support.waiting import TIMEOUT_S, wait_until
 
 OVERSIZED_VALUE = bytes(5000)
 
@@ -529,3 +531,38 @@ def test_replay_does_not_wait_for_a_renewal(
     assert len(list(records)) == 9
     assert has_started.wait(30) and not has_returned.is_set()
     is_released.set()
+
+
+def grow_appended_topic(cluster: Cluster, service: forklog.Client, name: str) -> forklog.Topic:
+    """Returns a handle that has appended before its topic grew from 1 to 8 partitions."""
+    ConfluentClient(cluster.bootstrap_servers).create_topic(name, 1)
+    topic = service.get_topic(name)
+    topic.append_record("first")
+    topic.flush()
+    admin = AdminClient({"bootstrap.servers": cluster.bootstrap_servers})
+    admin.create_partitions([NewPartitions(name, 8)])[name].result(TIMEOUT_S)
+    return topic
+
+
+def test_handle_appends_to_an_added_partition(
+    cluster: Cluster, service: forklog.Client, name: str
+) -> None:
+    topic = grow_appended_topic(cluster, service, name)
+    topic.append_record("named", partition=6)
+    assert [record.value for record in topic.replay_records(partitions=[6])] == [b"named"]
+    with pytest.raises(forklog.InvalidArgumentError):
+        topic.append_record("missing", partition=8)
+
+
+def test_handle_maps_keys_to_added_partitions(
+    cluster: Cluster, service: forklog.Client, name: str
+) -> None:
+    topic = grow_appended_topic(cluster, service, name)
+    expected_partition = (murmur2(b"truck-2") & 0x7FFFFFFF) % 8
+    assert expected_partition != 0
+
+    def reaches_expected_partition() -> bool:
+        topic.append_record("keyed", key="truck-2")
+        return bool(list(topic.replay_records(partitions=[expected_partition])))
+
+    wait_until(reaches_expected_partition, "the key to reach an added partition")

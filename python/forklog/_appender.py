@@ -15,6 +15,9 @@ from forklog.errors import NotFoundError, convert_kafka_error
 _QUEUE_POLL_TIMEOUT_S = 0.01
 # An acknowledged record occupies memory until a poll serves its delivery report.
 _POLL_INTERVAL_RECORD_COUNT = 1024
+# A topic can gain partitions. librdkafka would derive a `metadata.max.age.ms` of 15 s from this
+# interval, and then stop sending while a Metadata request hangs.
+_TOPIC_CONFIG = {"topic.metadata.refresh.interval.ms": 5000, "metadata.max.age.ms": 900_000}
 
 
 def _bind_to_fork(fork_id: int | None) -> dict[str, str]:
@@ -35,6 +38,7 @@ class Appender:
         on_failure: Callable[[HandleFailures], None],
     ) -> None:
         self._name = name
+        self._timeout_s = settings.timeout_s
         self._on_failure = on_failure
         # No record is queued after `discard_records` has purged the queue.
         self._queue_lock = threading.Lock()
@@ -48,6 +52,7 @@ class Appender:
                 "partitioner": "murmur2_random",
                 "message.timeout.ms": int(settings.timeout_s * 1000),
                 "queue.buffering.max.kbytes": 64 << 10,
+                **(_TOPIC_CONFIG if fork_id is None else {}),
                 **settings.kafka_config,
                 "enable.idempotence": True,
                 "delivery.report.only.error": False,
@@ -74,6 +79,7 @@ class Appender:
 
         if sequence % _POLL_INTERVAL_RECORD_COUNT == 0:
             self._producer.poll(0)
+        has_refreshed_metadata = False
         while True:
             try:
                 with self._queue_lock:
@@ -91,7 +97,10 @@ class Appender:
                 self._producer.poll(_QUEUE_POLL_TIMEOUT_S)
                 raise_failures([failures.take_own_report()])
             except KafkaException as error:
-                raise convert_kafka_error(error.args[0], self._name) from error
+                if has_refreshed_metadata or error.args[0].code() != KafkaError._UNKNOWN_PARTITION:
+                    raise convert_kafka_error(error.args[0], self._name) from error
+                has_refreshed_metadata = True
+                self._check_existence(self._timeout_s)
 
     def has_queued_records(self) -> bool:
         return len(self._producer) > 0

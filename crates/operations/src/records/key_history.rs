@@ -1,6 +1,6 @@
 //! Keeps an append by Murmur2 from separating a key from its history, which librdkafka placed by CRC32.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use forklog_access::{LogAccess, Permission, Principal};
@@ -12,14 +12,15 @@ use forklog_logs::Target;
 use tokio::time::timeout;
 
 use super::routing::TargetReader;
-use super::scan::MAX_SCAN_BYTES;
 
 const SAMPLE_LIMITS: PageLimits =
     PageLimits { record_count: 32, byte_count: 64 << 10, max_value_bytes: Some(0) };
 /// An append must not depend on another partition's leader, or on the object store.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// If the sample's other keys are placed by CRC32, this many of the latest records are searched.
-const SEARCHED_RECORD_COUNT: i64 = 10_000;
+const SEARCHED_RECORD_COUNT: u64 = 10_000;
+/// Bounds each sample and search, since no quota does.
+const MAX_SEARCHED_BYTES: u64 = 8 << 20;
 const MIN_CRC32_KEY_COUNT: usize = 8;
 const MIN_CRC32_MATCH_PERCENT: usize = 90;
 
@@ -34,9 +35,13 @@ fn is_placed_by_crc32(samples: &BTreeSet<&[u8]>, partition: u32, partition_count
         && crc32_count > count_matches(select_partition)
 }
 
-/// Whether the latest records of `partition`, which CRC32 selects for `key`, show that the history
-/// of `key` is there. Other keys prove nothing, since a topic can have producers of both kinds.
-async fn has_crc32_history(reader: TargetReader<'_>, partition: u32, key: &[u8]) -> Result<bool> {
+/// Returns one of `keys`, for which CRC32 selects `partition`, whose history the latest records show
+/// there. Other keys prove nothing, since a topic can have producers of both kinds.
+async fn find_crc32_history<'a>(
+    reader: TargetReader<'_>,
+    partition: u32,
+    keys: BTreeSet<&'a [u8]>,
+) -> Result<Option<&'a [u8]>> {
     let placement = reader.target.get_placement();
     let partition_count = placement.partition_count as usize;
     let scan = Scan {
@@ -44,28 +49,41 @@ async fn has_crc32_history(reader: TargetReader<'_>, partition: u32, key: &[u8])
         end_offset: None,
         filter: Filter::ALL,
         limits: SAMPLE_LIMITS,
-        max_scan_bytes: MAX_SCAN_BYTES,
+        max_scan_bytes: MAX_SEARCHED_BYTES,
         is_own_only: false,
     };
-    let page = reader.scan_partition(partition, scan.clone()).await?;
+    let page = reader.scan_without_quota(partition, scan.clone()).await?;
     let samples = page.records.iter().filter_map(|record| record.key.as_deref()).collect();
     if !is_placed_by_crc32(&samples, partition, partition_count) {
         let map = reader.access.cluster.map.load();
         let topic = map.get_topic_by_id(placement.root_id);
         let has_grown = topic.is_none_or(|topic| !topic.earlier_partition_counts.is_empty());
-        // With 2^32 partitions, the partition is the key's hash.
-        let hash = select_partition(key, 1 << 32) as usize;
-        let is_earlier_murmur2_partition =
-            has_grown && (1..partition_count).any(|count| hash % count == partition as usize);
-        return Ok(samples.contains(key) && !is_earlier_murmur2_partition);
+        let is_earlier_murmur2_partition = |key: &[u8]| {
+            // With 2^32 partitions, the partition is the key's hash.
+            let hash = select_partition(key, 1 << 32) as usize;
+            has_grown && (1..partition_count).any(|count| hash % count == partition as usize)
+        };
+        let mut keys = keys.into_iter();
+        return Ok(keys.find(|key| samples.contains(key) && !is_earlier_murmur2_partition(key)));
     }
-    let search = Scan {
-        offset: Some(-SEARCHED_RECORD_COUNT),
-        filter: Filter::parse(RecordFilter { key: Some(key.into()), ..Default::default() }, 0)?,
-        limits: PageLimits { record_count: 1, ..SAMPLE_LIMITS },
-        ..scan
-    };
-    Ok(samples.contains(key) || !reader.scan_partition(partition, search).await?.records.is_empty())
+    if let Some(key) = keys.iter().find(|key| samples.contains(*key)) {
+        return Ok(Some(key));
+    }
+    // A search reads forward, so it starts where half of its bytes are expected to reach the end.
+    let sample_bytes: u64 = page.records.iter().map(|record| u64::from(record.value_size)).sum();
+    let record_count = MAX_SEARCHED_BYTES / 2 * page.records.len() as u64 / sample_bytes.max(1);
+    for key in keys {
+        let search = Scan {
+            offset: Some(-(record_count.clamp(1, SEARCHED_RECORD_COUNT) as i64)),
+            filter: Filter::parse(RecordFilter { key: Some(key.into()), ..Default::default() }, 0)?,
+            limits: PageLimits { record_count: 1, ..SAMPLE_LIMITS },
+            ..scan
+        };
+        if !reader.scan_without_quota(partition, search).await?.records.is_empty() {
+            return Ok(Some(key));
+        }
+    }
+    Ok(None)
 }
 
 /// Fails if the history of a key of `records` is known to be in another partition than `partition`.
@@ -76,17 +94,27 @@ pub(super) async fn check_key_history(
     records: &[NewRecord],
 ) -> Result<()> {
     let partition_count = target.get_placement().partition_count as usize;
-    let candidate = records.iter().find_map(|record| {
-        let key = record.key.as_deref().filter(|key| !key.is_empty())?;
+    let mut candidates = BTreeMap::<u32, BTreeSet<&[u8]>>::new();
+    let keys = records.iter().filter_map(|record| record.key.as_deref());
+    for key in keys.filter(|key| !key.is_empty()) {
         let crc32_partition = select_crc32_partition(key, partition_count) as u32;
-        (crc32_partition != partition).then_some((key, crc32_partition))
-    });
+        candidates.entry(crc32_partition).or_default().insert(key);
+    }
+    candidates.remove(&partition);
     // The refusal shows which keys the partition has.
-    let can_read = principal.authorize(Permission::Use, target).is_ok();
-    let Some((key, crc32_partition)) = candidate.filter(|_| can_read) else { return Ok(()) };
+    if candidates.is_empty() || principal.authorize(Permission::Use, target).is_err() {
+        return Ok(());
+    }
     let reader = TargetReader { access, principal, target, class: principal.get_class(target) };
-    let check = Box::pin(has_crc32_history(reader, crc32_partition, key));
-    if let Ok(Ok(true)) = timeout(SAMPLE_TIMEOUT, check).await {
+    let check = Box::pin(async {
+        for (crc32_partition, keys) in candidates {
+            if let Ok(Some(key)) = find_crc32_history(reader, crc32_partition, keys).await {
+                return Some((key, crc32_partition));
+            }
+        }
+        None
+    });
+    if let Ok(Some((key, crc32_partition))) = timeout(SAMPLE_TIMEOUT, check).await {
         return Err(RequestError::invalid_request(format!(
             "Murmur2 selects partition {partition} for the key \"{}\", but the stored records are \
              placed by librdkafka's CRC32: name partition {crc32_partition} to append to the key's history",

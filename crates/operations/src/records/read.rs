@@ -25,6 +25,15 @@ impl TargetReader<'_> {
             let deadline = tokio::time::Instant::now() + MAX_QUOTA_DELAY;
             self.access.security.admit_replay(self.principal, deadline).await?;
         }
+        let page = self.scan_without_quota(partition, scan).await?;
+        if is_replay {
+            self.access.security.charge_replay(self.principal, page.scanned_bytes);
+        }
+        Ok(page)
+    }
+
+    /// For a read whose records the principal does not get. The leader still paces it.
+    pub async fn scan_without_quota(self, partition: u32, scan: Scan) -> Result<RecordPage> {
         let can_be_stopped = self.access.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION
             && self.target.get_source(partition).prefix.is_continuous;
         let page: RecordPage = if can_be_stopped {
@@ -36,9 +45,6 @@ impl TargetReader<'_> {
         };
         if !page.records.is_empty() {
             self.access.names.reauthorize_read(self.principal, self.target).await?;
-        }
-        if is_replay {
-            self.access.security.charge_replay(self.principal, page.scanned_bytes);
         }
         let records = page.records.iter().filter(|record| !record.is_placeholder());
         let byte_count: usize = records.map(forklog_api::Record::get_size).sum();
