@@ -16,4 +16,4 @@
 
 **Cause.** The error that makes a client refresh its metadata replaced the only records of the response, after the check for delayed reads.
 
-**Fix.** The partitions whose read is then outstanding get that error too. **Test:** seed 4 of `seeds_with_an_object_store_have_no_violation`.
+**Fix.** The partitions whose read is then outstanding get that error too. **Test:** `scenarios::delayed_partition_is_not_empty_beside_a_metadata_refresh`.

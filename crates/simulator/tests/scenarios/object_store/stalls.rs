@@ -281,3 +281,26 @@ fn delayed_partition_is_not_empty_beside_a_failed_one() {
 fn delayed_partition_is_not_empty_with_zero_min_bytes() {
     check_delayed_partition_fails(300, 0);
 }
+
+#[test]
+fn delayed_partition_is_not_empty_beside_a_metadata_refresh() {
+    run_store_scenario(async |scenario| {
+        let connection = scenario.connect(prepare_outage(scenario).await?).await?;
+        let (_, [follower, _]) = scenario.get_roles().await?;
+        // After the silent loss of a node, an error replaces the first partition's records.
+        follower.host.set_paused(true);
+        sleep(Duration::from_secs(5)).await;
+        let topics = [LOCAL_TOPIC, TOPIC].map(|name| {
+            let partition = FetchPartition::default().with_partition_max_bytes(1 << 20);
+            let topic = FetchTopic::default().with_topic(create_topic_name(name));
+            topic.with_partitions(vec![partition])
+        });
+        let request = FetchRequest::default().with_max_wait_ms(500).with_min_bytes(1);
+        let request = request.with_max_bytes(8 << 20).with_topics(topics.into());
+        let response = connection.send(&request.with_session_epoch(-1)).await?;
+        follower.host.set_paused(false);
+        let has_error = |index: usize| response.responses[index].partitions[0].error_code != 0;
+        assert_eq!([0, 1].map(has_error), [true; 2]);
+        Ok(())
+    });
+}
