@@ -17,7 +17,7 @@ Otherwise a caller that repeats at once could write to the closing connection.
   so no time for a shutdown is safe. Its calls block, and a timeout closes the connection, so only several threads can pipeline two changes.
 - **A late request behind one that was not refused.** A node sees Metadata, its response, and then DeleteTopics, whether both were sent before the name was reused or after it.
   Refusing on every connection that is older than the reuse would separate them. It would also fail the deletions of every long-lived admin client of librdkafka, which does not retry, without any fault.
-- **An append whose retry another node refused** (`late_requests_still_run --append`). This can be told apart. Sending each refusal to all peers would cover the nodes that are reachable,
+- **An append whose retry another node refused** ([since fixed](bug-append-after-its-refusal.md) for refusals that reach a shard). This can be told apart. Sending each refusal to all peers would cover the nodes that are reachable,
   and keeping it in the shard all of them. Neither is built. The first was reviewed again, and not measured. A refusal that waits for every peer hangs while one is down,
   and one that waits for a limited time misses a node that is cut off or paused, which is the likely cause of the retry on another node. A refused client would also cause a message to every peer, so it needs a rate limit.
   The shard is the better place: each attempt must pass it, and it needs no controller. That takes a new entry type and replicated state, and a refusal would then need the shard's majority.

@@ -6,8 +6,8 @@ and writing them later.
 
 --creation: a fork's creation is delayed between two refusals of it that are under 2 s apart, and
 runs after the second. Its control has only the second refusal.
---append: an append is delayed, and another node refuses its retry. It is stored once the cause of
-that refusal has ended. In its control, one node gets both.
+--missing-name: an append is delayed, and its retry gets 404 from another node. It is stored once
+the topic exists. In its control, one node gets both.
 
 --control: no Metadata request precedes the deletion.
 """
@@ -60,18 +60,17 @@ def run_creation_test(cluster, is_control):
 
 
 def run_append_test(cluster, is_control):
-    cluster.create_topic("orders", 1, "max.message.bytes=1000")
-    body = {"records": [{"value": "x" * 5000}]}
+    body = {"records": [{"value": "order"}]}
     request = "POST", "/v1/topics/orders/partitions/0/records", body, {"Idempotency-Key": "1"}
     connection = open_idle_connection(cluster)
     refusal = cluster.send_http(1 if is_control else 2, *request)
-    assert refusal[0] == 413, refusal
-    cluster.run_json("topic", "alter", "orders", "--config=max.message.bytes=10000")
+    assert refusal[0] == 404, refusal
+    cluster.create_topic("orders", 1)
     status = cluster.send_http(1, *request, connection=connection)[0]
     assert status in (200, 503), status
     return status == 200, f"the delayed append got {status}"
 
 
-tests = {"--creation": run_creation_test, "--append": run_append_test}
+tests = {"--creation": run_creation_test, "--missing-name": run_append_test}
 selected_test = next((test for mode, test in tests.items() if mode in sys.argv), run_test)
 run_scenario(selected_test, settings=["initial_shard_count=1"])

@@ -1,9 +1,9 @@
 //! Appends one batch for a client that is not a Kafka producer. Any node forwards it to the leader.
 
 use bytes::Bytes;
-use forklog_cluster::protocol::{DirectAppend, PartitionAddress};
+use forklog_cluster::protocol::{DirectAppend, DirectAppendWithAttempt, PartitionAddress};
 use forklog_cluster::{RequestError, Result};
-use forklog_core::shard::{AppendCondition, AppendError, AppendItem, AppendResult};
+use forklog_core::shard::{AppendAttempt, AppendCondition, AppendError, AppendItem, AppendResult};
 use forklog_kafka::records::validate_batch;
 use forklog_logs::{FORK_WORK_TIMEOUT, ShardAppend, Target};
 use smallvec::smallvec;
@@ -25,6 +25,7 @@ impl LogAccess {
         partition: impl Into<i64>,
         batch: Bytes,
         condition: AppendCondition,
+        attempt: Option<AppendAttempt>,
     ) -> Result<AppendResult> {
         let partition = target.check_partition(partition)?;
         target.check_batch_size(&batch)?;
@@ -32,15 +33,21 @@ impl LogAccess {
             .map_err(|error| RequestError::new(error.get_error_code(), error))?;
         let address = principal.create_address(target, target.get_source(partition).into());
         let PartitionAddress { class, shard_id, .. } = address;
-        self.cluster
-            .call_shard_leader(class, shard_id, DirectAppend { address, batch, condition })
-            .await
+        let append = DirectAppend { address, batch, condition };
+        match attempt {
+            Some(attempt) => {
+                let request = DirectAppendWithAttempt { append, attempt };
+                self.cluster.call_shard_leader(class, shard_id, request).await
+            }
+            None => self.cluster.call_shard_leader(class, shard_id, append).await,
+        }
     }
 }
 
 pub async fn handle_direct_append(
     access: &LogAccess,
     append: DirectAppend,
+    attempt: Option<AppendAttempt>,
 ) -> Result<AppendResult> {
     let DirectAppend { address, batch, condition } = append;
     let deadline = Instant::now() + FORK_WORK_TIMEOUT;
@@ -52,6 +59,7 @@ pub async fn handle_direct_append(
         batches: smallvec![batch],
         byte_count,
         condition: Some(condition),
+        attempt,
         ..ShardAppend::default()
     };
     let pending = access

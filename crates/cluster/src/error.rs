@@ -120,6 +120,7 @@ impl From<AppendError> for RequestError {
             AppendError::TooManyRuns => ResponseError::KafkaStorageError,
             AppendError::AlreadyPromoted
             | AppendError::KeyFenced
+            | AppendError::PossiblyOutdated
             | AppendError::StagedBatchesDiscarded => ResponseError::NotLeaderOrFollower,
             AppendError::TooManyPromotions
             | AppendError::PromotionFenced

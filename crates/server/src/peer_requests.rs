@@ -10,9 +10,10 @@ use bytes::Bytes;
 use forklog_access::handle_direct_append;
 use forklog_admission::{ForkWork, MemoryUse};
 use forklog_cluster::protocol::{
-    AwaitMap, CatalogQuery, ChangeLostPositions, ControllerRequest, ForwardDeleteRecords, GetMap,
-    GetReport, GetTraffic, PromoteWithFencing, Relay, Report, Request, RevokeLeases, ShardRequest,
-    encode_error, respond, respond_now,
+    AwaitMap, CatalogQuery, ChangeLostPositions, ControllerRequest, DirectAppendWithAttempt,
+    ForwardAppendsWithAttempts, ForwardDeleteRecords, GetMap, GetReport, GetTraffic,
+    PromoteWithFencing, Relay, Report, Request, RevokeLeases, ShardRequest, encode_error, respond,
+    respond_now,
 };
 use forklog_cluster::{
     Cluster, DiskReport, LedShard, LocalNode, NodeReport, RequestError, create_node_report,
@@ -43,6 +44,7 @@ fn check_sender(cluster: &Cluster, sender: NodeId, request: &Request) -> Result<
         | Request::Mirror(_)
         | Request::PromoteWithFencing(_)
         | Request::ForwardAppends(_)
+        | Request::ForwardAppendsWithAttempts(_)
         | Request::ForwardGroupRequest(_)
         | Request::ForwardDeleteRecords(_) => true,
         _ => false,
@@ -179,7 +181,13 @@ impl Services {
                 .await
             }
             Request::Shard(ShardRequest::DirectAppend(request)) => {
-                respond(request, |request| handle_direct_append(&self.access, request)).await
+                respond(request, |request| handle_direct_append(&self.access, request, None)).await
+            }
+            Request::Shard(ShardRequest::DirectAppendWithAttempt(request)) => {
+                respond(request, |DirectAppendWithAttempt { append, attempt }| {
+                    handle_direct_append(&self.access, append, Some(attempt))
+                })
+                .await
             }
             Request::Shard(request) => {
                 self.admit_replay_node_query(peer, &request).await;
@@ -193,6 +201,15 @@ impl Services {
             Request::ForwardAppends(request) => {
                 let (receiver, appender) = (&storage.append_receiver, &self.access.appender);
                 respond(request, |message| receiver.append_message(appender, message)).await
+            }
+            Request::ForwardAppendsWithAttempts(request) => {
+                respond(request, |ForwardAppendsWithAttempts { mut message, attempts }| {
+                    for (append, attempt) in message.appends.iter_mut().zip(attempts) {
+                        append.attempt = attempt;
+                    }
+                    storage.append_receiver.append_message(&self.access.appender, message)
+                })
+                .await
             }
             Request::ForwardGroupRequest(request) => {
                 respond(request, |request| self.broker.answer_forwarded_request(request, permit))

@@ -183,7 +183,9 @@ impl ShardService {
             ShardRequest::ListObjectProblems(request) => {
                 respond_now(request, |_| Ok(list_object_problems(self)))
             }
-            ShardRequest::Records(_) | ShardRequest::DirectAppend(_) => encode_error(
+            ShardRequest::Records(_)
+            | ShardRequest::DirectAppend(_)
+            | ShardRequest::DirectAppendWithAttempt(_) => encode_error(
                 RequestError::invalid_request("the request is not for the shard service"),
             ),
         }

@@ -1,13 +1,15 @@
 //! The appends that this node has finally refused. The cause of a refusal, such as a quota, can end
 //! while an earlier attempt is still in a link. Appends work without the controller, so the catalog
-//! cannot record these.
+//! cannot record these. A shard also records the refusals that pass it, for all nodes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use forklog_cluster::{RequestError, Result};
+use forklog_cluster::Result;
+use forklog_cluster::protocol::RELEASE_0_3_VERSION;
 use forklog_core::catalog::RequestOrigin;
 use forklog_core::compute_digest;
+use forklog_core::shard::{AppendAttempt, AppendError};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -39,6 +41,25 @@ impl RequestGuards {
     /// Agents have their own, so that they neither evict production's entries nor hold its lock.
     fn get_refused_appends(&self, principal: &Principal) -> &RefusedAppends {
         &self.refused_appends[usize::from(principal.is_agent())]
+    }
+
+    /// What a shard needs to order an append against the refusals of its other attempts. Returns `None`
+    /// while the cluster has nodes that cannot apply it.
+    pub fn create_append_attempt(
+        &self,
+        origin: RequestOrigin,
+        may_be_refused: bool,
+    ) -> Option<AppendAttempt> {
+        (self.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION).then(|| AppendAttempt {
+            connection_id: origin.connection_id,
+            min_send_time_us: origin.min_send_time.time_us,
+            receive_time_us: if may_be_refused {
+                self.cluster.get_catalog_time().time_us
+            } else {
+                0
+            },
+            request_digest: 0,
+        })
     }
 
     /// Call it before the refusal is sent. `source` is the same for all attempts of the append.
@@ -74,10 +95,7 @@ impl RequestGuards {
         let key = compute_key(principal, source);
         match appends.table.lock().refusals.get(&key) {
             Some(&(id, time_us)) if id != origin.connection_id && time_us > send_time_us => {
-                Err(RequestError::not_leader(
-                    "the append may be outdated: since this connection's last response, another \
-                     attempt of it was refused; send it again to confirm",
-                ))
+                Err(AppendError::PossiblyOutdated.into())
             }
             _ => Ok(()),
         }

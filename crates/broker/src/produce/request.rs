@@ -295,7 +295,12 @@ impl Connection {
             .into_iter()
             .flat_map(|(key, entries)| entries.into_iter().map(move |entry| (key, entry)))
         {
-            append.connection_id = self.origin_tracker.get_origin().connection_id;
+            let origin = self.origin_tracker.get_origin();
+            append.connection_id = origin.connection_id;
+            if is_response_expected && protocol_version >= RELEASE_0_3_VERSION {
+                let has_refusal = append.items.iter().any(AppendItem::is_lookup);
+                append.attempt = client.access.guards.create_append_attempt(origin, has_refusal);
+            }
             let proposal = client
                 .access
                 .appender

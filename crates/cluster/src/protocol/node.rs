@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_api::TrafficCounts;
 use forklog_core::catalog::{ClusterMap, RequestGuard};
+use forklog_core::shard::AppendAttempt;
 use forklog_core::{LogId, NodeId, ShardId, TopicId, encode};
 use forklog_replication::Channel;
 use serde::{Deserialize, Serialize};
@@ -75,6 +76,11 @@ define_requests! {
         /// The exact positions behind the node's own copies, or `None` for one that has ended. Since
         /// protocol version 5.
         GetReaderStates { keys: Vec<PositionKey> } -> Vec<Option<ReaderState>>;
+        /// `attempts` has an element for each append of `message`. Since protocol version 5.
+        ForwardAppendsWithAttempts {
+            message: ForwardAppends,
+            attempts: Vec<Option<AppendAttempt>>,
+        } -> Vec<crate::Result<Vec<super::ForwardedResult>>>;
     }
 }
 

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use forklog_api::ReplayStatistics;
 use forklog_core::catalog::RequestOrigin;
 use forklog_core::replay::{ReadLoad, ReplayAddresses};
-use forklog_core::shard::{AppendCondition, AppendItem, AppendResult, Appended, BatchEvidence};
+use forklog_core::shard::{
+    AppendAttempt, AppendCondition, AppendItem, AppendResult, Appended, BatchEvidence,
+};
 use forklog_core::{NodeId, ShardId, TopicId};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +77,9 @@ pub struct ForwardedAppend {
     pub evidence: Vec<Option<BatchEvidence>>,
     pub byte_count: usize,
     pub condition: Option<AppendCondition>,
+    /// It is sent in a [`super::ForwardAppendsWithAttempts`].
+    #[serde(skip)]
+    pub attempt: Option<AppendAttempt>,
 }
 
 /// An [`AppendResult`] with the fields that its encoding lacks.

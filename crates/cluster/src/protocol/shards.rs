@@ -6,8 +6,8 @@ use bytes::Bytes;
 use forklog_core::catalog::{PrefixClaim, ShardHoldings};
 use forklog_core::fork::{Extent, Prefix};
 use forklog_core::shard::{
-    AppendCondition, AppendResult, Chunk, EarlierBatch, LogSource, ObjectId, ObjectRange,
-    SessionId, StopTable,
+    AppendAttempt, AppendCondition, AppendResult, Chunk, EarlierBatch, LogSource, ObjectId,
+    ObjectRange, SessionId, StopTable,
 };
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_groups::{GroupKey, PartitionId};
@@ -110,6 +110,8 @@ define_requests! {
             header: Bytes,
             session_id: SessionId,
         } -> Vec<EarlierBatch>;
+        /// Since protocol version 5.
+        DirectAppendWithAttempt { append: DirectAppend, attempt: AppendAttempt } -> AppendResult;
     }
 }
 

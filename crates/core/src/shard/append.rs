@@ -7,9 +7,9 @@ use super::idempotency::KeyState;
 use super::producer::{ProducedBatch, ProducerTable};
 use super::{
     AppendCondition, AppendError, AppendItem, AppendResult, Appended, BatchEvidence, EarlierBatch,
-    Log, SessionId, Shard, ShardOutput, TailOrigin,
+    EntryOrigin, Log, SessionId, Shard, ShardOutput, TailOrigin,
 };
-use crate::LogId;
+use crate::{LogId, compute_digest};
 
 pub(super) fn create_batch(term: u64, bytes: Bytes) -> StoredBatch {
     StoredBatch { base_offset: 0, leader_epoch: term as i32, bytes }
@@ -31,12 +31,24 @@ impl Shard {
 
     pub(super) fn append_if(
         &mut self,
-        item: &AppendItem,
+        (item, origin): (&AppendItem, Option<EntryOrigin>),
         AppendCondition { expected_offset, idempotency_key }: AppendCondition,
         batch: StoredBatch,
         append_time_ms: i64,
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) -> AppendResult {
+        let compute_key = |origin: &EntryOrigin| {
+            u64::from_le_bytes(compute_digest(&(item.log_id, origin.attempt.request_digest)))
+        };
+        let record_refusal = |shard: &mut Self| {
+            if let Some(origin) = &origin {
+                let key = compute_key(origin);
+                shard.refusals.record_refusal(origin, key, append_time_ms, &mut shard.changes);
+            }
+        };
+        if expected_offset == Some(AppendCondition::LOOKUP_OFFSET) {
+            record_refusal(self);
+        }
         if let Some(key) = &idempotency_key {
             let start_offset = self.get_writable_log(item)?.map_or(0, Log::get_start_offset);
             if let Some(base_offset) =
@@ -50,7 +62,17 @@ impl Shard {
                 });
             }
         }
-        expected_offset.map(|offset| self.check_end_offset(item, offset)).transpose()?;
+        let end_check = expected_offset.map(|offset| self.check_end_offset(item, offset));
+        // No attempt can succeed once the log has passed its `expected_offset`.
+        if let Some(Err(AppendError::UnexpectedOffset { expected_offset, end_offset })) = end_check
+            && end_offset < expected_offset
+        {
+            record_refusal(self);
+        }
+        end_check.transpose()?;
+        if let Some(origin) = &origin {
+            self.refusals.check_attempt(origin, || compute_key(origin), append_time_ms)?;
+        }
         let appended = self.append_batch(item, (None, false), batch, append_time_ms, on_change)?;
         if let Some(key) = &idempotency_key {
             self.idempotency_keys.record_key(
@@ -140,10 +162,30 @@ impl Shard {
         })
     }
 
+    /// Records the refusal of a batch that `item` only looks up. Fails for an earlier attempt of such
+    /// a batch.
+    fn order_against_refusals(
+        &mut self,
+        (item, origin): (&AppendItem, &EntryOrigin),
+        (batch, evidence): (&Bytes, &BatchEvidence),
+        append_time_ms: i64,
+    ) -> Result<(), AppendError> {
+        let compute_key = || {
+            let header = BatchHeader::parse(batch).expect("the leader validated the batch");
+            let identity = (header.producer_id, header.base_sequence, evidence.content.digest);
+            u64::from_le_bytes(compute_digest(&(item.log_id, identity)))
+        };
+        if item.is_lookup() {
+            self.refusals.record_refusal(origin, compute_key(), append_time_ms, &mut self.changes);
+            return Ok(());
+        }
+        self.refusals.check_attempt(origin, compute_key, append_time_ms)
+    }
+
     /// `batches` has the batch of each item.
     pub(super) fn append_items(
         &mut self,
-        items: &[AppendItem],
+        (items, origin): (&[AppendItem], Option<EntryOrigin>),
         (evidence, keeps_first_record): (&[Option<BatchEvidence>], bool),
         (term, mut batches): (u64, Bytes),
         append_time_ms: i64,
@@ -154,6 +196,10 @@ impl Shard {
             self.has_deleted_batches |= self.closed_topics.contains(&item.log_id.owner_id);
             let batch = create_batch(term, batches.split_to(item.batch_size as usize));
             let evidence = evidence.get(index).and_then(Option::as_ref);
+            if let Some((origin, evidence)) = origin.as_ref().zip(evidence) {
+                let batch = (&batch.bytes, evidence);
+                self.order_against_refusals((item, origin), batch, append_time_ms)?;
+            }
             self.append_batch(
                 item,
                 (evidence, keeps_first_record),

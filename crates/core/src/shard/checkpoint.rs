@@ -41,6 +41,8 @@ pub(super) enum Key<'a> {
     UploadFence,
     Object(ObjectId),
     FirstEpoch,
+    /// The flag selects the table of fork work. Since protocol version 5.
+    Refusal(bool, u64),
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -154,6 +156,9 @@ impl Shard {
                 }
                 Key::Idempotency(is_fork_work, digest) => {
                     idempotency_keys.push((is_fork_work, digest, decode(&value)?))
+                }
+                Key::Refusal(is_fork_work, digest) => {
+                    shard.refusals.insert_refusal(is_fork_work, digest, decode(&value)?)
                 }
                 Key::DroppedOwner(owner_id) => dropped_ids.push(owner_id),
                 Key::ClosedTopic(topic_id) => drop(shard.closed_topics.insert(topic_id)),

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    BatchEvidence, FollowedLogs, IdempotencyKey, LogSource, MAX_PROMOTION_COUNT, MAX_RUN_COUNT,
-    ObjectCommand, PromotionCommand,
+    BatchEvidence, EntryOrigin, FollowedLogs, IdempotencyKey, LogSource, MAX_PROMOTION_COUNT,
+    MAX_RUN_COUNT, ObjectCommand, PromotionCommand,
 };
 use crate::{LogId, TopicId};
 
@@ -160,6 +160,9 @@ pub enum ShardCommand {
         items: SmallVec<[AppendItem; 2]>,
         evidence: SmallVec<[Option<BatchEvidence>; 2]>,
     },
+    /// Precedes an `AppendAt` or a `ProduceKeepingFirstRecord` in its entry. Their refusals are then
+    /// recorded, and refuse earlier attempts. See [`encode_with_origin`]. Since protocol version 5.
+    Origin(EntryOrigin),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -170,24 +173,53 @@ pub struct AppendCondition {
     pub idempotency_key: Option<IdempotencyKey>,
 }
 
+impl AppendCondition {
+    /// The `expected_offset` of a request that a limit refuses. The shard checks the key first, and no
+    /// log ends at this offset.
+    pub const LOOKUP_OFFSET: i64 = -1;
+}
+
 /// Encodes a command that is followed by its batches. The cache keeps slices of this buffer.
 pub fn encode_with_batches(command: &ShardCommand, batches: &[Bytes]) -> Bytes {
+    encode_entry(command, batches)
+}
+
+/// Like [`encode_with_batches`], after a [`ShardCommand::Origin`].
+pub fn encode_with_origin(origin: EntryOrigin, command: &ShardCommand, batches: &[Bytes]) -> Bytes {
+    encode_entry(&(ShardCommand::Origin(origin), command), batches)
+}
+
+fn encode_entry(header: &impl Serialize, batches: &[Bytes]) -> Bytes {
     let header_size =
-        postcard::experimental::serialized_size(command).expect("a command is serializable");
+        postcard::experimental::serialized_size(header).expect("a command is serializable");
     let entry = Vec::with_capacity(header_size + batches.iter().map(Bytes::len).sum::<usize>());
-    let mut entry = postcard::to_extend(command, entry).expect("a command is serializable");
+    let mut entry = postcard::to_extend(header, entry).expect("a command is serializable");
     batches.iter().for_each(|batch| entry.extend_from_slice(batch));
     entry.into()
+}
+
+/// Returns an entry's origin, its command and its batches.
+pub(super) fn decode_entry(
+    entry: &[u8],
+) -> postcard::Result<(Option<EntryOrigin>, ShardCommand, &[u8])> {
+    match postcard::take_from_bytes(entry)? {
+        (ShardCommand::Origin(origin), rest) => {
+            let (command, batches) = postcard::take_from_bytes(rest)?;
+            Ok((Some(origin), command, batches))
+        }
+        (command, batches) => Ok((None, command, batches)),
+    }
 }
 
 /// Returns the ranges of `entry` that are batches of topics, and not of forks.
 pub fn find_topic_batches(entry: &[u8]) -> Vec<Range<usize>> {
     let Ok((
+        _,
         ShardCommand::Append { items, .. }
         | ShardCommand::Produce { items, .. }
         | ShardCommand::ProduceKeepingFirstRecord { items, .. },
         batches,
-    )) = postcard::take_from_bytes(entry)
+    )) = decode_entry(entry)
     else {
         return Vec::new();
     };
@@ -268,6 +300,11 @@ pub enum AppendError {
     NotStored,
     #[error("the batch repeats stored records whose sequence the producer has taken back")]
     Resequenced,
+    #[error(
+        "the append may be outdated: since this connection's last response, another attempt of it \
+         was refused; send it again to confirm"
+    )]
+    PossiblyOutdated,
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

@@ -19,6 +19,7 @@ mod producer;
 mod producer_ids;
 mod promotion;
 mod read;
+mod refusals;
 mod retention;
 mod stops;
 mod uploads;
@@ -38,7 +39,8 @@ pub use self::cache::{CachedBatch, SealedChunks};
 pub use self::chunks::Chunk;
 pub use self::command::{
     AppendCondition, AppendError, AppendItem, AppendResult, Appended, FirstSequence, PinnedRanges,
-    ShardCommand, ShardOutput, TailOrigin, encode_with_batches, find_topic_batches,
+    ShardCommand, ShardOutput, TailOrigin, encode_with_batches, encode_with_origin,
+    find_topic_batches,
 };
 pub use self::idempotency::{
     IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
@@ -59,6 +61,7 @@ pub use self::promotion::{
     MAX_PROMOTION_COUNT, Promotion, PromotionCommand, list_appended_batches,
 };
 pub use self::read::{Location, LogSource, ReadError};
+pub use self::refusals::{AppendAttempt, EntryOrigin, MAX_REFUSAL_COUNT};
 pub use self::retention::{HeldChunk, RetentionPoint};
 pub use self::stops::StopTable;
 use self::uploads::UploadCursors;
@@ -103,6 +106,7 @@ pub struct Shard {
     counters: Counters,
     groups: GroupStore,
     idempotency_keys: idempotency::IdempotencyKeys,
+    refusals: refusals::Refusals,
     merge_lists: MergeLists,
     stops: StopTable,
     /// Since the shard was restored.
@@ -147,14 +151,14 @@ impl Shard {
         entry: &Bytes,
         mut on_change: impl FnMut((LogId, Option<&StoredBatch>)),
     ) -> ShardOutput {
-        let (command, rest) =
-            postcard::take_from_bytes(entry).expect("a committed entry is a command");
+        let (origin, command, rest) =
+            command::decode_entry(entry).expect("a committed entry is a command");
         let keeps_first_record = matches!(command, ShardCommand::ProduceKeepingFirstRecord { .. });
         match command {
             ShardCommand::Append { append_time_ms, items } => {
                 let (evidence, batches) = ((&[][..], false), (term, entry.slice_ref(rest)));
                 return self.append_items(
-                    &items,
+                    (&items, None),
                     evidence,
                     batches,
                     append_time_ms,
@@ -165,7 +169,7 @@ impl Shard {
             | ShardCommand::ProduceKeepingFirstRecord { append_time_ms, items, evidence } => {
                 let batches = (term, entry.slice_ref(rest));
                 return self.append_items(
-                    &items,
+                    (&items, origin),
                     (&evidence, keeps_first_record),
                     batches,
                     append_time_ms,
@@ -175,10 +179,16 @@ impl Shard {
             ShardCommand::AppendAt { append_time_ms, item, condition } => {
                 self.has_topic_activity |= item.tail_origin.is_none();
                 let batch = create_batch(term, entry.slice_ref(rest));
-                let result =
-                    self.append_if(&item, condition, batch, append_time_ms, &mut on_change);
+                let result = self.append_if(
+                    (&item, origin),
+                    condition,
+                    batch,
+                    append_time_ms,
+                    &mut on_change,
+                );
                 return ShardOutput::Appended([result].into_iter().collect());
             }
+            ShardCommand::Origin(_) => unreachable!("an entry has at most one origin"),
             ShardCommand::StageBatch { attempt_id } => {
                 self.stage_batch(attempt_id, entry.slice_ref(rest));
                 return ShardOutput::Appended(SmallVec::new());

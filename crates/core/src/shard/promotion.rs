@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::append::create_batch;
 use super::checkpoint::Key;
+use super::command::decode_entry;
 use super::{AppendError, AppendItem, AppendResult, Appended, Shard, ShardCommand};
 use crate::LogId;
 
@@ -60,7 +61,7 @@ pub fn list_appended_batches(
     entry: &Bytes,
     is_selected: impl Fn(LogId) -> bool,
 ) -> Option<Vec<Bytes>> {
-    let (command, rest) = postcard::take_from_bytes(entry).expect("a proposed entry is a command");
+    let (_, command, rest) = decode_entry(entry).expect("a proposed entry is a command");
     let mut bytes = entry.slice_ref(rest);
     Some(match command {
         ShardCommand::Append { items, .. }
@@ -85,6 +86,7 @@ pub fn list_appended_batches(
         | ShardCommand::PromoteUnlessFenced { .. }
         | ShardCommand::FencePromotions { .. }
         | ShardCommand::Object(_)
+        | ShardCommand::Origin(_)
         | ShardCommand::StageBatch { .. }
         | ShardCommand::AllocateProducerId { .. }
         | ShardCommand::Group { .. }

@@ -19,6 +19,7 @@ mod producers;
 mod quotas;
 mod races;
 mod reads;
+mod refusals;
 mod replay_nodes;
 mod replica;
 mod retention;
