@@ -1,5 +1,8 @@
 """A node that missed changes of a topic gives no final answer until it has learned them."""
 
+import contextlib
+import os
+import signal
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,12 +12,13 @@ import pytest
 from support.clients import ConfluentClient
 from support.cluster import Cluster, get_binary, run_cluster, start_process
 from support.http import HttpClient, get_records_path
+from support.raw import Connection, build_metadata
 from support.waiting import wait_until
 
 
 @pytest.fixture
-def cluster(tmp_path: Path) -> Iterator[Cluster]:
-    with run_cluster(tmp_path) as running_cluster:
+def cluster(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    with run_cluster(tmp_path, replay_node_count=getattr(request, "param", 0)) as running_cluster:
         yield running_cluster
 
 
@@ -37,6 +41,39 @@ def test_added_partition_is_not_denied(
     cluster.restart_nodes([1, 2])
     assert api.read_values(topic, 1) == ["acknowledged"]
     assert api.send_request("GET", get_records_path(topic, 2)).status == 404
+
+
+def receive_partition_count(connection: Connection) -> int | None:
+    """Returns None if the node closes the connection."""
+    with contextlib.closing(connection), contextlib.suppress(ConnectionResetError):
+        if connection.reader.peek(1):
+            return len(connection.receive_response().topics[0].partitions)
+    return None
+
+
+@pytest.mark.parametrize("cluster", [0, 1], ids=["storage", "replay"], indirect=True)
+def test_resumed_node_never_reports_the_old_count(cluster: Cluster, topic: str) -> None:
+    node, request = cluster.get_node(-1), build_metadata(topic)
+    cluster.bootstrap_servers = cluster.storage_nodes[1].kafka_address
+
+    def fetch_partition_count() -> int | None:
+        connection = Connection(node.kafka_address)
+        connection.send_requests(request)
+        return receive_partition_count(connection)
+
+    for total in range(2, 6):
+        connections = [Connection(node.kafka_address) for _ in range(8)]
+        for connection in connections:
+            connection.call(request)
+        os.kill(node.pid, signal.SIGSTOP)
+        try:
+            cluster.run_command("topic", "add-partitions", topic, f"--total={total}")
+            for connection in connections:
+                connection.send_requests(request)
+        finally:
+            os.kill(node.pid, signal.SIGCONT)
+        assert set(map(receive_partition_count, connections)) <= {total, None}
+        wait_until(lambda total=total: fetch_partition_count() == total, "the new count")
 
 
 def test_command_lists_no_topics_from_an_old_map(tmp_path: Path) -> None:

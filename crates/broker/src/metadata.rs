@@ -13,8 +13,8 @@ use forklog_kafka::protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
 use forklog_kafka::protocol::messages::{
-    BrokerId, DescribeClusterRequest, DescribeClusterResponse, MetadataRequest, MetadataResponse,
-    TopicName,
+    ApiKey, BrokerId, DescribeClusterRequest, DescribeClusterResponse, MetadataRequest,
+    MetadataResponse, TopicName,
 };
 use forklog_kafka::protocol::protocol::Encodable;
 use forklog_kafka::wire::OutputBuffer;
@@ -170,6 +170,13 @@ impl Client {
     ) -> io::Result<OutputBuffer> {
         // A node that has just returned can lack partitions that were added in its absence.
         if !self.access.cluster.config.is_replay_node() {
+            if self.access.cluster.is_resuming() {
+                let result = self.access.cluster.wait_until_resumed().await;
+                result.map_err(|_| {
+                    io::Error::other("this node has not confirmed its cluster map after a pause")
+                })?;
+                self.check_discovery(ApiKey::Metadata, version)?;
+            }
             let result = wait_for_reported_map(&self.access.cluster).await;
             result.map_err(|_| {
                 io::Error::other("this node lacks the cluster map that a peer reports")

@@ -41,9 +41,10 @@ pub struct Cluster {
     pub(crate) gained_leaderships: Counter,
     /// See [`Self::get_claiming_cluster_uid`]. It is 0 for none.
     pub(crate) claiming_cluster_uid: AtomicU64,
-    /// This and the next field are times since boot.
+    /// This and the next two fields are times since boot.
     pub(crate) start_time: Duration,
     pub(crate) map_lease_end_ms: AtomicU64,
+    pub(crate) pause_deadline_ms: AtomicU64,
     pub(crate) stored_map_version: AtomicU64,
     /// See [`Self::get_last_replay_move`].
     pub(crate) last_replay_move: parking_lot::Mutex<Option<Instant>>,
@@ -103,6 +104,7 @@ impl Cluster {
             claiming_cluster_uid: AtomicU64::new(0),
             start_time: environment.get_time_since_boot(),
             map_lease_end_ms: AtomicU64::new(0),
+            pause_deadline_ms: AtomicU64::new(0),
             stored_map_version: AtomicU64::new(0),
             local_node: OnceLock::new(),
             environment,

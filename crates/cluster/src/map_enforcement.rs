@@ -79,6 +79,17 @@ pub async fn find_side_without_map(cluster: &Cluster, version: u64) -> Result<Op
     Ok(can_serve.then_some(lagging_ids))
 }
 
+/// Waits until each replay node has the map `version`, or the lease that it holds now has ended.
+pub async fn wait_for_replay_leases(cluster: &Cluster, version: u64) {
+    let end_time = Instant::now() + MAP_LEASE_DURATION * 11 / 10;
+    let replay_ids =
+        Vec::from_iter(cluster.map.load().replay.iter_members().map(|(node_id, _)| node_id));
+    let has_map = |node_id| has_map(cluster, node_id, version);
+    if !list_lagging_nodes(cluster, replay_ids, has_map).await.is_empty() {
+        sleep_until(end_time).await;
+    }
+}
+
 /// Returns the members that may still serve clients by a map below `version`, now or after a restart.
 pub async fn list_nodes_without_map(cluster: &Cluster, version: u64) -> Result<Vec<NodeId>> {
     wait_for_map(cluster, version).await?;

@@ -6,6 +6,7 @@ use forklog_env::Pool;
 
 use crate::cluster::Cluster;
 use crate::map::fetch_newer_maps;
+use crate::pauses::detect_pauses;
 use crate::probes::probe_peers;
 use crate::reports::send_reports;
 use crate::view_updates::publish_views;
@@ -16,6 +17,7 @@ impl Cluster {
         // No view lists a replay node, so it counts in no majority or clock, and is no relay.
         if !self.config.is_replay_node() {
             self.environment.spawn(Pool::Background, send_reports(self.clone()));
+            self.environment.spawn(Pool::Background, detect_pauses(self.clone()));
         }
         self.environment.spawn(Pool::Background, publish_views(self.clone()));
         self.environment.spawn(Pool::Background, fetch_newer_maps(self.clone()));

@@ -12,7 +12,7 @@ use forklog_cluster::protocol::RELEASE_0_2_VERSION;
 use forklog_cluster::protocol::{ADD_PARTITIONS_VERSION, TopicKey};
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, find_side_without_map,
-    wait_for_map_everywhere,
+    wait_for_map_everywhere, wait_for_replay_leases,
 };
 use forklog_core::TopicId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, TopicConfig};
@@ -189,6 +189,9 @@ pub async fn add_partitions(
         let outcome = format!("{name} has {current_count} partitions");
         let version = access.cluster.map.load().version;
         check_no_other_side_serves(&access.cluster, version, &outcome).await?;
+        if partition_count == current_count {
+            wait_for_replay_leases(&access.cluster, version).await;
+        }
     }
     if partition_count <= current_count {
         return Err(CatalogError::PartitionCountNotHigher { current_count, partition_count }.into());
@@ -204,6 +207,7 @@ pub async fn add_partitions(
         committed.result?;
         let outcome = format!("{name} now has {partition_count} partitions");
         check_no_other_side_serves(&access.cluster, committed.map_version, &outcome).await?;
+        wait_for_replay_leases(&access.cluster, committed.map_version).await;
     }
     Ok(())
 }
