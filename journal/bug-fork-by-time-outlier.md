@@ -28,6 +28,22 @@ A fork is a prefix, and the present rule gives the longest one without a later r
 A refusal that names the outlier would be safe in both runs, and could spare slightly late events by a threshold. But the creation must know of the disorder, and may not scan history for it.
 So validation would have to pass each batch's oldest timestamp to apply, in new append commands, and log headers would have to store the affected ranges. That is possible, and was not built.
 
+**A failed attempt: the refusal without new state.** If a fork point's records were appended over a minute after the requested time, creation read the record at the point and the next 16.
+It refused if the first was over a minute after that time, and all 16 over a minute before it. Measured on one node, with a fork at `-20m`:
+
+| Backfill | Older records | Present rule | Attempt |
+| --- | --- | --- | --- |
+| In order, or with 2 s of jitter | 580 | 580 | 580 |
+| Each record up to 10 minutes late | 585 | 582 | 582 |
+| 5% of the records 3 hours late | 581 | 580 | 580 |
+| One outlier | 579 | 5 | Refused, with its offset |
+| Two outliers, adjacent or 10 records apart | 578 | 5 | 5 |
+| 20 consecutive outliers | 560 | 5 | 5 |
+| Two devices' hourly readings, one device after the other | 94 | 47 | Refused |
+| In order and evicted, while the store is not mounted | | Created | `KafkaStorageError` |
+
+It was dropped: a second outlier defeats it, and forks of ordered backfills then need the store. Stored ranges of disorder would spare those, but not a backfill with late events.
+
 **Tests.** `record_that_is_postdated_only_for_the_start_of_its_chunk_moves_no_fork_point`, `fork_by_time_and_copied_group_with_a_known_fork_point_need_no_store`.
 
 **Cost.** 8 bytes of memory for each log, and a trailing field that older releases ignore. A fork by time in records from before the upgrade reads more often. A segment's append

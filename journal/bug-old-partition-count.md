@@ -12,8 +12,7 @@ Any smaller side refuses Metadata. A node that returns answers Metadata only onc
 A cut that begins between the two checks leaves the change incomplete, as the error says. A retry gets that error too, until the nodes are back. The side without the controller cannot close this gap:
 it receives the same messages whether the voters have crashed, in which case it must serve new producers, or have added partitions.
 
-**What remains.** The independent test of this fix found two gaps, for which no fix was attempted. A paused node trusts its earlier view for about 10 ms after it resumes (`paused_node_reports_old_count`).
-A replay node skips the wait, and the checks ignore it, so one that was cut off reported the old count for up to 1.4 s.
+The independent test of this fix found two gaps, [for paused nodes and replay nodes](bug-paused-node-reports-old-count.md).
 
 **Failed attempt.** A check of the node's view, only before the change, reported success for any cut that it had not noticed yet.
 

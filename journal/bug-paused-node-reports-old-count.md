@@ -17,7 +17,7 @@ The change also waits 2.2 s for a replay node that does not confirm it. By then 
 | Detect the pause by the view's age | A view can be 1 s old without any pause. |
 | Ask a majority for each Metadata request | A side that has only a shard's leader must serve production. |
 
-**Test.** `test_resumed_node_never_reports_the_old_count`, for a storage node and a replay node.
+**Test.** `test_resumed_node_never_reports_the_old_count`, for a storage node and a replay node. The cut has no regression test: with its links dropped, a replay node gave the old count in 5 of 5 runs before the fix, and closed the connection in 5 of 5 after it.
 
 **Cost.** After a pause, Metadata waits for one round trip, or for 2 s without a majority. `add-partitions` takes 2.2 s longer while a replay node is down.
 
