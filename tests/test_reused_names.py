@@ -8,6 +8,7 @@ import contextlib
 import functools
 import json
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -30,7 +31,14 @@ from kafka.protocol.consumer import (
 from support.clients import ConfluentClient
 from support.cluster import Cluster, get_binary, run_cluster
 from support.http import HttpClient, get_records_path
-from support.raw import ErrorCode, RawClient, is_retriable, retry_request, split_batches
+from support.raw import (
+    ErrorCode,
+    RawClient,
+    build_fetch,
+    is_retriable,
+    retry_request,
+    split_batches,
+)
 from support.waiting import TIMEOUT_S, wait_until
 
 PARTITIONS = range(3)
@@ -403,6 +411,24 @@ def test_offset_inside_the_last_response_continues_only_in_inherited_records(
             connection = raw.connect_leader(name)
         fetch_offset = functools.partial(connection.fetch_partition, name, offset)
         assert wait_for_error_code(fetch_offset) == expected_code
+
+
+def test_reader_that_closes_during_a_long_poll_leaves_no_position(
+    api: HttpClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    api.append_values(fork, ["old"] * OLD_RECORD_COUNT)
+    connection = raw.connect_leader(fork)
+    assert connection.fetch_partition(fork, 0).records
+    connection.send_requests(build_fetch(fork, OLD_RECORD_COUNT, max_wait_ms=20_000))
+    connection.socket.shutdown(socket.SHUT_WR)
+    assert connection.receive_frame() is None
+    api.fetch_json("DELETE", f"/v1/forks/{fork}")
+    api.create_fork(fork, topic)
+    api.append_values(fork, ["new"] * NEW_RECORD_COUNT)
+    connection = raw.connect_leader(fork)
+    fetch_offset = functools.partial(connection.fetch_partition, fork, OLD_RECORD_COUNT)
+    assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
 
 
 @pytest.mark.parametrize("is_grandparent_dropped", [False, True])

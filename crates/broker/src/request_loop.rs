@@ -211,7 +211,7 @@ impl Connection {
                     self.produce_state.forget_targets();
                     let permit = self.request_permit.take().filter(|_| !is_long_poll(&header));
                     self.detect_abandonment(&header, &body, &mut reader).await;
-                    self.handle_request(header, body).await?;
+                    self.handle_until_closed(header, body, &mut reader).await?;
                     drop(permit);
                     self.record_response();
                     self.write_response(&mut writer, window, class).await?;

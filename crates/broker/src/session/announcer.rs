@@ -107,6 +107,10 @@ impl Announcer {
         std::mem::take(&mut self.needs_flush).then(|| self.positions.flush_reader(self.id))
     }
 
+    pub fn has_open_positions(&self) -> bool {
+        self.open_positions.is_some()
+    }
+
     pub fn record_response(&mut self) {
         if self.open_positions.is_some() {
             self.last_response_time = Instant::now();
