@@ -91,6 +91,23 @@ def test_consume_reads_added_partitions(
     assert finish_command(process)[:2] == (0, "added\n")
 
 
+def test_group_that_starts_at_the_end_reads_a_whole_added_partition(
+    cluster: Cluster, api: HttpClient, start: StartCommand, topic: str
+) -> None:
+    api.append_values(topic, ["earlier"])
+    process = start(f"consume {topic} --from end --count 1 --group {topic}")
+
+    def count_assigned_partitions() -> int:
+        members = cluster.run_command("group", "describe", topic)["members"]
+        return len(members[0]["partitions"])
+
+    wait_until(lambda: list_member_ids(cluster, topic), "the member")
+    wait_until(count_assigned_partitions, "the assignment")
+    cluster.run_command("topic", "add-partitions", topic, "--total=2")
+    api.append_values(topic, ["added"], partition=1)
+    assert finish_command(process)[:2] == (0, "added\n")
+
+
 def test_produce_uses_added_partitions(
     cluster: Cluster, api: HttpClient, start: StartCommand, topic: str
 ) -> None:

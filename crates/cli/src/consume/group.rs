@@ -34,6 +34,7 @@ pub async fn consume_in_group(
         StartOffset::Offset(_) => bail!("with --group, --from takes start or end, not an offset"),
         start => start,
     };
+    config.initial_partition_count = Some(ranges.len());
     config.commit_interval = Some(COMMIT_INTERVAL);
     config.metadata_interval = METADATA_INTERVAL;
     config.consumer.out_of_range_reset = Some(StartOffset::Earliest);

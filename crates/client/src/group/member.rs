@@ -164,7 +164,8 @@ impl Member {
 
         let assignments = partitions.into_iter().map(|partition| {
             let start = committed.get(&partition).copied().map(StartOffset::Offset);
-            Assignment::new(partition, start.unwrap_or(self.config.initial_offset))
+            let start = start.unwrap_or(self.config.select_initial_offset(&partition));
+            Assignment::new(partition, start)
         });
         let (receiver, fetch_task) =
             start_fetching(&self.client, self.config.consumer.clone(), assignments.collect());

@@ -26,6 +26,9 @@ pub struct GroupConfig {
     pub partitions: Option<Vec<i32>>,
     /// Where a partition without a committed offset starts. Default: [`StartOffset::Latest`].
     pub initial_offset: StartOffset,
+    /// Partitions from this index on were added after the consumer's start, so all their records
+    /// are later than [`StartOffset::Latest`]. Default: `None`.
+    pub initial_partition_count: Option<usize>,
     /// Default: 45 s.
     pub session_timeout: Duration,
     /// Default: 60 s.
@@ -41,12 +44,22 @@ pub struct GroupConfig {
 }
 
 impl GroupConfig {
+    fn select_initial_offset(&self, partition: &TopicPartition) -> StartOffset {
+        match (self.initial_offset, self.initial_partition_count) {
+            (StartOffset::Latest, Some(count)) if partition.partition as usize >= count => {
+                StartOffset::Earliest
+            }
+            (start, _) => start,
+        }
+    }
+
     pub fn new(group_id: &str, topics: Vec<String>) -> Self {
         Self {
             group_id: group_id.into(),
             topics,
             partitions: None,
             initial_offset: StartOffset::Latest,
+            initial_partition_count: None,
             session_timeout: Duration::from_secs(45),
             rebalance_timeout: Duration::from_secs(60),
             heartbeat_interval: Duration::from_secs(3),
