@@ -9,14 +9,17 @@ use std::time::Duration;
 
 use forklog_api::{ClusterFormation, FORMATION_REQUEST_FILE_NAME, NodeConfig};
 use forklog_cluster::protocol::{
-    FormationState, GetFormationState, MembershipRequest, PeerRequest, StartFormation,
+    CheckSeeds, FormationState, GetFormationState, MembershipRequest, PeerRequest,
+    RELEASE_0_3_VERSION, StartFormation,
 };
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, wait_for_map};
 use forklog_core::NodeId;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::contacts::list_contacts;
 use crate::membership::Membership;
+use crate::offers::query_formation_state;
 
 /// The members of an existing cluster contact a started node within three report intervals.
 pub(crate) const DISCOVERY_DURATION: Duration = Duration::from_secs(3);
@@ -39,6 +42,30 @@ pub(crate) fn get_formation_state(membership: &Membership) -> Result<FormationSt
         uptime: membership.formation.start_time.elapsed(),
         boot_id: membership.formation.boot_id,
     })
+}
+
+/// Fails unless each seed answers that it has no cluster. One that does not answer can have the data
+/// of a cluster whose initial nodes were erased. The sender of the request asks the initial nodes.
+pub(crate) async fn check_seeds(cluster: &Cluster) -> Result<()> {
+    let mut addresses = list_contacts(&cluster.config);
+    for node in &cluster.config.initial_nodes {
+        addresses.remove(node.peer_address.as_str());
+    }
+    let queries = addresses.iter().map(|address| query_formation_state(cluster, address));
+    let states = join_all(Vec::from_iter(queries)).await;
+    for (address, state) in addresses.iter().zip(states) {
+        let problem = match state {
+            Some(state) if !state.is_cluster_known => continue,
+            Some(_) => "is in a cluster already; for a separate cluster,",
+            None => {
+                "does not answer, and can have the cluster's data; start it, or, if it has none,"
+            }
+        };
+        return Err(RequestError::not_leader(format!(
+            "its seed {address} {problem} remove it from seed_addresses"
+        )));
+    }
+    Ok(())
 }
 
 /// `boot_id` keeps a delayed request from reaching a node that was erased since.
@@ -138,6 +165,14 @@ async fn start_formation_everywhere(cluster: &Cluster, node_ids: &[NodeId]) -> R
             None => break states,
         }
     };
+    let can_check_seeds = |node_id: &&NodeId| {
+        **node_id == cluster.config.node_id
+            || (cluster.gossip.get_view().live_nodes.get(node_id))
+                .is_none_or(|report| report.max_protocol_version >= RELEASE_0_3_VERSION)
+    };
+    let check = |&node_id| call_initial_node(cluster, node_id, CheckSeeds);
+    let checks = Vec::from_iter(node_ids.iter().filter(can_check_seeds).map(check));
+    futures::future::try_join_all(checks).await?;
     let start = |(&node_id, FormationState { boot_id, .. })| {
         call_initial_node(cluster, node_id, StartFormation { boot_id })
     };

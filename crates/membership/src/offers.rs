@@ -71,7 +71,10 @@ async fn has_contradicting_member(cluster: &Cluster, topology: &Topology) -> boo
     join_all(Vec::from_iter(checks)).await.contains(&true)
 }
 
-async fn query_formation_state(cluster: &Cluster, address: &str) -> Option<FormationState> {
+pub(crate) async fn query_formation_state(
+    cluster: &Cluster,
+    address: &str,
+) -> Option<FormationState> {
     timeout(MEMBER_TIMEOUT, cluster.peers.call_address(address, GetFormationState)).await.ok()?.ok()
 }
 

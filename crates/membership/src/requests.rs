@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{
-    AnnounceAddress, ForceController, ForceSoleVoter, GetControllerCommitIndex,
+    AnnounceAddress, CheckSeeds, ForceController, ForceSoleVoter, GetControllerCommitIndex,
     GetForcedEndOffsets, GetFormationState, GetLoad, GetReplicaHealth, GetReplicaSummaries,
     ListDivergedGroups, MembershipRequest, ReplicaHealth, StartFormation, encode_error, respond,
     respond_now,
@@ -16,7 +16,7 @@ use crate::announcements::accept_announcement;
 use crate::forced_recovery::{
     force_sole_voter, get_controller_commit_index, list_end_offsets, summarize_replicas,
 };
-use crate::formation::{get_formation_state, start_formation};
+use crate::formation::{check_seeds, get_formation_state, start_formation};
 use crate::join::{answer_join, check_guest};
 use crate::load::create_load_report;
 use crate::membership::{Membership, list_replica_statuses};
@@ -92,6 +92,9 @@ impl Membership {
             }
             MembershipRequest::GetFormationState(request) => {
                 respond_now(request, |GetFormationState| get_formation_state(self))
+            }
+            MembershipRequest::CheckSeeds(request) => {
+                respond(request, |CheckSeeds| check_seeds(&self.cluster)).await
             }
             MembershipRequest::StartFormation(request) => {
                 respond_now(request, |StartFormation { boot_id }| start_formation(self, boot_id))

@@ -1,5 +1,6 @@
 //! The nodes of one run, and the conditions that a run waits for.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -45,12 +46,19 @@ impl Cluster {
     /// Adds the hosts, starts their servers, and initializes the cluster in the background.
     pub fn start(simulation: Simulation, settings: &ClusterSettings) -> Result<Self> {
         let cluster = Self::start_uninitialized(simulation, settings)?;
-        let node = cluster.nodes[0].clone();
-        tokio::spawn(async move {
-            while node.execute_admin(AdminRequest::InitCluster).await.is_err() {
-                sleep(POLL_INTERVAL).await;
-            }
-        });
+        // `InitCluster` forms no cluster while the spare nodes, which are seeds, are down.
+        let has_seeds = settings.spare_node_count > 0;
+        let node_count = if has_seeds { settings.node_count as usize } else { 1 };
+        for node in &cluster.nodes[..node_count] {
+            let node = node.clone();
+            node.requests_formation.store(has_seeds, Ordering::Relaxed);
+            tokio::spawn(async move {
+                while node.execute_admin(AdminRequest::InitCluster).await.is_err() {
+                    sleep(POLL_INTERVAL).await;
+                }
+                node.requests_formation.store(false, Ordering::Relaxed);
+            });
+        }
         Ok(cluster)
     }
 

@@ -2,11 +2,15 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use forklog_api::{AdminRequest, AdminResponse, ClusterStatus, NodeConfig, execute_admin};
-use forklog_env::{Environment, Pool};
+use forklog_api::{
+    AdminRequest, AdminResponse, ClusterStatus, FORMATION_REQUEST_FILE_NAME, NodeConfig,
+    execute_admin,
+};
+use forklog_env::{Environment, OpenMode, Pool};
 use forklog_server::{NodeHandle, Principal};
 use forklog_simenv::{Host, INJECTED_SYNC_ERROR};
 use parking_lot::Mutex;
@@ -32,11 +36,13 @@ pub struct Node {
     pub host: Host,
     pub config: NodeConfig,
     state: Arc<Mutex<NodeState>>,
+    /// Each start leaves the file with which a launcher forms a cluster.
+    pub(crate) requests_formation: Arc<AtomicBool>,
 }
 
 impl Node {
     pub(crate) fn new(host: Host, config: NodeConfig) -> Self {
-        Self { host, config, state: Arc::default() }
+        Self { host, config, state: Arc::default(), requests_formation: Arc::default() }
     }
 
     /// Whether the node is expected to run, apart from faults.
@@ -101,7 +107,7 @@ impl Node {
         *self.state.lock() = NodeState { start_count, ..NodeState::default() };
         let node = self.clone();
         environment.clone().spawn(Pool::Background, async move {
-            match forklog_server::start_node(environment.clone(), node.config.clone()).await {
+            match node.launch_server(&environment).await {
                 Ok(handle) => {
                     node.state.lock().server = Some((environment.clone(), handle.clone()));
                     tokio::select! {
@@ -117,6 +123,15 @@ impl Node {
             }
         });
         Ok(())
+    }
+
+    async fn launch_server(&self, environment: &Environment) -> Result<NodeHandle> {
+        if self.requests_formation.load(Ordering::Relaxed) {
+            let path = self.get_data_path(FORMATION_REQUEST_FILE_NAME);
+            environment.disk.create_directory(&self.config.data_dir).await?;
+            environment.disk.open(&path, OpenMode { create: true, direct: false }).await?;
+        }
+        forklog_server::start_node(environment.clone(), self.config.clone()).await
     }
 
     pub fn get_server(&self) -> Result<(Environment, NodeHandle)> {

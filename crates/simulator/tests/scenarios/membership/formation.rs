@@ -68,6 +68,48 @@ fn request_names_an_initial_node_that_is_down_or_has_other_settings() {
     });
 }
 
+#[test]
+fn request_waits_for_the_seeds_of_every_initial_node() {
+    let result = forklog_simenv::run_test(0, async |simulation| {
+        let mut cluster = Cluster::start_uninitialized(simulation, &create_settings(3, 1, 2))?;
+        for node in &mut cluster.nodes[..2] {
+            node.host.kill_process();
+            node.config.seed_addresses.clear();
+        }
+        cluster.start_servers()?;
+        sleep(Duration::from_secs(2)).await;
+        let error = initialize_cluster(&cluster.nodes[0]).await.unwrap_err().to_string();
+        assert!(error.contains("node 3 failed: its seed node-4:9094 does not answer"), "{error}");
+        check_nodes_wait(&cluster.nodes[..3]).await?;
+
+        cluster.start_spare_node()?;
+        sleep(Duration::from_secs(2)).await;
+        assert!(initialize_cluster(&cluster.nodes[0]).await?.is_new);
+        cluster.wait_until_healthy().await
+    });
+    result.unwrap();
+}
+
+#[test]
+fn erased_first_node_that_is_cut_off_from_its_seeds_refuses_the_request() {
+    run_scenario_with(&create_settings(1, 2, 1), async |scenario| {
+        let (cluster, first) = (&scenario.cluster, scenario.cluster.get_node(1));
+        scenario.join_spare_nodes().await?;
+        scenario.append_records(TOPIC, 0..10).await?;
+        cluster.isolate_node(first);
+        first.host.erase_disk();
+        first.start_server()?;
+        sleep(Duration::from_secs(2)).await;
+        let error = initialize_cluster(first).await.unwrap_err().to_string();
+        assert!(error.contains("its seed node-2:9094 does not answer"), "{error}");
+
+        cluster.get_network().heal_links(1.0);
+        assert!(!wait_until(TIMEOUT, async || initialize_cluster(first).await).await?.is_new);
+        cluster.wait_until_healthy().await?;
+        scenario.check_records(TOPIC, 0..10).await
+    });
+}
+
 /// The initial nodes have no seeds, so they know no address of a node that has the map.
 #[test]
 fn erased_initial_nodes_form_no_second_cluster_and_rejoin() {

@@ -379,6 +379,19 @@ fn restored_cluster_answers_no_request_of_a_later_node() {
 }
 
 #[test]
+fn restored_cluster_accepts_a_keyed_append_beside_a_later_node() {
+    run_scenario_with(&create_settings(3, 1, 1), async |scenario| {
+        abandon_later_node(scenario).await?;
+        scenario.cluster.nodes.iter().try_for_each(Node::start_server)?;
+        sleep(Duration::from_secs(20)).await;
+        let request = serde_json::from_value(serde_json::json!({
+            "append_records": {"name": TOPIC, "records": [{"key": "a"}], "idempotency_key": "1"}
+        }))?;
+        scenario.cluster.get_node(1).execute_admin(request).await.map(drop)
+    });
+}
+
+#[test]
 fn erased_node_of_a_restored_cluster_takes_no_map_from_a_later_node() {
     run_scenario_with(&create_settings(3, 1, 1), async |scenario| {
         abandon_later_node(scenario).await?;

@@ -172,10 +172,10 @@ fn member_of_a_larger_cluster_does_not_start_without_the_address_of_a_peer() {
     run_with_spare_hosts(async |scenario| {
         get_config(scenario, 3).seed_addresses = vec![get_config(scenario, 4).peer_address.clone()];
         start_second_cluster(scenario, &[3])?;
-        initialize_cluster(&scenario.cluster.nodes[3]).await?;
         let seed = get_config(scenario, 3).peer_address.clone();
         get_config(scenario, 4).seed_addresses = vec![seed];
         scenario.cluster.start_spare_node()?;
+        initialize_cluster(&scenario.cluster.nodes[3]).await?;
         scenario.cluster.wait_until_healthy().await?;
         sleep(Duration::from_secs(2)).await;
 
