@@ -20,8 +20,18 @@ const MAX_CLOCK_SAMPLE_AGE: Duration = Duration::from_secs(3);
 /// About 25 times what a view takes to build.
 const VIEW_INTERVAL_PER_NODE: Duration = Duration::from_micros(50);
 
+/// Whether `sender` can be of a history that a restore has abandoned. If it has only joined after this
+/// node's map, it is probed once a later map arrives. A node whose map has no peer takes all reports,
+/// since only those show that its cluster exists or has grown.
+fn can_be_abandoned_node(cluster: &Cluster, sender: NodeId) -> bool {
+    let map = cluster.map.load();
+    sender != cluster.config.node_id
+        && !map.topology.nodes.contains_key(&sender)
+        && map.topology.iter_members().nth(1).is_some()
+}
+
 pub fn handle_report(cluster: &Cluster, sender: NodeId, report: NodeReport, wall_time_ms: i64) {
-    if cluster.map.load().topology.is_removed(sender) {
+    if cluster.map.load().topology.is_removed(sender) || can_be_abandoned_node(cluster, sender) {
         return;
     }
     let received = ReceivedReport::new(report, wall_time_ms);

@@ -379,7 +379,7 @@ fn restored_cluster_answers_no_request_of_a_later_node() {
 }
 
 #[test]
-fn restored_cluster_accepts_a_keyed_append_beside_a_later_node() {
+fn restored_cluster_keeps_a_later_node_out_of_its_views() {
     run_scenario_with(&create_settings(3, 1, 1), async |scenario| {
         abandon_later_node(scenario).await?;
         scenario.cluster.nodes.iter().try_for_each(Node::start_server)?;
@@ -387,7 +387,11 @@ fn restored_cluster_accepts_a_keyed_append_beside_a_later_node() {
         let request = serde_json::from_value(serde_json::json!({
             "append_records": {"name": TOPIC, "records": [{"key": "a"}], "idempotency_key": "1"}
         }))?;
-        scenario.cluster.get_node(1).execute_admin(request).await.map(drop)
+        scenario.cluster.get_node(1).execute_admin(request).await?;
+        for node in &scenario.cluster.nodes[..3] {
+            assert_eq!(node.get_metric("live_nodes")?, 3);
+        }
+        Ok(())
     });
 }
 
