@@ -96,8 +96,10 @@ impl Target {
             }
             Self::Fork { descriptor: fork, .. } => [fork.parent_id, fork.placement.root_id],
         };
-        (map.protocol_version >= RELEASE_0_2_VERSION)
-            .then(|| LogEpoch::new(self.get_id(), ancestor_ids, self.may_have_predecessor()))
+        (map.protocol_version >= RELEASE_0_2_VERSION).then(|| {
+            LogEpoch::new(self.get_id(), ancestor_ids, self.may_have_predecessor())
+                .include_abandoned_epochs(self.get_epoch_base())
+        })
     }
 
     /// Rises with leadership and with each reuse of the name, and is above the epoch of the batches.

@@ -35,7 +35,7 @@ pub(crate) async fn is_epoch_of_other_name(
     epoch: i32,
     fork_deadline: Instant,
 ) -> Result<bool> {
-    let log_id = LogEpoch::decode_log_id(epoch, target.get_id());
+    let log_id = LogEpoch::decode_superseded_id(epoch, target.get_id());
     let key = TopicKey::Id(log_id);
     if let Some(topic) = access.directory.find_topic(&key) {
         return Ok(topic.name != target.get_name());
