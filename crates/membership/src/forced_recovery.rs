@@ -199,11 +199,13 @@ fn choose_survivor<'a>(
 /// Returns the groups that cannot continue without `lost_ids`, or whose majority has lost data. With
 /// `accepts_data_loss`, it forces them to. It can be repeated after a failure.
 pub async fn recover_groups(
-    cluster: &Cluster,
+    membership: &Membership,
     lost_ids: &BTreeSet<NodeId>,
     accepts_data_loss: bool,
 ) -> Result<Vec<RecoveredGroup>> {
+    let cluster = &*membership.cluster;
     let map = cluster.map.load_full();
+    membership.formation.declined_offers.lock().check_no_later_member(map.version)?;
     if let Some(&node_id) = lost_ids.iter().find(|id| !map.topology.nodes.contains_key(id)) {
         return Err(CatalogError::from(TopologyError::UnknownNode(node_id)).into());
     }

@@ -18,6 +18,8 @@ use crate::formation::{DISCOVERY_DURATION, list_initial_node_ids};
 use crate::membership::{Membership, list_replica_statuses};
 
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A member offers its map to one absent member every 500 ms, in turn.
+const OFFER_VALIDITY: Duration = Duration::from_secs(10);
 
 /// What this node has concluded from the offers that it has not adopted.
 #[derive(Default)]
@@ -27,6 +29,9 @@ pub(crate) struct DeclinedOffers {
     last_undecided: Option<(Instant, String)>,
     /// The senders of the maps that can be of an abandoned history.
     logged_addresses: BTreeSet<String>,
+    /// The time, the unknown sender's address and the version of the last offered map that descends
+    /// from this node's.
+    last_successor: Option<(Instant, String, u64)>,
 }
 
 impl DeclinedOffers {
@@ -42,6 +47,26 @@ impl DeclinedOffers {
             _ => Ok(()),
         }
     }
+
+    /// Fails while a node that the map of `map_version` lacks offers a successor of that map.
+    pub fn check_no_later_member(&self, map_version: u64) -> Result<()> {
+        match &self.last_successor {
+            Some((time, address, version))
+                if *version > map_version && time.elapsed() < OFFER_VALIDITY =>
+            {
+                Err(RequestError::refused(describe_later_member(address)))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn describe_later_member(address: &str) -> String {
+    format!(
+        "the node at {address} has joined after this node's cluster map, and can have later \
+         records; restart this node with seed_addresses={address}, or, if the cluster was restored \
+         from a backup, erase that node's data_dir"
+    )
 }
 
 /// Whether `topology` has every address in `initial_nodes` and `seed_addresses`. A removed node
@@ -120,6 +145,16 @@ pub(crate) async fn consider_offer(
             || map.topology.is_removed(id) && !view.live_nodes.contains_key(&id)
     };
     if !own_map.topology.iter_members().all(|(node_id, _)| is_replaced(node_id)) {
+        if !map.lineage.diverges_from(&own_map.lineage, own_map.version) {
+            let mut declined = declined.lock();
+            declined.last_successor = Some((Instant::now(), address.into(), map.version));
+            if !view.has_majority
+                && membership.formation.start_time.elapsed() >= DISCOVERY_DURATION
+                && declined.logged_addresses.insert(address.into())
+            {
+                tracing::warn!("{}", describe_later_member(address));
+            }
+        }
         return Ok(());
     }
     if own_uid == 0 {

@@ -52,7 +52,7 @@ impl ClusterControl for StorageServices {
         lost_ids: &BTreeSet<NodeId>,
         accepts_data_loss: bool,
     ) -> Result<Vec<RecoveredGroup>> {
-        recover_groups(&self.cluster, lost_ids, accepts_data_loss).await
+        recover_groups(&self.membership, lost_ids, accepts_data_loss).await
     }
 }
 

@@ -272,6 +272,32 @@ fn node_that_returns_after_all_its_peers_were_replaced_catches_up() {
 }
 
 #[test]
+fn node_that_missed_a_running_member_refuses_a_forced_recovery() {
+    run_scenario_with(&create_settings(3, 1, 1), async |scenario| {
+        let (cluster, first) = (&scenario.cluster, scenario.cluster.get_node(1));
+        let mut returning = cluster.get_node(3).clone();
+        returning.host.kill_process();
+        cluster.start_spare_node()?;
+        sleep(Duration::from_secs(10)).await;
+        scenario.execute_until_accepted(first, AdminRequest::RemoveNode { node_id: 2 }).await?;
+        scenario.wait_until_vacant(first, 2).await?;
+        sleep(Duration::from_secs(5)).await;
+        scenario.append_records(TOPIC, 0..10).await?;
+        first.host.kill_process();
+        returning.config.seed_addresses.clear();
+        returning.start_server()?;
+        sleep(Duration::from_secs(10)).await;
+        let error = recover_cluster(&returning, &[1, 2], true).await.unwrap_err().to_string();
+        assert!(error.contains("seed_addresses=node-4:9094"), "{error}");
+
+        returning.host.kill_process();
+        returning.config.seed_addresses = vec!["node-4:9094".into()];
+        returning.start_server()?;
+        scenario.check_records(TOPIC, 0..10).await
+    });
+}
+
+#[test]
 fn node_that_replaced_members_after_the_backup_changes_nothing_in_the_restored_cluster() {
     run_scenario_with(&create_settings(3, 2, 1), async |scenario| {
         let (cluster, mut images) = (&scenario.cluster, Vec::new());
