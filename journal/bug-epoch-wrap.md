@@ -6,6 +6,6 @@
 
 **Fix.** After the wrap, every log's epoch but the log's own and its ancestors' does. Refusing new logs instead would end a cluster at its fourth recovery.
 
-**Test.** `position_of_an_earlier_log_is_recognized_across_the_wrap`. No stock client was run across a wrap.
+**Test.** `position_of_an_earlier_log_is_recognized_across_the_wrap`. Three stock clients were [run across a wrap](bug-restore-reuses-log-ids.md#limits-of-the-epochs).
 
 **What remains.** Two logs of one name whose IDs differ by an exact multiple of 2^30 have one epoch.

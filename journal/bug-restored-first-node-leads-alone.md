@@ -26,3 +26,13 @@ settings, and the restore undid both. So the node has the same inputs in both ru
 
 With a block snapshot, run A is a power loss, after which a one-node cluster must serve. That holds under current settings too: it gets its seeds before it grows, and must serve while those nodes
 are down. Its peers have [3 s to reach it](bug-block-snapshot-serves-at-once.md). With a file copy, refusing was tried for all nodes with `initial_nodes`, and [stopped every restored one-node cluster](bug-one-node-waits-forever.md).
+
+## Attempt: no clients while a seed is silent
+
+A build kept the client services of a sole member closed until its map had another member, or all its seeds had answered that they have no cluster. It was not kept:
+
+- `restored_first_node_leads_alone.py` still lost its record, since the restored settings have no seed.
+- In the documented growth, node 1 restarts with the address of node 2 before that runs. It then acknowledged nothing for the 20 s until node 2 started. Without the wait, it served.
+- Three scenarios of `membership/growth.rs` failed, among them `growing_cluster_is_degraded_and_its_only_replica_is_not_replaced_by_an_empty_one`, which has such a restart.
+
+That restart has the disk, the settings and the silent seed of a block snapshot under current settings. So no rule stops only one of them.

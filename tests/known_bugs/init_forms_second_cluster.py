@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""The only initial node of a three-node cluster is erased, and restarts while the others are
-paused. `cluster init` forms a second cluster on it, which acknowledges records of the same topic.
+"""The only initial node of a three-node cluster is erased, and restarts without seeds while the
+others are paused. `cluster init` forms a second cluster on it, which acknowledges records of the
+same topic.
 
 --control: the other nodes are not paused.
 """
@@ -35,6 +36,7 @@ def check_initialization(directory):
 
     first_node.stop()
     shutil.rmtree(first_node.data_dir)
+    del first_node.settings["seed_addresses"]
     for node in [] if IS_CONTROL else peers:
         node.process.send_signal(signal.SIGSTOP)
     run_cli([first_node.start()], "cluster", "init")

@@ -47,18 +47,16 @@ impl Cluster {
     pub fn start(simulation: Simulation, settings: &ClusterSettings) -> Result<Self> {
         let cluster = Self::start_uninitialized(simulation, settings)?;
         // `InitCluster` forms no cluster while the spare nodes, which are seeds, are down.
-        let has_seeds = settings.spare_node_count > 0;
-        let node_count = if has_seeds { settings.node_count as usize } else { 1 };
-        for node in &cluster.nodes[..node_count] {
-            let node = node.clone();
-            node.requests_formation.store(has_seeds, Ordering::Relaxed);
-            tokio::spawn(async move {
-                while node.execute_admin(AdminRequest::InitCluster).await.is_err() {
-                    sleep(POLL_INTERVAL).await;
-                }
-                node.requests_formation.store(false, Ordering::Relaxed);
-            });
+        if settings.spare_node_count > 0 {
+            request_formation_by_file(cluster.nodes[..settings.node_count as usize].to_vec());
+            return Ok(cluster);
         }
+        let node = cluster.nodes[0].clone();
+        tokio::spawn(async move {
+            while node.execute_admin(AdminRequest::InitCluster).await.is_err() {
+                sleep(POLL_INTERVAL).await;
+            }
+        });
         Ok(cluster)
     }
 
@@ -233,4 +231,15 @@ impl Cluster {
         (wait_until(RECOVERY_TIMEOUT, check_disks).await)
             .context("segments remain after all topics and forks were dropped")
     }
+}
+
+/// Makes each start of `nodes` request the formation as a launcher does, until one has stored a map.
+fn request_formation_by_file(nodes: Vec<Node>) {
+    nodes.iter().for_each(|node| node.requests_formation.store(true, Ordering::Relaxed));
+    tokio::spawn(async move {
+        while !nodes.iter().any(Node::has_stored_map) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        nodes.iter().for_each(|node| node.requests_formation.store(false, Ordering::Relaxed));
+    });
 }

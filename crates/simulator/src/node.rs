@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use forklog_api::{
-    AdminRequest, AdminResponse, ClusterStatus, FORMATION_REQUEST_FILE_NAME, NodeConfig,
-    execute_admin,
+    AdminRequest, AdminResponse, CLUSTER_MAP_FILE_NAME, ClusterStatus, FORMATION_REQUEST_FILE_NAME,
+    NodeConfig, execute_admin,
 };
 use forklog_env::{Environment, OpenMode, Pool};
 use forklog_server::{NodeHandle, Principal};
@@ -125,8 +125,12 @@ impl Node {
         Ok(())
     }
 
+    pub(crate) fn has_stored_map(&self) -> bool {
+        self.host.get_disk().get_used_bytes(self.get_data_path(CLUSTER_MAP_FILE_NAME)) > 0
+    }
+
     async fn launch_server(&self, environment: &Environment) -> Result<NodeHandle> {
-        if self.requests_formation.load(Ordering::Relaxed) {
+        if self.requests_formation.load(Ordering::Relaxed) && !self.has_stored_map() {
             let path = self.get_data_path(FORMATION_REQUEST_FILE_NAME);
             environment.disk.create_directory(&self.config.data_dir).await?;
             environment.disk.open(&path, OpenMode { create: true, direct: false }).await?;
