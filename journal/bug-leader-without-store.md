@@ -14,3 +14,6 @@ second, and asks its peers to do so (`ProbeDeletion`). It is impaired while its 
 There is no handover below protocol 5.
 
 **Tests.** `a_leader_that_cannot_reach_the_store_hands_over`, `a_leader_that_cannot_delete_objects_hands_over_unless_no_node_can`, `a_common_outage_of_the_store_moves_no_leader`. **Cost:** the other nodes lead more shards meanwhile.
+
+**A lead.** With one more round trip during the formation, seed 1 of `a_leader_that_cannot_delete_objects_hands_over_unless_no_node_can` moved the leader once although all nodes were read-only. The first update of the
+prefix's ownership had failed, and its repetition 15 s later met the read-only store. That round trip is not in the code, and the cause of the handover was not traced further.

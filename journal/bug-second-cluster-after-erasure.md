@@ -12,7 +12,7 @@ operator's request are also exactly what the nodes of a new cluster see, so a re
 That holds if no seed names a node that has kept its data. `tests/known_bugs/init_forms_second_cluster.py` shows that case.
 
 **With such a seed it is fixed**, which covers the first node of a grown one-node cluster. The cause was that the request asked only the initial nodes. Before it starts any of them, each now asks its
-seeds, and refuses unless all answer that they have no cluster. An initial node below protocol 5 checks its seeds only if it is of this release and gets the request itself.
+seeds, and refuses unless all answer that they have no cluster. A node of release 0.2 checks none.
 The tests are `scenarios::erased_first_node_that_is_cut_off_from_its_seeds_refuses_the_request` and `request_waits_for_the_seeds_of_every_initial_node`. In the earlier script, which kept the seed, `cluster init` exits with 1.
 
 The cost is that a new cluster's seeds must run before `cluster init`; the error names the seed. The documented formation has no seeds. Simulated clusters with spare nodes have seeds that start later,

@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use forklog_api::{ClusterFormation, FORMATION_REQUEST_FILE_NAME, NodeConfig};
 use forklog_cluster::protocol::{
-    CheckSeeds, FormationState, GetFormationState, MembershipRequest, PeerRequest,
-    RELEASE_0_3_VERSION, StartFormation,
+    FormationState, GetFormationState, MembershipRequest, PeerRequest, StartFormation,
 };
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, wait_for_map};
 use forklog_core::NodeId;
@@ -44,9 +43,19 @@ pub(crate) fn get_formation_state(membership: &Membership) -> Result<FormationSt
     })
 }
 
+/// Answers the initial node that has got `cluster init`. It forms a cluster only from states with an
+/// `uptime` of `DISCOVERY_DURATION`, so the seeds have that long to start.
+pub(crate) async fn verify_formation_state(membership: &Membership) -> Result<FormationState> {
+    let state = get_formation_state(membership)?;
+    if !state.is_cluster_known && state.uptime >= DISCOVERY_DURATION {
+        check_seeds(&membership.cluster).await?;
+    }
+    Ok(state)
+}
+
 /// Fails unless each seed answers that it has no cluster. One that does not answer can have the data
 /// of a cluster whose initial nodes were erased. The sender of the request asks the initial nodes.
-pub(crate) async fn check_seeds(cluster: &Cluster) -> Result<()> {
+async fn check_seeds(cluster: &Cluster) -> Result<()> {
     let mut addresses = list_contacts(&cluster.config);
     for node in &cluster.config.initial_nodes {
         addresses.remove(node.peer_address.as_str());
@@ -165,14 +174,6 @@ async fn start_formation_everywhere(cluster: &Cluster, node_ids: &[NodeId]) -> R
             None => break states,
         }
     };
-    let can_check_seeds = |node_id: &&NodeId| {
-        **node_id == cluster.config.node_id
-            || (cluster.gossip.get_view().live_nodes.get(node_id))
-                .is_none_or(|report| report.max_protocol_version >= RELEASE_0_3_VERSION)
-    };
-    let check = |&node_id| call_initial_node(cluster, node_id, CheckSeeds);
-    let checks = Vec::from_iter(node_ids.iter().filter(can_check_seeds).map(check));
-    futures::future::try_join_all(checks).await?;
     let start = |(&node_id, FormationState { boot_id, .. })| {
         call_initial_node(cluster, node_id, StartFormation { boot_id })
     };

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{
-    AnnounceAddress, CheckSeeds, ForceController, ForceSoleVoter, GetControllerCommitIndex,
+    AnnounceAddress, ForceController, ForceSoleVoter, GetControllerCommitIndex,
     GetForcedEndOffsets, GetFormationState, GetLoad, GetReplicaHealth, GetReplicaSummaries,
     ListDivergedGroups, MembershipRequest, ReplicaHealth, StartFormation, encode_error, respond,
     respond_now,
@@ -16,7 +16,7 @@ use crate::announcements::accept_announcement;
 use crate::forced_recovery::{
     force_sole_voter, get_controller_commit_index, list_end_offsets, summarize_replicas,
 };
-use crate::formation::{check_seeds, get_formation_state, start_formation};
+use crate::formation::{get_formation_state, start_formation, verify_formation_state};
 use crate::join::{answer_join, check_guest};
 use crate::load::create_load_report;
 use crate::membership::{Membership, list_replica_statuses};
@@ -39,7 +39,9 @@ impl Membership {
             MembershipRequest::JoinCluster(ref join) => {
                 check_guest(&self.cluster, sender, identity, join).await
             }
-            MembershipRequest::GetFormationState(_) => Ok(()),
+            MembershipRequest::GetFormationState(request) => {
+                return respond_now(request, |GetFormationState| get_formation_state(self));
+            }
             _ => Err(RequestError::refused("only a member may send this request")),
         };
         match result {
@@ -91,10 +93,7 @@ impl Membership {
                 respond(request, |GetControllerCommitIndex| get_controller_commit_index(self)).await
             }
             MembershipRequest::GetFormationState(request) => {
-                respond_now(request, |GetFormationState| get_formation_state(self))
-            }
-            MembershipRequest::CheckSeeds(request) => {
-                respond(request, |CheckSeeds| check_seeds(&self.cluster)).await
+                respond(request, |GetFormationState| verify_formation_state(self)).await
             }
             MembershipRequest::StartFormation(request) => {
                 respond_now(request, |StartFormation { boot_id }| start_formation(self, boot_id))

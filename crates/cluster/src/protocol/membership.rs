@@ -43,9 +43,6 @@ define_requests! {
         GetControllerCommitIndex -> u64;
         /// Like `ForceSoleVoter` for the controller. Since protocol version 5.
         ForceController { version: u64, term: u64, replacement: SuffixReplacement } -> ();
-        /// Fails unless each of the receiver's seeds answers that it has no cluster. Since protocol
-        /// version 5.
-        CheckSeeds -> ();
     }
 }
 

@@ -273,7 +273,9 @@ fn node_that_returns_after_all_its_peers_were_replaced_catches_up() {
 
 #[test]
 fn node_that_missed_a_running_member_refuses_a_forced_recovery() {
-    run_scenario_with(&create_settings(3, 1, 1), async |scenario| {
+    let mut settings = create_settings(3, 1, 1);
+    settings.node_config.rebuild_timeout_ms = 3_600_000;
+    run_scenario_with(&settings, async |scenario| {
         let (cluster, first) = (&scenario.cluster, scenario.cluster.get_node(1));
         let mut returning = cluster.get_node(3).clone();
         returning.host.kill_process();
