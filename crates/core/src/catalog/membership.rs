@@ -130,6 +130,13 @@ impl Catalog {
         self.counters.skipped_entry_count += skipped_count;
         self.counters.index += skipped_count;
         self.counters.last_id += skipped_count;
+        // A lost entry can itself have skipped IDs, and a fork's ID must exceed its ancestors'.
+        if map.protocol_version >= LINEAGE_VERSION {
+            for topic in map.iter_topics().chain(&map.deleted_topics) {
+                let min_id = topic.placement.root_id + ABANDONED_ID_COUNT;
+                self.counters.last_id = self.counters.last_id.max(min_id);
+            }
+        }
         self.min_change_index = self.counters.index;
         self.release_index = self.counters.index;
         if map.version <= self.map.version {

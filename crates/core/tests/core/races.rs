@@ -181,6 +181,22 @@ fn leader_epochs_rise_across_name_reuse_and_continue_the_parent() {
 }
 
 #[test]
+fn recovery_of_an_empty_catalog_continues_above_the_ids_of_a_restored_cluster() {
+    let mut cluster = Cluster::new();
+    cluster.commit(CatalogCommand::RaiseProtocolVersion { version: 5 }).unwrap();
+    for term in [1000, 2000, 3000, 4000] {
+        let skip =
+            forklog_core::membership::TopologyCommand::SkipAbandonedIds { term, random_value: 0 };
+        cluster.commit(CatalogCommand::Topology(skip)).unwrap();
+    }
+    let topic_id = cluster.create_topic("orders", 1);
+    let (seen_index, map) = (cluster.catalog.get_index(), cluster.catalog.get_map().clone());
+    let mut recovered = Cluster::new();
+    recovered.commit(CatalogCommand::SkipLostEntries { seen_index, map }).unwrap();
+    assert!(topic_id > 1 << 29 && recovered.catalog.get_last_id() > topic_id);
+}
+
+#[test]
 fn log_gets_no_epoch_of_a_live_log_or_of_its_predecessor_after_the_ids_wrap() {
     const EPOCH_COUNT: u64 = 1 << 30;
     let mut cluster = Cluster::new();
