@@ -36,6 +36,8 @@ A skip that grows with the wall clock was rejected, and not measured: a burst of
 ## Limits of the epochs
 
 The sixth of successive restores wrapped the epochs. Running consumers of the same three clients then read all records of a topic that was recreated across the wrap.
+But the independent test of the core found that librdkafka ignores the lower leader epochs from then on, and skips records at the name's next reuse (`tests/known_bugs/restores_wrap_log_epoch.py`).
+A smaller skip would delay the wrap, and make two restores of one backup collide more often. It was not tried.
 
 The epoch base is from reading, and not measured. It grows by up to the highest term at each reuse in one of 4,096 buckets of names. At a term of 1,000, a million reuses in one bucket or more hold its leader epochs
 at 2^31 - 1. They then neither rise nor fall, so a client cannot recognize outdated Metadata by them. Positions do not contain the base.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""While node 3 is down, node 4 replaces node 2. Node 1 then fails, and node 3 returns with its intact
-disk. Nodes 3 and 4 are a majority of every group, but node 3 never takes the cluster map of node 4,
-so no group gets a leader.
+"""While node 3 is down, node 4 replaces node 2. Node 1 then fails, and node 3 returns with its
+intact disk. Nodes 3 and 4 are a majority of every group, but node 3 never takes the cluster map of
+node 4, so no group gets a leader.
 
 --control: node 3 is also started once while node 1 is still up.
 """
