@@ -5,9 +5,9 @@ use forklog_cluster::protocol::{
     FindLostForks, GetForcedEndOffsets, ListAuditEvents, ListInexactSources, RELEASE_0_3_VERSION,
 };
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
-use forklog_core::ShardId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, RECOVERY_DROP_ACTION, ShardRewind};
 use forklog_core::membership::Group;
+use forklog_core::{NodeId, ShardId};
 
 const CLASS: TrafficClass = TrafficClass::Production;
 
@@ -36,6 +36,27 @@ async fn list_dropped_names(cluster: &Cluster, mut after_sequence: u64) -> Resul
     }
 }
 
+/// Has the survivor check the forks after `rewind.last_checked_id`, and adds the results to `rewind`.
+async fn check_remaining_forks(
+    cluster: &Cluster,
+    survivor_id: NodeId,
+    rewind: &mut ShardRewind,
+) -> Result<()> {
+    let shard_id = rewind.shard_id;
+    loop {
+        let request = ListInexactSources { shard_id, after_id: rewind.last_checked_id };
+        let (sources, Some(last_id)) = cluster.call_controller(CLASS, request).await? else {
+            return Ok(());
+        };
+        if !sources.is_empty() {
+            let request = FindLostForks { shard_id, sources };
+            rewind.lost_fork_ids.extend(cluster.call(survivor_id, CLASS, request).await?);
+        }
+        rewind.lost_fork_ids.dedup();
+        rewind.last_checked_id = last_id;
+    }
+}
+
 /// Drops the forks that inherit records which the survivor of `group` lacks, and lists them there.
 pub(crate) async fn rewind_catalog(
     cluster: &Cluster,
@@ -49,32 +70,27 @@ pub(crate) async fn rewind_catalog(
         group.dropped_fork_count = commit_command(cluster, CLASS, command).await?.result?;
         return Ok(());
     }
-    let (mut last_checked_id, mut lost_fork_ids) = (0, Vec::new());
-    loop {
-        let request = ListInexactSources { shard_id, after_id: last_checked_id };
-        let (sources, Some(last_id)) = cluster.call_controller(CLASS, request).await? else {
-            break;
-        };
-        if !sources.is_empty() {
-            let request = FindLostForks { shard_id, sources };
-            lost_fork_ids.extend(cluster.call(survivor_id, CLASS, request).await?);
-        }
-        lost_fork_ids.dedup();
-        last_checked_id = last_id;
-    }
-    let time_ms = cluster.get_current_time_ms();
-    let rewind = ShardRewind {
+    let mut rewind = ShardRewind {
         shard_id,
         forced_version,
         end_offsets,
-        last_checked_id,
-        lost_fork_ids,
-        time_ms,
+        last_checked_id: 0,
+        lost_fork_ids: Vec::new(),
+        time_ms: 0,
     };
-    let command = CatalogCommand::RewindCheckedShard(Box::new(rewind));
-    let sequence = match commit_command(cluster, CLASS, command).await?.result {
-        Err(CatalogError::Conflict) => return Err(create_overtaken_error(Group::Shard(shard_id))),
-        result => result?,
+    let sequence = loop {
+        check_remaining_forks(cluster, survivor_id, &mut rewind).await?;
+        rewind.time_ms = cluster.get_current_time_ms();
+        let command = CatalogCommand::RewindCheckedShard(Box::new(rewind.clone()));
+        match commit_command(cluster, CLASS, command).await?.result {
+            // A fork was created after the check. Its point came from the shard's last leader, so
+            // the number of such forks is bounded.
+            Err(CatalogError::Superseded) => {}
+            Err(CatalogError::Conflict) => {
+                return Err(create_overtaken_error(Group::Shard(shard_id)));
+            }
+            result => break result?,
+        }
     };
     group.dropped_forks = list_dropped_names(cluster, sequence).await?;
     group.dropped_fork_count = group.dropped_forks.len() as u64;

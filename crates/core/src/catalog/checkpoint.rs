@@ -40,6 +40,8 @@ pub(super) enum Key {
     Tombstone(TopicId),
     /// Since protocol version 5.
     IdSkipTerm,
+    /// By fork. Since protocol version 5.
+    FirstAncestor(TopicId),
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -64,6 +66,11 @@ impl Catalog {
                 Key::Promotion(id) => self.get_started_promotion(*id).map(encode),
                 Key::Tombstone(id) => self.tombstones.get_entry(*id).map(encode),
                 Key::IdSkipTerm => Some(encode(&self.id_skip_term)),
+                Key::FirstAncestor(id) => self
+                    .forks
+                    .get(id)
+                    .and_then(|fork| fork.stored_first_ancestor_id.as_ref())
+                    .map(encode),
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
@@ -106,6 +113,7 @@ impl Catalog {
                 Key::Promotion(_) => catalog.insert_promotion(decode(&value)?),
                 Key::Tombstone(id) => catalog.tombstones.insert_entry(id, decode(&value)?),
                 Key::IdSkipTerm => catalog.id_skip_term = decode(&value)?,
+                Key::FirstAncestor(id) => catalog.store_first_ancestor_id(id, decode(&value)?),
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {
                     drop(catalog.start_offsets.insert(topic_id, decode(&value)?))

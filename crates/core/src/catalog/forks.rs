@@ -19,6 +19,8 @@ pub const MAX_TICK_MS: u64 = 500;
 const CLOCK_SLACK_MS: u64 = 2 * MAX_TICK_MS;
 const MAX_EXPIRATIONS_PER_TICK: usize = 2000;
 const MAX_RECENTLY_EXPIRED_NAMES: usize = 4096;
+/// The protocol version since which [`ForkEntry::stored_first_ancestor_id`] is set.
+const FIRST_ANCESTOR_VERSION: u32 = 5;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Lease {
@@ -57,6 +59,20 @@ pub struct ForkEntry {
     /// This and the next field are derived once, since a list or a tick handles thousands of forks.
     pub(super) follower_id: Option<TopicId>,
     pub inherited_partition_count: u32,
+    /// The result of [`Self::find_first_ancestor_id`], if `descriptor` does not give it.
+    pub(super) stored_first_ancestor_id: Option<TopicId>,
+}
+
+impl ForkEntry {
+    /// The child of the root topic from which this fork descends. It can be this fork. It is unknown
+    /// only for some forks from before [`FIRST_ANCESTOR_VERSION`], and for their descendants.
+    pub(super) fn find_first_ancestor_id(&self) -> Option<TopicId> {
+        match self.descriptor.depth {
+            1 => Some(self.descriptor.id),
+            2 => Some(self.descriptor.parent_id),
+            _ => self.follower_id.or(self.stored_first_ancestor_id),
+        }
+    }
 }
 
 /// Who could see an expired fork. One in a branch never expires by itself.
@@ -275,7 +291,21 @@ impl Catalog {
         let fork_id = descriptor.id;
         self.dirty_keys.extend([Key::Fork(fork_id), Key::Lease(fork_id)]);
         self.insert_fork(descriptor, Lease::start(lease_ms, self.counters.clock_ms));
+        if self.map.protocol_version >= FIRST_ANCESTOR_VERSION
+            && self.forks[&fork_id].find_first_ancestor_id().is_none()
+            && let Some(parent) = self.forks.get(&fork.parent_id)
+            && let Some(ancestor_id) = parent.find_first_ancestor_id()
+        {
+            self.store_first_ancestor_id(fork_id, ancestor_id);
+        }
         fork_id
+    }
+
+    pub(super) fn store_first_ancestor_id(&mut self, fork_id: TopicId, ancestor_id: TopicId) {
+        if let Some(fork) = self.forks.get_mut(&fork_id) {
+            fork.stored_first_ancestor_id = Some(ancestor_id);
+            self.dirty_keys.insert(Key::FirstAncestor(fork_id));
+        }
     }
 
     pub(super) fn insert_fork(&mut self, descriptor: ForkDescriptor, lease: Lease) {
@@ -296,6 +326,7 @@ impl Catalog {
             lease,
             tail_usage: TailUsage::default(),
             change_index: 0,
+            stored_first_ancestor_id: None,
         };
         self.fork_counts.change_count(&entry, 1);
         self.forks.insert(entry.descriptor.id, entry);
@@ -323,6 +354,7 @@ impl Catalog {
     pub(super) fn drop_fork(&mut self, fork_id: TopicId) -> String {
         let entry = self.forks.remove(&fork_id).expect("the fork exists");
         self.fork_counts.change_count(&entry, -1);
+        self.dirty_keys.extend(entry.stored_first_ancestor_id.map(|_| Key::FirstAncestor(fork_id)));
         let ForkEntry { descriptor, lease, tail_usage, .. } = entry;
         if let Some(expiry_ms) = lease.get_expiry_ms() {
             self.expirations.remove(&(expiry_ms, fork_id));

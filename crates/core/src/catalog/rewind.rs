@@ -63,13 +63,15 @@ impl Catalog {
         after_id: TopicId,
     ) -> (Vec<LogSource>, Option<TopicId>) {
         let (mut sources, mut last_id, mut row_count) = (Vec::new(), None, 0);
-        for (&owner_id, ForkEntry { descriptor: fork, .. }) in self.forks.range(after_id + 1..) {
+        for (&owner_id, entry) in self.forks.range(after_id + 1..) {
+            let (fork, ancestor_id) = (&entry.descriptor, entry.find_first_ancestor_id());
             let root_id = fork.placement.root_id;
             fork.prefixes.visit_shard_rows(fork.placement, shard_id, |partition, prefix| {
                 row_count += 1;
                 if is_inexact(prefix) {
                     let log_id = LogId { owner_id, partition };
-                    sources.push(LogSource { log_id, root_id, prefix: prefix.clone() });
+                    let source = LogSource { log_id, root_id, prefix: prefix.clone() };
+                    sources.push(source.with_follower(ancestor_id));
                 }
             });
             (last_id, row_count) = (Some(owner_id), row_count + 1);
@@ -80,7 +82,8 @@ impl Catalog {
         (sources, last_id)
     }
 
-    /// Returns the audit sequence that precedes the events of the dropped forks.
+    /// Returns the audit sequence that precedes the events of the dropped forks. Fails with
+    /// `Superseded` if the survivor must first check a fork after `last_checked_id`.
     pub(super) fn rewind_checked_shard(&mut self, rewind: ShardRewind) -> CatalogResult {
         let ShardRewind {
             shard_id,
@@ -96,15 +99,22 @@ impl Catalog {
         }
         let (end_offsets, sequence) =
             (end_offsets.into_iter().collect(), self.counters.audit_sequence);
-        let has_lost_records = |fork: &ForkDescriptor| {
-            let mut has_lost_records = lost_fork_ids.binary_search(&fork.id).is_ok();
+        let has_row_past_end = |fork: &ForkDescriptor, is_selected: fn(&Prefix) -> bool| {
+            let mut is_past_end = false;
             fork.prefixes.visit_shard_rows(fork.placement, shard_id, |partition, prefix| {
-                let is_checked = fork.id <= last_checked_id && is_inexact(prefix);
                 let get_end = |owner_id| get_end_offset(&end_offsets, owner_id, partition);
-                has_lost_records |=
-                    !is_checked && may_exceed_ends(prefix, fork.placement.root_id, get_end);
+                is_past_end |=
+                    is_selected(prefix) && may_exceed_ends(prefix, fork.placement.root_id, get_end);
             });
-            has_lost_records
+            is_past_end
+        };
+        let mut unchecked_forks = self.forks.range(last_checked_id + 1..);
+        if unchecked_forks.any(|(_, fork)| has_row_past_end(&fork.descriptor, is_inexact)) {
+            return Err(CatalogError::Superseded);
+        }
+        let has_lost_records = |fork: &ForkDescriptor| {
+            lost_fork_ids.binary_search(&fork.id).is_ok()
+                || has_row_past_end(fork, |prefix| !is_inexact(prefix))
         };
         for resource in self.rewind_logs(shard_id, &end_offsets, has_lost_records) {
             self.append_audit_event(AuditEvent {

@@ -68,7 +68,7 @@ impl Target {
 
 pub struct Cluster {
     pub catalog: Catalog,
-    restarted_catalog: Catalog,
+    pub restarted_catalog: Catalog,
     pub catalog_entries: Entries,
     /// By shard ID. Only the second of each pair restarts.
     pub shards: Vec<[Replica; 2]>,

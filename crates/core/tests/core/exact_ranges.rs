@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use forklog_core::catalog::{
-    CatalogCommand, RECOVERY_DROP_ACTION, ShardHoldings, ShardRewind, UsageTable,
+    CatalogCommand, CatalogError, RECOVERY_DROP_ACTION, ShardHoldings, ShardRewind, UsageTable,
 };
 use forklog_core::shard::{HeldChunk, ReadError, Shard, ShardCommand};
 use forklog_core::{LogId, TopicId};
@@ -91,13 +91,12 @@ fn copy_survivor(cluster: &mut Cluster) -> Shard {
     Shard::restore(0, cluster.shards[0][0].entries.clone()).unwrap()
 }
 
-/// Returns the dropped forks' names from the audit log.
-fn recover_shard(cluster: &mut Cluster, survivor: &Shard) -> Vec<String> {
+fn prepare_rewind(cluster: &Cluster, survivor: &Shard) -> CatalogCommand {
     let list_ends = |(owner_id, _)| {
         let logs = survivor.get_logs(owner_id).iter();
         logs.map(move |&(partition, ref log)| (LogId { owner_id, partition }, log.get_end_offset()))
     };
-    let (sources, last_id) = cluster.catalog.list_inexact_sources(0, 0);
+    let (sources, last_id) = cluster.restarted_catalog.list_inexact_sources(0, 0);
     let lost_sources = sources.iter().filter(|source| survivor.lacks_inherited_records(source));
     let rewind = ShardRewind {
         shard_id: 0,
@@ -107,7 +106,12 @@ fn recover_shard(cluster: &mut Cluster, survivor: &Shard) -> Vec<String> {
         lost_fork_ids: lost_sources.map(|source| source.log_id.owner_id).collect(),
         time_ms: 0,
     };
-    let sequence = cluster.commit(CatalogCommand::RewindCheckedShard(Box::new(rewind))).unwrap();
+    CatalogCommand::RewindCheckedShard(Box::new(rewind))
+}
+
+/// Returns the dropped forks' names from the audit log.
+fn recover_shard(cluster: &mut Cluster, survivor: &Shard) -> Vec<String> {
+    let sequence = cluster.commit(prepare_rewind(cluster, survivor)).unwrap();
     let events = cluster.catalog.list_audit_events(sequence, usize::MAX);
     for event in &events {
         assert_eq!(event.action, RECOVERY_DROP_ACTION);
@@ -240,4 +244,73 @@ fn lagging_replica_locates_no_batch_past_the_stop_of_a_fork() {
     for offset in [4, 5] {
         assert!(matches!(follower.locate_batches(&source, offset, 1), Err(ReadError::Unavailable)));
     }
+}
+
+/// The topic's first follower stops at offset 2. `depth` continuous forks then follow it to offset 6,
+/// where they stop if `is_stopped`. The survivor lacks the own records of the last of them.
+fn recover_after_earlier_stop(version: u32, depth: u32, is_stopped: bool) -> Vec<String> {
+    let (mut cluster, topic_id) = Cluster::with_chunks(0);
+    cluster.commit(CatalogCommand::RaiseProtocolVersion { version }).unwrap();
+    let mut stop_ids = vec![create_continuous_fork(&mut cluster, "first", topic_id)];
+    append_chunks(&mut cluster, &[topic_id], 0..2);
+    cluster.commit_to_shard(0, &ShardCommand::StopForks { topic_id, stop_ids: stop_ids.clone() });
+    let (mut parent_id, names) = (topic_id, (0..depth).map(|index| format!("ancestor-{index}")));
+    for name in names.clone() {
+        parent_id = create_continuous_fork(&mut cluster, &name, parent_id);
+        stop_ids.push(parent_id);
+    }
+    append_chunks(&mut cluster, &[topic_id], 2..6);
+    if is_stopped {
+        stop_ids.truncate(2);
+        cluster.commit_to_shard(0, &ShardCommand::StopForks { topic_id, stop_ids });
+        append_chunks(&mut cluster, &[topic_id], 6..10);
+    }
+    let survivor = copy_survivor(&mut cluster);
+    append_chunks(&mut cluster, &[parent_id], 10..12);
+    for (name, end_offset) in [("whole", 6), ("lost", 7)] {
+        let fork_id = cluster.create_fork(name, parent_id, 0..end_offset);
+        cluster.create_fork(&format!("{name}-severed"), fork_id, 0..end_offset);
+        create_continuous_fork(&mut cluster, &format!("{name}-continuous"), fork_id);
+    }
+    names.for_each(|name| _ = cluster.drop_name(&name));
+    cluster.restart_catalog();
+    let dropped_names = recover_shard(&mut cluster, &survivor);
+    cluster.restart_catalog();
+    dropped_names
+}
+
+#[test]
+fn recovery_applies_only_the_stop_of_the_follower_of_a_fork() {
+    for (depth, is_stopped) in (1..=3).flat_map(|depth| [(depth, false), (depth, true)]) {
+        assert_eq!(
+            recover_after_earlier_stop(5, depth, is_stopped),
+            ["lost", "lost-severed", "lost-continuous"],
+            "depth {depth}, is_stopped {is_stopped}"
+        );
+    }
+}
+
+#[test]
+fn recovery_drops_a_lost_fork_whose_follower_is_unknown() {
+    let dropped_names = recover_after_earlier_stop(4, 2, true);
+    assert_eq!(dropped_names.iter().filter(|name| name.starts_with("lost")).count(), 3);
+}
+
+#[test]
+fn rewind_is_refused_until_the_survivor_has_checked_a_new_fork() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(0);
+    let parent_id = create_continuous_fork(&mut cluster, "parent", topic_id);
+    append_chunks(&mut cluster, &[topic_id, parent_id], 0..4);
+    let survivor = copy_survivor(&mut cluster);
+    append_chunks(&mut cluster, &[parent_id], 4..5);
+    let rewind = prepare_rewind(&cluster, &survivor);
+    cluster.create_fork("whole", parent_id, 0..4);
+    cluster.create_fork("lost", parent_id, 0..5);
+    assert_eq!(cluster.commit(rewind), Err(CatalogError::Superseded));
+
+    let rewind = prepare_rewind(&cluster, &survivor);
+    cluster.create_fork("exact", topic_id, 0..2);
+    cluster.commit(rewind).unwrap();
+    let is_live = |name| cluster.catalog.get_fork(name).is_some();
+    assert_eq!(["whole", "lost", "exact"].map(is_live), [true, false, true]);
 }

@@ -4,9 +4,29 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use crate::LogId;
 use crate::fork::{Extent, Merge, Prefix};
 use crate::shard::{LogSource, Shard};
+use crate::{LogId, TopicId};
+
+impl LogSource {
+    /// A severed prefix omits a follower that had no own record, although the follower's stop
+    /// applies to the merges above it. This makes the fork's ancestor at depth 1 the first merge.
+    /// If `first_ancestor_id` is unknown, that merge has `root_id`.
+    pub(crate) fn with_follower(mut self, first_ancestor_id: Option<TopicId>) -> Self {
+        let owner_id = first_ancestor_id.unwrap_or(self.root_id);
+        if let Some(merge) = self.prefix.merges.first()
+            && owner_id < merge.owner_id
+            && is_below_tails(&self.prefix, merge)
+        {
+            self.prefix.merges.insert(0, Merge { owner_id, record_count: 0 });
+        }
+        self
+    }
+}
+
+fn is_below_tails(prefix: &Prefix, merge: &Merge) -> bool {
+    prefix.tails.first().is_none_or(|(_, owner_id)| *owner_id > merge.owner_id)
+}
 
 impl Shard {
     fn split_merge(&self, log_id: LogId, offsets: Range<i64>) -> Option<(Range<i64>, Range<i64>)> {
@@ -56,7 +76,7 @@ impl Shard {
     }
 
     /// Whether the fork point of `source` depends on records that this replica lacks. Its state is
-    /// that of some earlier point in the shard's log.
+    /// that of some earlier point in the shard's log. `source` is from `Catalog::list_inexact_sources`.
     pub fn lacks_inherited_records(&self, source: &LogSource) -> bool {
         let LogSource { log_id, root_id, prefix } = source;
         let partition = log_id.partition;
@@ -78,17 +98,20 @@ impl Shard {
         let root_limit = Cell::new(i64::MAX);
         let extents = prefix.split_offsets(*root_id, offsets, |merge, offsets| {
             let log_id = LogId { owner_id: merge.owner_id, partition };
-            let follows_root = prefix.tails.first().is_none_or(|(_, id)| *id > merge.owner_id);
             let has_log =
                 |&(_, owner_id): &_| self.get_log(LogId { owner_id, partition }).is_some();
-            if follows_root
+            if is_below_tails(prefix, merge)
                 && !prefix.tails.iter().any(has_log)
                 && !self.has_all_records(merge, partition)
                 && self.find_own_records(log_id, offsets.end - 1).is_none()
             {
-                // A severed prefix omits a follower that had no own record.
                 let root_log_id = LogId { owner_id: *root_id, partition };
-                let stop_offset = self.stops.find_lowest_end_offset(root_log_id, merge.owner_id);
+                let stop_offset = match prefix.merges[0].owner_id {
+                    follower_id if follower_id != *root_id => {
+                        self.stops.find_end_offset(root_log_id, follower_id)
+                    }
+                    _ => self.stops.find_lowest_end_offset(root_log_id, merge.owner_id),
+                };
                 root_limit.update(|limit| limit.min(stop_offset.unwrap_or(limit)));
             }
             let is_unmerged =
