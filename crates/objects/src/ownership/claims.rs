@@ -28,6 +28,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAYS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 /// Above the timeout of the peer's request to the store.
 const PEER_READ_TIMEOUT: Duration = Duration::from_secs(12);
+/// Between comparisons with the peers' stores, while one diverges or the committed claim is missing.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) fn get_claim_interval(config: &NodeConfig) -> Duration {
     Duration::from_millis(config.object_deletion_delay_ms / CLAIMS_PER_GRACE_PERIOD)
@@ -66,6 +68,7 @@ pub(super) struct RenewalTimer {
     has_failed: bool,
     retry_time: Instant,
     retry_delay: Duration,
+    next_comparison_time: Instant,
 }
 
 impl RenewalTimer {
@@ -77,6 +80,7 @@ impl RenewalTimer {
             has_failed: false,
             retry_time: Instant::now(),
             retry_delay: RETRY_DELAYS[0],
+            next_comparison_time: Instant::now(),
         }
     }
 
@@ -86,6 +90,12 @@ impl RenewalTimer {
         }
         self.mismatch_time = (stored_claim != committed_claim)
             .then(|| self.mismatch_time.unwrap_or_else(Instant::now));
+    }
+
+    /// Nodes that start together write their claims concurrently, so an earlier claim can still
+    /// overwrite a recent one.
+    pub fn has_recent_change(&self) -> bool {
+        self.change_time.elapsed() < 2 * PASS_INTERVAL
     }
 
     /// Each node waits longer than those of a lower `rank`, so it renews only if they do not.
@@ -223,7 +233,15 @@ impl Ownership {
             result?;
         }
         let claim = self.get_binding()?.claim;
-        if !self.is_confirmed() && self.get_stored_claim(incarnation) == Ok(claim) {
+        // A node that starts on another copy of the prefix writes its claim there.
+        let is_stored = self.get_stored_claim(incarnation) == Ok(claim);
+        let is_in_doubt = !is_stored || self.check_no_diverged_peer().is_err();
+        let can_confirm = is_stored && !self.is_confirmed();
+        if can_confirm || is_in_doubt && Instant::now() >= timer.next_comparison_time {
+            timer.next_comparison_time = Instant::now() + COMPARISON_INTERVAL;
+            self.compare_stores().await?;
+        }
+        if can_confirm {
             self.confirm_store(claim).await;
         }
         Ok(())

@@ -3,8 +3,10 @@
 
 mod binding;
 mod claims;
+mod copies;
 mod suspension;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,12 +38,14 @@ pub struct Ownership {
     /// The result of the last read.
     marker: ArcSwap<std::result::Result<Option<Marker>, String>>,
     confirmation: Mutex<Confirmation>,
+    /// The storage nodes that use another copy of the prefix.
+    diverged_peers: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Ownership {
     pub(crate) fn new(client: Arc<StoreClient>) -> Self {
         let marker = ArcSwap::from_pointee(Err("it has not answered yet".into()));
-        Self { client, marker, confirmation: Mutex::default() }
+        Self { client, marker, confirmation: Mutex::default(), diverged_peers: Mutex::default() }
     }
 
     /// Returns the marker, if it is this cluster's.
@@ -84,6 +88,7 @@ impl Ownership {
     /// Explains why the node, whose disk has `incarnation`, must not write, evict or delete.
     pub fn check_ownership(&self, incarnation: u64) -> std::result::Result<(), String> {
         self.get_stored_claim(incarnation)?;
+        self.check_no_diverged_peer()?;
         if self.is_confirmed() { Ok(()) } else { Err(UNCONFIRMED_MESSAGE.into()) }
     }
 
@@ -161,6 +166,7 @@ impl Ownership {
             let committed_claim = cluster.map.load().object_store.as_ref().map(|b| b.claim);
             if self.check_ownership(incarnation).is_err()
                 || self.get_stored_claim(incarnation).ok() != committed_claim
+                || timer.has_recent_change()
                 || refresh_time.elapsed() > REFRESH_INTERVAL
             {
                 refresh_time = Instant::now();

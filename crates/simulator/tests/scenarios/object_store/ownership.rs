@@ -324,3 +324,69 @@ fn dead_members_without_replicas_stop_no_upload_after_a_restart() {
         .await
     });
 }
+
+#[test]
+fn a_majority_with_the_old_url_changes_no_object_while_a_moved_node_runs() {
+    const NEW_URL: &str = "s3://new-bucket/prefix";
+    for (moved_index, is_late) in [(0, false), (2, false), (0, true), (2, true)] {
+        run_store_scenario(async |scenario| {
+            let (nodes, store) = (&scenario.cluster.nodes, scenario.get_store());
+            scenario.append_evicted_records(0..300).await?;
+            sleep(Duration::from_secs(3)).await;
+            nodes.iter().for_each(|node| node.host.kill_process());
+            let old_objects = store.list_objects();
+            for (url, content) in &old_objects {
+                store
+                    .replace_object(&url.replace(OBJECT_STORE_URL, NEW_URL), Some(content.clone()));
+            }
+            for index in (0..3).filter(|&index| index != moved_index) {
+                nodes[index].start_server()?;
+            }
+            if is_late {
+                sleep(Duration::from_secs(8)).await;
+            }
+            restart_with_url(&nodes[moved_index], Some(NEW_URL))?;
+            if is_late {
+                sleep(Duration::from_secs(8)).await;
+            }
+            scenario.append_records(TOPIC, 300..900).await?;
+            sleep(TIMEOUT).await;
+            let mut objects = store.list_objects();
+            objects.retain(|url, _| url.starts_with(OBJECT_STORE_URL));
+            assert!(objects.keys().eq(old_objects.keys()), "{:?}", objects.keys());
+            scenario.wait_for_problem("use another copy of the prefix").await?;
+
+            nodes.iter().try_for_each(|node| restart_with_url(node, Some(NEW_URL)))?;
+            objects.keys().for_each(|url| store.replace_object(url, None));
+            scenario.cluster.wait_until_segments_are_deleted().await?;
+            scenario.check_records(TOPIC, 0..900).await
+        });
+    }
+}
+
+#[test]
+fn uploads_resume_once_the_node_with_a_copy_of_the_prefix_is_corrected_or_stopped() {
+    for is_corrected in [false, true] {
+        run_store_scenario(async |scenario| {
+            let (nodes, store) = (&scenario.cluster.nodes, scenario.get_store());
+            scenario.wait_until_uploaded().await?;
+            store.replace_object("s3://copy/prefix/owner", store.list_objects().remove(OWNER_URL));
+            restart_with_url(&nodes[2], Some("s3://copy/prefix"))?;
+            scenario.wait_for_problem("the nodes [3] use another copy").await?;
+            sleep(Duration::from_secs(6)).await;
+            scenario.append_records(TOPIC, 0..300).await?;
+            sleep(TIMEOUT).await;
+            assert!(scenario.cluster.list_objects().is_empty());
+            nodes[2].host.kill_process();
+            if is_corrected {
+                nodes[2].start_server()?;
+            }
+            wait_until(TIMEOUT, async || {
+                ensure!(!scenario.cluster.list_objects().is_empty(), "no object was uploaded");
+                Ok(())
+            })
+            .await?;
+            scenario.check_records(TOPIC, 0..300).await
+        });
+    }
+}
