@@ -16,9 +16,7 @@ find no merge list. Those records followed the survivor's end, so a fork point b
 that fork, and sets the ancestor's record count in its prefix to 0. It then pins that ancestor's later own records.
 Under a stop, the same holds below the stop's offset.
 
-Two cases still count as lost although the records may be whole: a fork whose creation commits after the survivor's
-check, and whose bounds pass an end; and a fork point after both the topic's earliest stop and the ancestor's last
-surviving own record, if later ones are lost, since the prefix need not name the follower whose stop applies.
+Two further cases were [fixed later](bug-recovery-drops-unverified-forks.md).
 
 **Test.** `exact_ranges.rs` in `forklog-core`, and `tests/test_forced_recovery.py`.
 

@@ -13,7 +13,7 @@ was rejected, since one node's fault would stop all uploads. So if a majority ha
 and reports the other nodes, and the move must be repeated from its last copy.
 
 That case equals one in which a minority has the URL of a copy by mistake, where the majority must go on, and an ordinary restart while the moved node is down. Suspending all
-uploads while any live node finds another copy of the prefix would stop the first case only while that node runs. It was not tried.
+uploads while any live node finds another copy of the prefix would stop the first case only while that node runs. It was [added later](bug-majority-keeps-old-bucket.md).
 
 **Test.** `a_node_with_the_old_url_after_a_move_changes_no_object`.
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""After a move to another store, nodes 2 and 3 start with the old URL. The cluster goes on
-uploading to the old store, and evicts records that the new one lacks.
+"""After a move to another store, nodes 2 and 3 start with the old URL, while node 1, which has the
+new one, is down. The cluster goes on uploading to the old store.
 
---control: all nodes get the new URL.
+--control: nodes 2 and 3 get the new URL.
 """
 
 import shutil
@@ -31,11 +31,10 @@ def run_test(cluster, is_control):
     shutil.copytree(old_store, new_store)
     copied_objects = list_objects(new_store)
 
-    for node_id in cluster.node_ids:
-        store = new_store if is_control or node_id == 1 else old_store
-        cluster.settings.append(f"object_store_url=file://{store}")
+    cluster.settings.append(f"object_store_url=file://{new_store if is_control else old_store}")
+    for node_id in (2, 3):
         cluster.start_node(node_id)
-    cluster.wait_until_ready()
+    cluster.wait_until_ready(node_ids=(2, 3))
 
     def count_uploads():
         for partition in range(6):
