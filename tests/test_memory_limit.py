@@ -230,6 +230,30 @@ def test_agents_commit_many_offsets(
     assert any(code and not is_retriable(code) for code in error_codes) == (group_count > 1)
 
 
+def test_full_wal_checkpoints_the_offsets_of_all_shards(
+    cluster: Cluster, confluent: ConfluentClient, raw: RawClient
+) -> None:
+    """Agents fill the quota of group state, and then 135 MB of records fill the WAL."""
+    confluent.create_topic("wide", 2000)
+    body = struct.pack(">ihqi", -1, 0, -1, 1) + encode_string(b"wide") + struct.pack(">i", 2000)
+    body += b"".join(struct.pack(">iqh", index, 0, 0) for index in range(2000))
+
+    def commit_offsets(agent_index: int) -> None:
+        connections = [raw.connect_node(node_id) for node_id in range(1, NODE_COUNT + 1)]
+        for index in range(150):
+            group_id = encode_string(b"group-%d" % index)
+            for connection in connections:
+                frame = encode_frame(8, 2, b"agent-%d" % agent_index, group_id + body)
+                connection.socket.sendall(frame)
+                [error_code] = struct.unpack(">h", (connection.receive_frame() or b"")[-2:])
+                if error_code != NOT_COORDINATOR:
+                    break
+
+    run_concurrently(4, commit_offsets)
+    for _ in range(15):
+        produce_values(cluster, "orders", [bytes(30_000)] * 50, range(6))
+
+
 def test_flood_of_large_batches(cluster: Cluster, confluent: ConfluentClient) -> None:
     confluent.create_topic("large", 30)
     run_concurrently(

@@ -24,6 +24,9 @@ const LASTING_FAILURE_COUNT: u64 = 2;
 const MAX_COMBINED_WRITES: usize = 8;
 /// Bounds the time for which encoding keeps other tasks from the thread.
 const CHANGES_PER_YIELD: usize = 4096;
+/// How many of a host's checkpoints may hold more than `CHANGES_PER_YIELD` encoded changes. A full
+/// WAL starts those of all groups at once, and an offset's change takes ten times its stored size.
+pub(crate) const MAX_CONCURRENT_LARGE_WRITES: usize = 4;
 
 pub(crate) struct CheckpointWrite<M: StateMachine> {
     pub position: LogPosition,
@@ -168,11 +171,15 @@ impl<M: StateMachine> Checkpointer<M> {
         let last = &writes[writes.len() - 1];
         let metadata =
             forklog_core::encode(&(last.position, &last.configuration, &last.term_starts));
+        let (host, mut permit) = (self.host.clone(), None);
         let mut changes = Vec::new();
         for write in writes {
             for change in write.changes {
                 changes.push(change);
                 if changes.len() % CHANGES_PER_YIELD == 0 {
+                    if permit.is_none() {
+                        permit = Some(host.acquire_large_write_permit().await);
+                    }
                     tokio::task::yield_now().await;
                 }
             }
@@ -191,6 +198,8 @@ impl<M: StateMachine> Checkpointer<M> {
                 }
                 Err(error) => self.handle_error(&error),
             }
+            // A file that stays unwritable must not block the checkpoints of other groups.
+            drop(permit.take());
             failure_count += 1;
             self.wait_for_retry(failure_count).await;
         }

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use forklog_core::membership::Configuration;
 use forklog_env::Pool;
 use forklog_storage::{BlobStore, Checkpoint, SyncMonitor};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, mpsc, oneshot};
 
 pub use self::driver::Replicas;
 use crate::checkpointer::RestoredMachine;
@@ -101,6 +101,7 @@ struct Shared<M: StateMachine> {
     link_events: mpsc::Sender<LinkEvent>,
     status: ArcSwap<StatusTable>,
     statistics: HostStatistics,
+    large_write_permits: Semaphore,
 }
 
 /// The call queues take no lock, so that a low-priority thread cannot block the host. Callers bound
@@ -138,6 +139,10 @@ impl<M: StateMachine> Host<M> {
                 Err(_) => std::future::pending().await,
             }
         }
+    }
+
+    pub(crate) async fn acquire_large_write_permit(&self) -> SemaphorePermit<'_> {
+        self.0.large_write_permits.acquire().await.expect("the semaphore is never closed")
     }
 
     /// Queues a command before it returns. With a `term`, only the leader of that term accepts it.

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use forklog_storage::{CheckpointFile, Wal, WalOptions};
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use super::assignment::CheckpointerHandle;
 use super::driver::{Queues, Replicas};
 use super::{Host, HostOptions, Shared};
-use crate::checkpointer::{Checkpointer, RestoredMachine};
+use crate::checkpointer::{Checkpointer, MAX_CONCURRENT_LARGE_WRITES, RestoredMachine};
 use crate::identity::{DiskIdentity, find_last_change_time};
 use crate::replica::log::LogPosition;
 use crate::wal_record::{LOST_INCARNATION, StoredGroup, WalContents};
@@ -72,6 +72,7 @@ impl<M: StateMachine> Host<M> {
             link_events,
             status: Default::default(),
             statistics: Default::default(),
+            large_write_permits: Semaphore::new(MAX_CONCURRENT_LARGE_WRITES),
         }));
         let groups = std::mem::take(&mut contents.groups);
         let mut replicas =
