@@ -79,3 +79,17 @@ def test_read_does_not_wait_for_records_that_are_queued_after_its_call(
             assert 0 in executor.submit(client.get_topic(topic).get_offsets).result(TIMEOUT_S)[0]
         finally:
             stop_event.set()
+
+
+@pytest.mark.parametrize("is_fork", [False, True])
+def test_batches_fit_the_limit_of_the_log(
+    client: forklog.Client, confluent: ConfluentClient, name: str, is_fork: bool
+) -> None:
+    confluent.create_topic(name, 1, {"max.message.bytes": "100000"})
+    values = [b"%01000d" % index for index in range(1000)]
+    with client:
+        log = client.fork(name) if is_fork else client.get_topic(name)
+        for value in values:
+            log.append_record(value)
+        log.flush()
+        assert [record.value for record in confluent.read_topic(log.name)] == values

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import Any
 
 from confluent_kafka import KafkaError, KafkaException, Message, Producer
+from confluent_kafka.admin import AdminClient, ConfigResource  # type: ignore[attr-defined]
 
 from forklog._failures import HandleFailures, raise_failures
 from forklog._settings import Settings
@@ -18,6 +19,22 @@ _POLL_INTERVAL_RECORD_COUNT = 1024
 # A topic can gain partitions. librdkafka would derive a `metadata.max.age.ms` of 15 s from this
 # interval, and then stop sending while a Metadata request hangs.
 _TOPIC_CONFIG = {"topic.metadata.refresh.interval.ms": 5000, "metadata.max.age.ms": 900_000}
+# librdkafka's default `batch.size`.
+_DEFAULT_BATCH_BYTES = 1_000_000
+_DESCRIPTION_TIMEOUT_S = 2.0
+
+
+def _fetch_batch_limit(settings: Settings, name: str) -> int | None:
+    """Returns the log's `max.message.bytes`, or `None` if the request fails: it needs the
+    controller, and appends do not."""
+    admin, resource = AdminClient(dict(settings.kafka_config)), ConfigResource("topic", name)
+    timeout_s = min(_DESCRIPTION_TIMEOUT_S, settings.timeout_s)
+    try:
+        configs = admin.describe_configs([resource], request_timeout=timeout_s)[resource].result()
+    except KafkaException:
+        return None
+    entry = configs.get("max.message.bytes")
+    return None if entry is None else int(entry.value)
 
 
 def _bind_to_fork(fork_id: int | None) -> dict[str, str]:
@@ -46,23 +63,30 @@ class Appender:
         self._sequences = itertools.count(1)
         # The records whose result is not recorded yet.
         self._pending_sequences: set[int] = set()
-        self._producer = Producer(
-            {
-                # The default of the Java client, the `forklog` command and the HTTP API.
-                "partitioner": "murmur2_random",
-                "message.timeout.ms": int(settings.timeout_s * 1000),
-                "queue.buffering.max.kbytes": 64 << 10,
-                **(_TOPIC_CONFIG if fork_id is None else {}),
-                **settings.kafka_config,
-                "enable.idempotence": True,
-                "delivery.report.only.error": False,
-                **_bind_to_fork(fork_id),
-            }
-        )
+        config = {
+            # The default of the Java client, the `forklog` command and the HTTP API.
+            "partitioner": "murmur2_random",
+            "message.timeout.ms": int(settings.timeout_s * 1000),
+            "queue.buffering.max.kbytes": 64 << 10,
+            **(_TOPIC_CONFIG if fork_id is None else {}),
+            **settings.kafka_config,
+            "enable.idempotence": True,
+            "delivery.report.only.error": False,
+            **_bind_to_fork(fork_id),
+        }
+        # It raises the errors of the login and of `name`, which `_fetch_batch_limit` ignores.
+        self._start_producer(config)
+        limit = None if "batch.size" in config else _fetch_batch_limit(settings, name)
+        if limit is not None and limit < _DEFAULT_BATCH_BYTES:
+            # librdkafka splits no refused batch. A tenth is left for a codec's expansion.
+            self._start_producer({**config, "batch.size": max(1, limit // 10 * 9)})
+
+    def _start_producer(self, config: dict[str, Any]) -> None:
+        self._producer = Producer(config)
         # librdkafka asks for its producer ID after 500 ms, or at the first Metadata response that
         # does not come from its bootstrap connection.
         for _ in range(2):
-            self._check_existence(settings.timeout_s)
+            self._check_existence(self._timeout_s)
 
     def append_record(
         self, failures: HandleFailures, value: bytes | str | None, **fields: Any
