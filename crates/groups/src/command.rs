@@ -39,7 +39,8 @@ impl GroupKey {
 pub enum Scope {
     /// Consumers of production topics, and members of other protocol types than `consumer`.
     Primary,
-    /// Consumers of forks. The value is the lowest fork ID that the first member subscribed to.
+    /// Consumers of forks. The value is the lowest fork ID that the first member subscribed to,
+    /// with other high bits if that scope had members.
     Fork(u64),
     /// Consumers whose subscriptions name nothing that exists.
     Unresolved,

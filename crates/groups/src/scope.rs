@@ -73,8 +73,15 @@ pub fn select_scope(
         (Some(scope), None, _) => Ok(scope),
         (None, _, Some(scope @ Scope::Fork(_))) if !fork_ids.is_empty() => Ok(scope),
         (None, _, _) if has_production_topic => Ok(Scope::Primary),
-        (None, _, _) => Ok(Scope::Fork(fork_ids[0])),
+        (None, _, _) => Ok(find_empty_scope(scopes, fork_ids[0])),
     }
+}
+
+/// A member that changes its subscription keeps its scope, so that of `fork_id` can have members
+/// that consume only other forks. The alternatives differ in the high bits, unlike the IDs of forks.
+fn find_empty_scope(scopes: GroupScopes<'_>, fork_id: u64) -> Scope {
+    let mut candidates = (0..u64::MAX).map(|index| Scope::Fork(fork_id ^ index.reverse_bits()));
+    candidates.find(|&scope| scopes.get_active(scope).is_none()).expect("scopes are limited")
 }
 
 /// Refuses a subscription that would bring a fork, or an unconfirmed name, into the primary

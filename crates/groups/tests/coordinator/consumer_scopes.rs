@@ -148,3 +148,17 @@ async fn agents_member_with_a_pattern_keeps_its_partitions_without_the_controlle
         assert_eq!(member.send_heartbeat().await, Ok(8));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn instance_id_is_free_on_a_fork_once_its_partitions_are_revoked() {
+    let client = Client::start_production();
+    let mut first = Consumer::new(&client, "first", &["fork-a"]).with_instance_id("pod-0");
+    assert_eq!(reconcile_consumers(&mut [&mut first]).await, [4]);
+    first.subscribe(&["fork-b"]);
+    assert_eq!(first.send_heartbeat().await, Ok(0));
+    let mut second = Consumer::new(&client, "second", &["fork-a"]).with_instance_id("pod-0");
+    assert_eq!(second.send_heartbeat().await, Err(UnreleasedInstanceId));
+    assert_eq!(reconcile_consumers(&mut [&mut first]).await, [4]);
+    assert_eq!(second.send_heartbeat().await, Ok(4));
+    assert_eq!(first.send_heartbeat().await, Ok(4));
+}

@@ -338,3 +338,19 @@ async fn static_members_of_different_missing_names_do_not_fence_each_other() {
         assert_eq!(member.with_instance_id("worker").send_heartbeat().await, Ok(0));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn consumer_of_a_previous_fork_does_not_fence_the_member_that_left_it() {
+    let mut first = Client::start_production().create_peer(&["fork-a"]).with_instance_id("worker");
+    rebalance_clients(&mut [&mut first]).await;
+    first.topics = vec!["fork-b"];
+    rebalance_clients(&mut [&mut first]).await;
+    let mut second = first.create_peer(&["fork-a"]).with_instance_id("worker");
+    rebalance_clients(&mut [&mut second]).await;
+    assert_eq!((first.send_heartbeat().await, second.send_heartbeat().await), (Ok(()), Ok(())));
+    assert_eq!(second.commit_offset("fork-a", 1).await, Ok(()));
+
+    rebalance_clients(&mut [&mut first.create_peer(&["fork-a"]), &mut second]).await;
+    assert_eq!(second.joined.members.len(), 2);
+    assert_eq!(first.send_heartbeat().await, Ok(()));
+}

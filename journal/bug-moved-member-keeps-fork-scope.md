@@ -1,0 +1,13 @@
+# A member that moved to another fork is fenced by a consumer of its previous one
+
+**Found by** the tester of clients. A static member subscribed to fork A, and then to fork B instead. A member with the same instance ID started on A.
+The first got `FENCED_INSTANCE_ID`, or under the consumer protocol the second got `UNRELEASED_INSTANCE_ID`.
+
+**Cause.** A member keeps its scope when its forks change, and a "new" scope was always named by its lowest fork ID, even if that scope had members.
+
+**Fix.** `find_empty_scope` selects an ID without members. A member that is still revoking partitions of A counts as its consumer, so they get no second owner. No format changes.
+
+**Tests.** `consumer_of_a_previous_fork_does_not_fence_the_member_that_left_it` and `instance_id_is_free_on_a_fork_once_its_partitions_are_revoked` in `crates/groups`.
+
+**Still open.** If another member of that scope still consumes A, the new member must join it, and meets the moved member there: `tests/known_bugs/moved_member_keeps_shared_scope.py`.
+A fix must move a member out of its scope when it shares no fork with the others. A classic member moves through `UNKNOWN_MEMBER_ID`, which loses the partitions that it keeps. That was not attempted.
