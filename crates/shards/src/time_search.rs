@@ -4,6 +4,7 @@
 //! that is not postdated if that is earlier. See `journal/postdated-records.md`.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{Result, convert_batch_error};
@@ -12,8 +13,12 @@ use forklog_core::fork::{MAX_TIMESTAMP_LEAD_MS, Prefix, is_postdated};
 use forklog_core::shard::{Chunk, Location, ReadError};
 use forklog_logs::{PartitionReader, Piece, ShardAccess};
 use forklog_storage::{AppendMark, MAX_BLOCK_LENGTH};
+use tokio::time::Instant;
 
-/// The end of a longer run of postdated records is found by bisection.
+/// A query scans runs of postdated records for this long. A producer with a fast clock can make a
+/// whole log one run.
+pub(crate) const SCAN_TIMEOUT: Duration = Duration::from_secs(1);
+/// After [`SCAN_TIMEOUT`], the end of a longer run is found by bisection, which can find that of a later run.
 const MAX_SCANNED_RUN_LENGTH: i64 = 1024;
 const MAX_WINDOW_LENGTH: usize = 65_536;
 
@@ -34,14 +39,19 @@ impl RecordTime {
 pub(crate) struct TimeSearch<'a> {
     reader: &'a PartitionReader<'a>,
     prefix: &'a Prefix,
+    scan_deadline: Instant,
     /// The consecutive records that were read last.
     window: Vec<RecordTime>,
 }
 
 impl<'a> TimeSearch<'a> {
     /// `prefix` is resolved.
-    pub fn new(reader: &'a PartitionReader<'a>, prefix: &'a Prefix) -> Self {
-        Self { reader, prefix, window: Vec::new() }
+    pub fn new(
+        reader: &'a PartitionReader<'a>,
+        prefix: &'a Prefix,
+        scan_deadline: Instant,
+    ) -> Self {
+        Self { reader, prefix, scan_deadline, window: Vec::new() }
     }
 
     /// Returns the offset of the first record that counts as at or after `time_ms`, or the end.
@@ -79,7 +89,10 @@ impl<'a> TimeSearch<'a> {
             if !record.is_postdated() {
                 return Ok(Some(record));
             }
-            if offset == scan_end {
+            if offset == scan_end && Instant::now() < self.scan_deadline {
+                scan_end += MAX_SCANNED_RUN_LENGTH;
+                tokio::task::yield_now().await;
+            } else if offset == scan_end {
                 scan_end = self.prefix.end;
                 while scan_end - offset > MAX_SCANNED_RUN_LENGTH {
                     let middle = offset.midpoint(scan_end);

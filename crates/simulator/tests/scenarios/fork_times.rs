@@ -337,3 +337,19 @@ fn wrong_clock_of_one_of_two_live_nodes_moves_no_relative_time_or_default_timest
         });
     }
 }
+
+#[test]
+fn ordinary_records_between_two_long_postdated_runs_decide_the_fork_point() {
+    run_scenario(async |scenario| {
+        let forker = Forker::new(scenario);
+        let runs = [(1100, 1440), (100, -180), (5000, 1440), (100, -60)];
+        let timestamps = runs.map(|(count, minute)| vec![forker.get_time_ms(minute); count]);
+        forker.append_timestamps(TOPIC, &timestamps.concat(), 500).await?;
+        for _ in ["cached", "sealed"] {
+            forker.check_fork(TOPIC, Point::Minute(-120), None, 0..1200).await?;
+            forker.check_fork(TOPIC, Point::Offset(10), Some(30), 0..10).await?;
+            scenario.restart_cluster().await?;
+        }
+        Ok(())
+    });
+}
