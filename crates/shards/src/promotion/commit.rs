@@ -20,6 +20,8 @@ use crate::tail_meter::TailAppend;
 
 /// A shard that checkpoints faster than the batches are staged then gets them in one entry.
 const MAX_STAGING_ATTEMPT_COUNT: usize = 2;
+/// With slow commits, up to this many times [`BATCH_BYTES`] are in flight.
+const MAX_PIPELINE_DEPTH: usize = 16;
 
 pub(crate) struct Committer<'a> {
     pub service: &'a ShardService,
@@ -95,10 +97,18 @@ impl Committer<'_> {
         let attempt_id = self.service.cluster.environment.generate_random_u64();
         // A parent with a low size limit gets small batches, which must not take a round trip each.
         let max_size = batches.iter().map(Bytes::len).max().unwrap_or(1);
-        for group in batches.chunks((BATCH_BYTES / max_size).max(1)) {
+        let min_group_length = (BATCH_BYTES / max_size).max(1);
+        // The rest of the time is for a second attempt and for the last entry.
+        let target_time =
+            Instant::now() + self.deadline.saturating_duration_since(Instant::now()) / 3;
+        let (mut remaining, mut pipeline_depth) = (batches, 1);
+        while !remaining.is_empty() {
+            let group;
+            (group, remaining) =
+                remaining.split_at(remaining.len().min(min_group_length * pipeline_depth));
             let byte_count = group.iter().map(Bytes::len).sum();
             let Some(_permit) = self.admit_bytes(byte_count).await? else { return Ok(None) };
-            let mut outputs = Vec::new();
+            let (mut outputs, start_time) = (Vec::new(), Instant::now());
             for batch in group.chunks(1) {
                 let entry = encode_with_batches(&ShardCommand::StageBatch { attempt_id }, batch);
                 let mut proposal = self.propose_unchecked(entry.clone()).await;
@@ -110,6 +120,12 @@ impl Committer<'_> {
                 outputs.push(proposal?);
             }
             wait_until_staged(outputs).await?;
+            let group_count = remaining.len().div_ceil(group.len()) as u32;
+            pipeline_depth = match Instant::now() + start_time.elapsed() * group_count > target_time
+            {
+                true => (pipeline_depth * 2).min(MAX_PIPELINE_DEPTH),
+                false => (pipeline_depth - 1).max(1),
+            };
         }
         Ok(Some(attempt_id))
     }
