@@ -58,6 +58,8 @@ pub struct KeyScope {
     /// The hashes of the pending keys, by partition of the fork. Without them, a search of a
     /// partition that has records to examine answers `Unchecked`.
     pub key_hashes: Option<BTreeMap<u32, KeyList>>,
+    /// For these partitions, a check also returns the keys of the promotions from this index.
+    pub first_promotion_indexes: BTreeMap<u32, usize>,
 }
 
 /// Keeps a delayed query from promoting after its request was refused.

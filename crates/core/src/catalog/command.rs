@@ -193,6 +193,12 @@ pub enum CatalogCommand {
     },
     /// Replaces `StartPromotion`, and keeps the start. Since protocol version 5.
     RecordPromotionStart(Box<super::PromotionStart>),
+    /// The search that follows the appends has finished for a promotion of up to `record_count`
+    /// own records. Since protocol version 5.
+    FinishPromotionSearch {
+        fork_id: TopicId,
+        record_count: i64,
+    },
     /// Applies the creation `command`, also if retention has advanced within `bounds`. Since
     /// protocol version 5.
     WithForkPointBounds {

@@ -60,6 +60,7 @@ impl CatalogCommand {
             | Self::CloseRequest { .. }
             | Self::StartPromotion { .. }
             | Self::RecordPromotionStart(_)
+            | Self::FinishPromotionSearch { .. }
             | Self::StopForks
             | Self::FinishStop { .. } => None,
         }

@@ -148,6 +148,7 @@ impl Catalog {
             // No client's request is one of these. Classify a new command above if it can be.
             Bootstrap { .. }
             | Topology(_)
+            | FinishPromotionSearch { .. }
             | SkipLostEntries { .. }
             | RewindShard { .. }
             | RewindCheckedShard(_)

@@ -244,6 +244,9 @@ impl Catalog {
             CatalogCommand::NoChange => {}
             CatalogCommand::StartPromotion { .. } => return Ok(self.counters.index),
             CatalogCommand::RecordPromotionStart(start) => return self.start_promotion(*start),
+            CatalogCommand::FinishPromotionSearch { fork_id, record_count } => {
+                self.finish_promotion_search(fork_id, record_count)
+            }
             CatalogCommand::WithForkPointBounds { bounds, mut command } => {
                 self.raise_bounded_starts(&mut command, &bounds);
                 return self.apply(index, *command);

@@ -24,6 +24,9 @@ pub struct PromotionStart {
     pub promoted_record_count: i64,
     /// Those that are once the attempt has finished.
     pub final_record_count: i64,
+    /// The number of earlier promotions of each partition that has any. Absent if no search of
+    /// other partitions follows the appends.
+    pub promotion_counts: Option<BTreeMap<u32, usize>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +39,10 @@ pub struct StartedPromotion {
     record_counts: (i64, i64),
     /// The latest principals that have started an attempt, with its catalog index, ascending.
     senders: Vec<(String, u64)>,
+    /// [`PromotionStart::promotion_counts`] of the last attempt.
+    pub promotion_counts: Option<BTreeMap<u32, usize>>,
+    /// Whether the search that follows the last attempt's appends has not finished.
+    pub is_search_pending: bool,
 }
 
 impl StartedPromotion {
@@ -110,7 +117,7 @@ impl Catalog {
     }
 
     pub(super) fn start_promotion(&mut self, start: PromotionStart) -> CatalogResult {
-        let PromotionStart { fork_id, sender_name, request_digest, .. } = start;
+        let PromotionStart { fork_id, sender_name, request_digest, promotion_counts, .. } = start;
         let fork = &self.forks.get(&fork_id).ok_or(super::CatalogError::NotFound)?.descriptor;
         let mut record_counts = (start.promoted_record_count, start.final_record_count);
         let mut senders = Vec::new();
@@ -133,9 +140,20 @@ impl Catalog {
             request_digest,
             record_counts,
             senders,
+            is_search_pending: promotion_counts.is_some(),
+            promotion_counts,
         });
         self.dirty_keys.insert(Key::Promotion(fork_id));
         Ok(self.counters.index)
+    }
+
+    pub(super) fn finish_promotion_search(&mut self, fork_id: TopicId, record_count: i64) {
+        if let Some(promotion) = self.promotions.by_fork.get_mut(&fork_id)
+            && promotion.record_counts.1 <= record_count
+        {
+            promotion.is_search_pending = false;
+            self.dirty_keys.insert(Key::Promotion(fork_id));
+        }
     }
 
     pub(super) fn insert_promotion(&mut self, promotion: StartedPromotion) {

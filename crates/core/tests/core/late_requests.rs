@@ -90,6 +90,7 @@ fn failed_admin_login_revokes_only_the_promotions_that_started_before_its_event(
             request_digest: None,
             promoted_record_count: 0,
             final_record_count: 1,
+            promotion_counts: None,
         };
         cluster.commit(CatalogCommand::RecordPromotionStart(Box::new(start))).unwrap();
         fork_id

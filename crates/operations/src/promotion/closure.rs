@@ -45,12 +45,16 @@ impl Coordinator<'_> {
             true if self.has_recorded_starts() => {
                 let promoted_record_count = self.count_promoted_records();
                 let pending = self.results.values().map(|r| r.report.pending_record_count);
+                let counts = self.results.iter().map(|(i, r)| (*i, r.report.promoted_ranges.len()));
                 CatalogCommand::RecordPromotionStart(Box::new(PromotionStart {
                     fork_id: self.fork.get_id(),
                     sender_name: self.principal.name.to_string(),
                     request_digest: self.principal.attempt.get_digest(),
                     promoted_record_count,
                     final_record_count: promoted_record_count + pending.sum::<i64>(),
+                    promotion_counts: self
+                        .has_planned_searches()
+                        .then(|| counts.filter(|(_, count)| *count > 0).collect()),
                 }))
             }
             true => CatalogCommand::StartPromotion { fork_id: self.fork.get_id() },
@@ -143,6 +147,10 @@ impl Coordinator<'_> {
             self.fence_attempts().await?;
             let cause = "an earlier attempt with this request ID met a conflict or a limit";
             return Ok(self.create_report(Some(cause.into()), None));
+        }
+        // That attempt's last search has passed, so what this one has found is later.
+        if let Some(results) = self.results_before_repeated_search.take() {
+            self.results = results;
         }
         let message =
             "an earlier attempt with this request ID promoted the records that the fork had then";

@@ -15,8 +15,8 @@ use forklog_cluster::protocol::{
     PartitionResult, PartitionTask, Promote, PromoteWithFencing, PromoteWithKeyScope,
     PromotionQuery, RELEASE_0_3_VERSION,
 };
-use forklog_cluster::{RequestError, Result, TrafficClass};
-use forklog_core::catalog::{CatalogError, StartedPromotion};
+use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
+use forklog_core::catalog::{CatalogCommand, CatalogError, StartedPromotion};
 use forklog_core::{NodeId, ShardId, compute_digest};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
@@ -59,6 +59,8 @@ pub(crate) struct Coordinator<'a> {
     pub fencing: Option<Fencing>,
     /// The partitions in which the fork has own records, or whose search has not passed.
     pub results: BTreeMap<u32, PartitionResult>,
+    /// Present if this attempt searches for keys that an earlier one has promoted.
+    pub results_before_repeated_search: Option<BTreeMap<u32, PartitionResult>>,
     /// The last promotion that had started when this attempt checked the partitions.
     earlier_promotion: Option<StartedPromotion>,
     /// The promoted records at that check.
@@ -153,6 +155,7 @@ pub(crate) async fn promote_fork(
             has_started: false,
             fencing: None,
             results: BTreeMap::new(),
+            results_before_repeated_search: None,
             earlier_promotion: None,
             checked_promoted_count: 0,
             key_scope: has_key_scope.then(KeyScope::default),
@@ -199,6 +202,7 @@ impl Coordinator<'_> {
     /// Returns what forbids the promotion although no single partition does.
     async fn check_partitions(&mut self) -> Result<Option<String>> {
         self.results.clear();
+        self.results_before_repeated_search = None;
         self.fencing = self.create_age_check();
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
@@ -210,10 +214,71 @@ impl Coordinator<'_> {
         let refusal =
             find_refusal(self.request, &self.results).or_else(|| self.find_quota_refusal());
         if refusal.is_none() && !self.is_stopped() {
-            self.plan_searches().await;
-            self.search_other_partitions().await?;
+            Box::pin(self.repeat_last_search()).await?;
+            if !self.is_stopped() {
+                self.plan_searches(&[]).await;
+                self.search_other_partitions().await?;
+            }
         }
         Ok(refusal)
+    }
+
+    /// The previous attempt can have ended between its appends and its last search. This searches
+    /// as if the records that it has promoted were pending, and changes `results` only if that fails.
+    async fn repeat_last_search(&mut self) -> Result<()> {
+        let digest = self.principal.attempt.get_digest();
+        let earlier = self.earlier_promotion.as_ref().filter(|p| {
+            // A retry of a finished request reports that request's conflict again.
+            p.is_search_pending
+                || digest.is_some_and(|d| p.has_appended_for(d, self.checked_promoted_count))
+        });
+        let earlier = earlier.filter(|_| self.request.check != ConflictCheck::None);
+        let Some(promotion_counts) = earlier.and_then(|p| p.promotion_counts.as_ref()) else {
+            return Ok(());
+        };
+        let first_promotion_indexes =
+            BTreeMap::from_iter(self.results.iter().filter_map(|(partition, result)| {
+                let index = promotion_counts.get(partition).copied().unwrap_or(0);
+                (index < result.report.promoted_ranges.len()).then_some((*partition, index))
+            }));
+        let partitions = Vec::from_iter(first_promotion_indexes.keys().copied());
+        if partitions.is_empty() {
+            return Ok(());
+        }
+        let results = self.results.clone();
+        self.results_before_repeated_search = Some(results.clone());
+        if self.request.check == ConflictCheck::Keys {
+            self.results.retain(|partition, _| !first_promotion_indexes.contains_key(partition));
+            self.key_scope = Some(KeyScope { first_promotion_indexes, ..KeyScope::default() });
+            let selection = partitions.iter().map(|partition| (*partition, None)).collect();
+            let result = self.query_with_retries(selection).await;
+            self.key_scope = Some(KeyScope::default());
+            result?;
+        }
+        if !self.is_stopped() {
+            self.plan_searches(&partitions).await;
+            self.search_other_partitions().await?;
+        }
+        if !self.is_stopped() {
+            self.results = results;
+        }
+        Ok(())
+    }
+
+    /// Call it after the last search. If the commit fails, the next request repeats the search.
+    async fn record_last_search(&self, report: &PromotionReport) {
+        if report.status != PromotionStatus::Incomplete && self.has_recorded_starts() {
+            let command = CatalogCommand::FinishPromotionSearch {
+                fork_id: report.fork_id,
+                record_count: report.promoted_record_count + report.pending_record_count,
+            };
+            let commit = commit_command(&self.access.cluster, TrafficClass::Fork, command);
+            let _ = timeout_at(Instant::now() + FINAL_STEPS_TIMEOUT, commit).await;
+        }
+    }
+
+    pub(crate) fn has_planned_searches(&self) -> bool {
+        !self.planned_searches.is_empty()
     }
 
     /// Whether the catalog keeps each promotion's start, which it does from protocol version 5.
@@ -236,6 +301,7 @@ impl Coordinator<'_> {
         let earlier = self.earlier_promotion.as_ref().zip(self.principal.attempt.get_digest());
         promoted_count > self.checked_promoted_count
             || self.is_resumption()
+            || self.results_before_repeated_search.is_some()
             || earlier.is_some_and(|(p, digest)| p.has_appended_for(digest, promoted_count))
     }
 
@@ -247,7 +313,7 @@ impl Coordinator<'_> {
         (has_pending_records && !self.is_resumption()).then_some(error.message)
     }
 
-    async fn plan_searches(&mut self) {
+    async fn plan_searches(&mut self, promoted_partitions: &[u32]) {
         let counts = self.get_partition_counts();
         let Some(scope) = &mut self.key_scope else {
             let own_keys =
@@ -260,7 +326,10 @@ impl Coordinator<'_> {
         let lists = BTreeMap::from_iter(keyed.map(|(index, result)| (*index, result.keys.clone())));
         let has_other_keys = |partition: &u32| lists.keys().any(|other| other != partition);
         // Under a new partition count, the keys of any partition can map to any other.
-        let ready = self.results.iter().filter(|(_, r)| r.report.state == PartitionState::Ready);
+        let ready = self.results.iter().filter(|(index, r)| {
+            r.report.state == PartitionState::Ready
+                || promoted_partitions.binary_search(index).is_ok()
+        });
         let pending_partitions = Vec::from_iter(ready.map(|(index, _)| *index));
         let checks_all_partitions = self.request.check == ConflictCheck::Unchanged
             && counts.parent > counts.fork
@@ -270,8 +339,10 @@ impl Coordinator<'_> {
                 || (checks_all_partitions && pending_partitions.binary_search(partition).is_err())
         });
         self.planned_searches = partitions.map(|index| (index, KeyList::default())).collect();
-        let digest = u64::from_le_bytes(compute_digest(&own_ends));
-        *scope = KeyScope { digest, key_hashes: Some(lists) };
+        // A search for the pending keys alone can have passed a record with a promoted key.
+        let digest =
+            u64::from_le_bytes(compute_digest(&(own_ends, promoted_partitions.is_empty())));
+        *scope = KeyScope { digest, key_hashes: Some(lists), ..KeyScope::default() };
     }
 
     async fn run(&mut self) -> Result<PromotionReport> {
@@ -285,7 +356,12 @@ impl Coordinator<'_> {
             let selection: Selection =
                 ready.map(|r| (r.report.partition, Some(r.own_end))).collect();
             if refusal.is_some() || self.is_stopped() || selection.is_empty() {
-                return self.finish_request(refusal, None).await;
+                let has_searched = self.results_before_repeated_search.is_some();
+                let report = self.finish_request(refusal, None).await?;
+                if has_searched {
+                    self.record_last_search(&report).await;
+                }
+                return Ok(report);
             }
             match self.start_promotion().await? {
                 Err(CatalogError::RequestClosed { outcome }) => {
@@ -305,7 +381,19 @@ impl Coordinator<'_> {
         let interruption = self.promote_partitions(selection).await.err();
         // No entry can be atomic with another shard, so this finds what the last search has missed.
         self.deadline = self.deadline.max(Instant::now() + FINAL_STEPS_TIMEOUT);
-        let is_verified = self.search_other_partitions().await.is_ok();
+        let search_error = self.search_other_partitions().await.err();
+        let is_verified = search_error.is_none();
+        if let Some(error) = search_error.filter(|e| e.is_retriable() && !e.is_not_found())
+            && self.has_recorded_starts()
+            && let report = self.create_report(None, None)
+            && report.status == PromotionStatus::Promoted
+        {
+            let message = format!(
+                "{}, and the same request resumes the last search of other partitions: {}",
+                report.message, error.message
+            );
+            return Ok(PromotionReport { status: PromotionStatus::Incomplete, message, ..report });
+        }
         let result = self.finish_request(None, interruption).await;
         let mut report = result.unwrap_or_else(|error| PromotionReport {
             status: PromotionStatus::Incomplete,
@@ -314,6 +402,8 @@ impl Coordinator<'_> {
         });
         if !is_verified {
             report.message += "; other partitions could not be searched again after the appends";
+        } else if self.has_planned_searches() {
+            self.record_last_search(&report).await;
         }
         Ok(report)
     }
@@ -483,8 +573,11 @@ impl Coordinator<'_> {
             match (&self.key_scope, self.fencing) {
                 (Some(scope), fencing) => {
                     let key_hashes = scope.key_hashes.as_ref().filter(|_| self.sends_key_hashes);
-                    let key_scope =
-                        KeyScope { digest: scope.digest, key_hashes: key_hashes.cloned() };
+                    let key_scope = KeyScope {
+                        digest: scope.digest,
+                        key_hashes: key_hashes.cloned(),
+                        first_promotion_indexes: scope.first_promotion_indexes.clone(),
+                    };
                     let request = PromoteWithKeyScope { query, fencing, key_scope };
                     cluster.call(leader, class, request).await
                 }
@@ -510,7 +603,10 @@ impl Coordinator<'_> {
                     return Err(RequestError::timed_out("a search for keys did not finish"));
                 }
                 let report = &mut self.results.entry(partition).or_insert(search.clone()).report;
-                let may_have_appended = self.has_started && report.state != PartitionState::Ready;
+                let is_late_conflict = self.results_before_repeated_search.is_some()
+                    && search.report.state == PartitionState::Refused;
+                let may_have_appended =
+                    (self.has_started || is_late_conflict) && report.state != PartitionState::Ready;
                 report.state = if may_have_appended { report.state } else { search.report.state };
                 report.reason = search.report.reason;
                 report.conflict_count = search.report.conflict_count;

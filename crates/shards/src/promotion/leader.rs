@@ -234,7 +234,54 @@ impl<'a> PartitionWork<'a> {
                     state => state?,
                 };
         }
+        if let Some(scope) = &self.query.key_scope
+            && let Some(&first_index) = scope.first_promotion_indexes.get(&report.partition)
+            && report.reason.is_none()
+        {
+            match Box::pin(self.add_promoted_keys(&tail, first_index, &mut keys)).await {
+                Ok(true) => {}
+                Ok(false) => report.state = PartitionState::Unchecked,
+                Err(error) if error.is(ResponseError::PolicyViolation) => {
+                    report.reason = Some(error.message)
+                }
+                Err(error) => return Err(error),
+            }
+        }
         Ok(PartitionResult { report, own_end: own_offsets.end, keys })
+    }
+
+    /// Adds the key hashes of the promotions from `first_index` to `keys`. Returns `false` at the deadline.
+    async fn add_promoted_keys(
+        &self,
+        tail: &TailState,
+        first_index: usize,
+        keys: &mut KeyList,
+    ) -> Result<bool> {
+        let source = get_own_source(self.query.fork_id, &self.task.parent);
+        let (fork, resources) = (self.create_reader(source.clone()), &self.service.promotions);
+        let target = self.service.directory.revalidate(self.task.parent.log_id.owner_id).await?;
+        let mut own_end = tail.pending_offsets.start;
+        for parent_offsets in tail.promoted_offsets.iter().skip(first_index).rev() {
+            let own_start = own_end - (parent_offsets.end - parent_offsets.start);
+            let summary_id = (source.log_id, own_start..own_end, target.get_max_batch_size());
+            let summary = match resources.get_summary(&summary_id) {
+                Some(summary) => summary,
+                None => {
+                    let reads = vec![(source.clone(), Some(own_start))];
+                    let Some(_permits) = self.acquire_permits(move |_| reads).await else {
+                        return Ok(false);
+                    };
+                    let records =
+                        OwnRecords::read(self.service, &fork, own_start..own_end, &target).await?;
+                    let summary = summarize_records(&records);
+                    resources.insert_summary(&self.service.cluster, summary_id, summary.clone());
+                    summary
+                }
+            };
+            *keys = KeyList::from_hashes(&merge_hashes([&*keys, &summary.key_hashes]));
+            own_end = own_start;
+        }
+        Ok(true)
     }
 
     /// Another request's promotion of the same records looks like a conflict.
@@ -287,17 +334,11 @@ impl<'a> PartitionWork<'a> {
         let needs_keys = self.add_pending_bytes(report, records.get_byte_count());
         let own_keys = records.finder.writes.keys().map(|key| &**key);
         if is_summarized {
-            let key_hashes = KeyList::from_hashes(&sort_hashes(own_keys.map(compute_key_hash)));
+            let summary = summarize_records(&records);
             if needs_keys {
-                *keys = key_hashes.clone();
+                *keys = summary.key_hashes.clone();
             }
             if Instant::now() + self.query.timeout > self.deadline + MIN_SUMMARIZED_CHECK_DURATION {
-                let summary = RecordSummary {
-                    byte_count: records.get_byte_count(),
-                    parent_offset: records.parent_offset,
-                    first_scanned_offset: records.finder.get_first_offset(),
-                    key_hashes,
-                };
                 resources.insert_summary(&self.service.cluster, summary_id, summary);
             }
         } else if is_check && needs_keys {
@@ -447,6 +488,16 @@ impl<'a> PartitionWork<'a> {
         report.promoted_ranges.push(OffsetRange { start_offset, end_offset });
         report.pending_bytes = 0;
         Ok(PartitionState::Promoted)
+    }
+}
+
+fn summarize_records(records: &OwnRecords) -> RecordSummary {
+    let hashes = records.finder.writes.keys().map(|key| compute_key_hash(key));
+    RecordSummary {
+        byte_count: records.get_byte_count(),
+        parent_offset: records.parent_offset,
+        first_scanned_offset: records.finder.get_first_offset(),
+        key_hashes: KeyList::from_hashes(&sort_hashes(hashes)),
     }
 }
 

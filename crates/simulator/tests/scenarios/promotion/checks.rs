@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use forklog_api::ConflictCheck::{self, Keys};
-use forklog_api::PromotionStatus::{Partial, Promoted, Ready, Refused};
-use forklog_api::{FORK_PARENT, FORK_PARTITIONS, PromotionReport, PromotionRequest};
-use forklog_client::{Client, ForkOptions, TopicPartition};
+use forklog_api::PromotionStatus::{Partial, Promoted, PromotedWithConflict, Ready, Refused};
+use forklog_api::{
+    AdminRequest, AdminResponse, FORK_PARENT, FORK_PARTITIONS, PromotionReport, PromotionRequest,
+};
+use forklog_client::{Client, Connection, ForkOptions, OffsetQuery, TopicPartition};
+use forklog_simenv::{Latency, NetworkProfile};
 use futures::future::join;
 use serde_json::json;
 use tokio::time::sleep;
@@ -293,5 +296,107 @@ fn conflict_in_an_excluded_partition_is_found_although_a_fast_clock_dated_the_fo
             assert_eq!(scenario.expect_status(name, Keys, Refused).await?.conflict_count, 1);
         }
         Ok(())
+    });
+}
+
+async fn send_promotion(connection: &Connection, name: &str) -> Result<PromotionReport> {
+    match connection.execute_admin(&AdminRequest::PromoteFork(create_request(name, Keys))).await? {
+        AdminResponse::PromoteFork(report) => Ok(report),
+        response => panic!("unexpected response {response:?}"),
+    }
+}
+
+#[test]
+fn next_request_reports_the_conflict_that_an_interrupted_promotion_did_not_search_for() {
+    run_scenario(async |scenario| {
+        scenario.create_wide_forks(2, &[]).await?;
+        let get_end_offset = async || {
+            let partition = get_partition("wide");
+            anyhow::Ok(scenario.client.list_offset(&partition, OffsetQuery::Latest).await?.offset)
+        };
+        for is_continuous in [false, true] {
+            let mut conflict_count = 0;
+            let nodes = scenario.cluster.nodes.iter().cycle();
+            for (delay_ms, coordinator) in (0..300).step_by(3).zip(nodes) {
+                let name = &format!("{FORK}-{is_continuous}-{delay_ms}");
+                match is_continuous {
+                    true => scenario.create_continuous_fork(name, "wide").await?,
+                    false => scenario.create_fork(name, "wide").await?,
+                }
+                // The keys of a finished promotion are not searched for again.
+                scenario.append_key(name, 1, "finished").await?;
+                scenario.expect_status(name, Keys, Promoted).await?;
+                scenario.append_key("wide", 0, "finished").await?;
+                scenario.append_key(name, 0, "a").await?;
+                let batch = scenario.prepare_batch(0..3000).await?;
+                scenario.append_batch(&get_partition(name), &batch).await?;
+                let connection = scenario.connect(coordinator).await?;
+                let end_offset = get_end_offset().await?;
+                let write_conflict = async {
+                    sleep(Duration::from_millis(delay_ms)).await;
+                    scenario.append_key("wide", 1, "a").await?;
+                    let is_conflict_earlier = get_end_offset().await? == end_offset;
+                    scenario.cluster.isolate_node(coordinator);
+                    sleep(Duration::from_secs(15)).await;
+                    scenario.cluster.get_network().heal_links(0.0);
+                    anyhow::Ok(is_conflict_earlier)
+                };
+                let (first_result, is_conflict_earlier) =
+                    join(send_promotion(&connection, name), write_conflict).await;
+                scenario.get_roles().await?;
+                if is_conflict_earlier? {
+                    assert!(!first_result.is_ok_and(|report| report.status == Promoted));
+                    let report = scenario.promote_fork(name, Keys).await?;
+                    assert_eq!(report.conflict_count, 1, "{report:?}");
+                    if report.status != Refused {
+                        assert_eq!(report.status, PromotedWithConflict);
+                        scenario.expect_status(name, Keys, Promoted).await?;
+                        conflict_count += 1;
+                        break;
+                    }
+                }
+            }
+            assert_eq!(conflict_count, 1, "no write fell between the search and the append");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn record_that_follows_a_finished_promotion_is_no_conflict_for_a_later_request() {
+    run_scenario(async |scenario| {
+        scenario.create_wide_forks(2, &[]).await?;
+        scenario.create_fork(FORK, "wide").await?;
+        scenario.append_key(FORK, 0, "a").await?;
+        for request_id in [1, 2, 1] {
+            let connection = scenario.connect(&scenario.cluster.nodes[0]).await?;
+            let report = send_promotion(&connection.with_request_id(request_id), FORK).await?;
+            assert_eq!((report.status, report.conflict_count), (Promoted, 0));
+            scenario.append_key("wide", 1, "a").await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn large_partition_is_promoted_although_commits_are_slow() {
+    run_scenario(async |scenario| {
+        scenario.enable_promotion(TOPIC).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        for _ in 0..10 {
+            let mut builder = forklog_client::BatchBuilder::new();
+            for _ in 0..750 {
+                builder.append_record(0, None, Some(&[0; 1000]), &[]);
+            }
+            let stamp = scenario.client.init_producer_id().await?.create_stamp(0);
+            let batch = builder.finish(forklog_client::Compression::None, stamp);
+            scenario.append_batch(&get_partition(FORK), &batch).await?;
+        }
+        let latency = Latency { delay_probability: 1.0, max_delay_ms: 60, ..Latency::default() };
+        scenario
+            .cluster
+            .get_network()
+            .set_profile(NetworkProfile { latency, ..Default::default() });
+        scenario.expect_status(FORK, Keys, Promoted).await.map(drop)
     });
 }
