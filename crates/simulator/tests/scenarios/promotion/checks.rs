@@ -10,6 +10,7 @@ use forklog_api::{
 };
 use forklog_client::{Client, Connection, ForkOptions, OffsetQuery, TopicPartition};
 use forklog_simenv::{Latency, NetworkProfile};
+use forklog_simulator::ClusterSettings;
 use futures::future::join;
 use serde_json::json;
 use tokio::time::sleep;
@@ -299,6 +300,16 @@ fn conflict_in_an_excluded_partition_is_found_although_a_fast_clock_dated_the_fo
     });
 }
 
+/// The write cache holds a whole promotion, and a socket's buffer does not limit the throughput.
+fn create_staging_settings() -> ClusterSettings {
+    let mut settings = ClusterSettings::default();
+    settings.node_config.memory_limit_mb = 2048;
+    settings.node_config.segment_size_kb = Some(65_536);
+    settings.node_config.wal_file_size_kb = Some(16_384);
+    settings.network_profile.buffer_bytes = 4 << 20;
+    settings
+}
+
 async fn send_promotion(connection: &Connection, name: &str) -> Result<PromotionReport> {
     match connection.execute_admin(&AdminRequest::PromoteFork(create_request(name, Keys))).await? {
         AdminResponse::PromoteFork(report) => Ok(report),
@@ -308,7 +319,7 @@ async fn send_promotion(connection: &Connection, name: &str) -> Result<Promotion
 
 #[test]
 fn next_request_reports_the_conflict_that_an_interrupted_promotion_did_not_search_for() {
-    run_scenario(async |scenario| {
+    run_scenario_with(&create_staging_settings(), async |scenario| {
         scenario.create_wide_forks(2, &[]).await?;
         let get_end_offset = async || {
             let partition = get_partition("wide");
@@ -317,7 +328,7 @@ fn next_request_reports_the_conflict_that_an_interrupted_promotion_did_not_searc
         for is_continuous in [false, true] {
             let mut conflict_count = 0;
             let nodes = scenario.cluster.nodes.iter().cycle();
-            for (delay_ms, coordinator) in (0..300).step_by(3).zip(nodes) {
+            for (delay_ms, coordinator) in (3..30).map(|step| step * step).zip(nodes) {
                 let name = &format!("{FORK}-{is_continuous}-{delay_ms}");
                 match is_continuous {
                     true => scenario.create_continuous_fork(name, "wide").await?,
@@ -328,8 +339,10 @@ fn next_request_reports_the_conflict_that_an_interrupted_promotion_did_not_searc
                 scenario.expect_status(name, Keys, Promoted).await?;
                 scenario.append_key("wide", 0, "finished").await?;
                 scenario.append_key(name, 0, "a").await?;
-                let batch = scenario.prepare_batch(0..3000).await?;
-                scenario.append_batch(&get_partition(name), &batch).await?;
+                for _ in 0..3 {
+                    let batch = scenario.prepare_batch(0..3000).await?;
+                    scenario.append_batch(&get_partition(name), &batch).await?;
+                }
                 let connection = scenario.connect(coordinator).await?;
                 let end_offset = get_end_offset().await?;
                 let write_conflict = async {
@@ -380,7 +393,7 @@ fn record_that_follows_a_finished_promotion_is_no_conflict_for_a_later_request()
 
 #[test]
 fn large_partition_is_promoted_although_commits_are_slow() {
-    run_scenario(async |scenario| {
+    run_scenario_with(&create_staging_settings(), async |scenario| {
         scenario.enable_promotion(TOPIC).await?;
         scenario.create_fork(FORK, TOPIC).await?;
         for _ in 0..10 {
@@ -396,7 +409,7 @@ fn large_partition_is_promoted_although_commits_are_slow() {
         scenario
             .cluster
             .get_network()
-            .set_profile(NetworkProfile { latency, ..Default::default() });
+            .set_profile(NetworkProfile { latency, ..create_staging_settings().network_profile });
         scenario.expect_status(FORK, Keys, Promoted).await.map(drop)
     });
 }

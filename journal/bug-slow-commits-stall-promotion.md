@@ -1,0 +1,14 @@
+# Slow commits stalled a large promotion
+
+**Found by** the independent test of the core.
+
+**Symptom.** With a round-trip time of 60 ms between the nodes, every promotion of 7.5 MB in one partition was `incomplete`.
+
+**Cause.** The leader waited for one commit for each 64 KiB. That passed the request's 6 s, and the next request started at the first batch.
+
+**Fix.** If the last commit's duration shows that staging would take over a third of the remaining time, the leader doubles the batches in flight, up to 1 MiB.
+With fast commits it stages as before. A request still does not resume another's staging, so commits of about 0.4 s have the same effect; that limit is calculated.
+
+**Test.** `large_partition_is_promoted_although_commits_are_slow`.
+
+**Cost.** While commits are slow, an append of production can wait behind 1 MiB instead of 64 KiB; not measured.
