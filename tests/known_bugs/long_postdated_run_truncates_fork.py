@@ -8,7 +8,6 @@ With `--control`, the first run has 1,100 small records.
 import time
 
 from core_harness import IS_CONTROL, HarnessError, create_cluster, run_main
-
 from support.http import HttpClient, get_records_path
 
 HOUR_MS = 3_600_000
