@@ -7,14 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use forklog_api::RecoveredGroup;
 use forklog_cluster::protocol::{
     ForceController, ForceSoleVoter, GetControllerCommitIndex, GetMap, GetReplicaSummaries,
-    RELEASE_0_3_VERSION,
+    GetSeenCounters, RELEASE_0_3_VERSION, SeenCounters,
 };
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, publish_map, query_replica_health,
 };
 use forklog_controller::CONTROLLER_GROUP_ID;
 use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
-use forklog_core::membership::{Assignment, Group, TERM_AND_VERSION_STEP, TopologyError};
+use forklog_core::membership::{
+    Assignment, Group, TERM_AND_VERSION_STEP, TopologyCommand, TopologyError,
+};
 use forklog_core::{LogId, NodeId, ShardId, encode};
 use forklog_replication::{
     GroupId, Host, Priority, ReplicaError, ReplicaSummary, StateMachine, SuffixReplacement,
@@ -43,6 +45,23 @@ pub(crate) async fn summarize_replicas(membership: &Membership) -> Vec<(Group, R
         summaries.extend(replicas.map(|(_, summary)| (Group::Controller, summary)));
     }
     summaries
+}
+
+pub(crate) async fn get_seen_counters(membership: &Membership) -> SeenCounters {
+    let (cluster, host) = (&membership.cluster, &membership.shards.host);
+    let group_ids: Vec<_> = host.get_status().keys().copied().collect();
+    let last_id = host.call(Priority::High, |replicas| {
+        let find_last_id = |id| {
+            let shard = &replicas.get_mut(id).ok()?.get_machine().shard;
+            shard.iter_owners(0).next_back().map(|(owner_id, _)| owner_id)
+        };
+        group_ids.into_iter().filter_map(find_last_id).max()
+    });
+    let last_id = last_id.await.unwrap_or(0);
+    let (map, view) = (cluster.map.load(), cluster.gossip.get_view());
+    let shard_ids = map.topology.iter_groups().filter_map(|(group, _)| group.get_shard_id());
+    let shard_terms = shard_ids.map(|id| (id, view.get_shard(id).term)).collect();
+    SeenCounters { shard_terms, last_id }
 }
 
 pub(crate) async fn list_end_offsets(
@@ -136,6 +155,21 @@ async fn list_survivors(
     Ok(survivors)
 }
 
+/// Returns the counters of the remaining nodes, or none below protocol version 5.
+async fn list_seen_counters(
+    cluster: &Cluster,
+    map: &ClusterMap,
+    lost_ids: &BTreeSet<NodeId>,
+) -> Result<Vec<SeenCounters>> {
+    if map.protocol_version < RELEASE_0_3_VERSION {
+        return Ok(Vec::new());
+    }
+    let node_ids =
+        map.topology.iter_members().map(|(id, _)| id).filter(|id| !lost_ids.contains(id));
+    let calls = node_ids.map(|id| cluster.call(id, TrafficClass::Production, GetSeenCounters));
+    futures::future::try_join_all(Vec::from_iter(calls)).await
+}
+
 /// Takes the latest map of the remaining nodes. A successful revocation is in all their maps, but
 /// this node's disk can be new or old.
 async fn adopt_latest_map(cluster: &Cluster, lost_ids: &BTreeSet<NodeId>) -> Result<()> {
@@ -212,6 +246,8 @@ pub async fn recover_groups(
     let is_lost = |node_id| lost_ids.contains(&node_id) || map.topology.is_removed(node_id);
     let mut survivors = list_survivors(cluster, &map, lost_ids).await?;
     let stalled_replicas = list_stalled_replicas(cluster, &survivors).await?;
+    let seen_counters = list_seen_counters(cluster, &map, lost_ids).await?;
+    let highest_term = survivors.values().flatten().map(|(_, s)| s.term).max().unwrap_or(0);
     let (mut groups, mut requests) = (Vec::new(), Vec::new());
     let (mut is_controller_forced, mut controller_ids) = (false, Vec::new());
     for (group, assignment) in map.topology.iter_groups() {
@@ -236,7 +272,12 @@ pub async fn recover_groups(
             continue;
         };
         let shard_id = group.get_shard_id();
-        let known_term = shard_id.map_or(0, |id| cluster.gossip.get_view().get_shard(id).term);
+        let known_term = shard_id.map_or(0, |id| {
+            let seen_terms = seen_counters.iter().filter_map(|seen| seen.shard_terms.get(&id));
+            // If all nodes have restarted, only the other groups' terms show an earlier restore.
+            let terms = seen_terms.copied().chain(summary.is_recovering.then_some(highest_term));
+            terms.fold(cluster.gossip.get_view().get_shard(id).term, u64::max)
+        });
         groups.push(RecoveredGroup {
             shard_id,
             survivor_id: *survivor_id,
@@ -272,6 +313,10 @@ pub async fn recover_groups(
         }
     }
     commit_command(cluster, TrafficClass::Production, command).await?.result?;
+    if let Some(last_id) = seen_counters.iter().map(|seen| seen.last_id).max() {
+        let command = CatalogCommand::Topology(TopologyCommand::SkipUsedIds { last_id });
+        commit_command(cluster, TrafficClass::Production, command).await?.result?;
+    }
     for (group, request) in pending {
         let shard_id = group.shard_id.expect("only the first group is the controller");
         rewind_catalog(cluster, (shard_id, request.version), group).await?;

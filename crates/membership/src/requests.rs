@@ -5,8 +5,8 @@ use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{
     AnnounceAddress, ForceController, ForceSoleVoter, GetControllerCommitIndex,
     GetForcedEndOffsets, GetFormationState, GetLoad, GetReplicaHealth, GetReplicaSummaries,
-    ListDivergedGroups, MembershipRequest, ReplicaHealth, StartFormation, encode_error, respond,
-    respond_now,
+    GetSeenCounters, ListDivergedGroups, MembershipRequest, ReplicaHealth, StartFormation,
+    encode_error, respond, respond_now,
 };
 use forklog_core::NodeId;
 use forklog_core::membership::Group;
@@ -14,7 +14,8 @@ use forklog_replication::ProcessIdentity;
 
 use crate::announcements::accept_announcement;
 use crate::forced_recovery::{
-    force_sole_voter, get_controller_commit_index, list_end_offsets, summarize_replicas,
+    force_sole_voter, get_controller_commit_index, get_seen_counters, list_end_offsets,
+    summarize_replicas,
 };
 use crate::formation::{get_formation_state, start_formation, verify_formation_state};
 use crate::join::{answer_join, check_guest};
@@ -88,6 +89,10 @@ impl Membership {
                     force_sole_voter(self, Group::Controller, (version, term), Some(replacement))
                 })
                 .await
+            }
+            MembershipRequest::GetSeenCounters(request) => {
+                respond(request, |GetSeenCounters| async { Ok(get_seen_counters(self).await) })
+                    .await
             }
             MembershipRequest::GetControllerCommitIndex(request) => {
                 respond(request, |GetControllerCommitIndex| get_controller_commit_index(self)).await

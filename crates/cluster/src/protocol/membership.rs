@@ -7,7 +7,7 @@ use std::time::Duration;
 use forklog_api::NodeConfig;
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::Group;
-use forklog_core::{LogId, NodeId, ShardId};
+use forklog_core::{LogId, NodeId, ShardId, TopicId};
 use forklog_replication::{ReplicaSummary, SuffixReplacement};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,8 @@ define_requests! {
         GetControllerCommitIndex -> u64;
         /// Like `ForceSoleVoter` for the controller. Since protocol version 5.
         ForceController { version: u64, term: u64, replacement: SuffixReplacement } -> ();
+        /// Since protocol version 5.
+        GetSeenCounters -> SeenCounters;
     }
 }
 
@@ -84,6 +86,15 @@ pub struct ReplicaHealth {
     pub stalled_groups: Vec<Group>,
     /// `None` unless the node leads the controller.
     pub in_sync_controllers: Option<Vec<NodeId>>,
+}
+
+/// The highest values that a node has seen, which a forced recovery must exceed.
+#[derive(Serialize, Deserialize)]
+pub struct SeenCounters {
+    /// From the node's view, so it includes the shards of which the node has no replica.
+    pub shard_terms: BTreeMap<ShardId, u64>,
+    /// The highest ID of a topic or fork in the node's shard replicas.
+    pub last_id: TopicId,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -47,6 +47,10 @@ impl Catalog {
                 self.dirty_keys.insert(Key::IdSkipTerm);
                 self.counters.last_id += ABANDONED_ID_COUNT + random_value % ABANDONED_ID_COUNT;
             }
+            // The margin covers the lost forks of which no shard has a log.
+            TopologyCommand::SkipUsedIds { last_id } if last_id > self.counters.last_id => {
+                self.counters.last_id = last_id + ABANDONED_ID_COUNT;
+            }
             _ => {}
         }
         let mut topology = self.map.topology.clone();

@@ -39,6 +39,9 @@ pub enum TopologyCommand {
     /// Skips the log IDs that an abandoned history can have used, if the controller's `term` shows
     /// one. Since protocol version 5.
     SkipAbandonedIds { term: u64, random_value: u64 },
+    /// Skips the log IDs up to `last_id`, which a forced recovery has found in a shard. Since
+    /// protocol version 5.
+    SkipUsedIds { last_id: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,7 +164,9 @@ impl Topology {
                 }
             }
             TopologyCommand::ApplyPlan { plan, .. } => self.apply_plan(plan),
-            TopologyCommand::RecordLeader { .. } | TopologyCommand::SkipAbandonedIds { .. } => {}
+            TopologyCommand::RecordLeader { .. }
+            | TopologyCommand::SkipAbandonedIds { .. }
+            | TopologyCommand::SkipUsedIds { .. } => {}
         }
         self.finish_removals();
         Ok(())

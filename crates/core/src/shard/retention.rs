@@ -114,7 +114,10 @@ impl Shard {
 
     /// The topics and forks that have logs here, ascending from `first_id`, and whether each is
     /// known to be dropped.
-    pub fn iter_owners(&self, first_id: TopicId) -> impl Iterator<Item = (TopicId, bool)> {
+    pub fn iter_owners(
+        &self,
+        first_id: TopicId,
+    ) -> impl DoubleEndedIterator<Item = (TopicId, bool)> {
         self.owners.range(first_id..).map(|(owner_id, owner)| (*owner_id, owner.is_dropped))
     }
 
