@@ -2,16 +2,22 @@
 
 **Found by** the independent test of the operator's tools, in the fix for [repeated log IDs](bug-restore-reuses-log-ids.md).
 
-**Symptom.** After four restores, the controller lost all replicas and was recovered empty. New forks got lower IDs than their topics, and a fork of a continuous fork was unreadable.
+**Symptoms.** After restores, the controller and a shard lost all replicas and were recovered empty.
 
-**Cause.** The recovery assumed one ID for each lost entry, but a restore's entry skips up to 2^28.
+- After one restore, the nodes that had kept running ignored the shard's leader until they restarted.
+- After four, new forks got lower IDs than their topics, and a fork of a continuous fork was unreadable.
 
-**Fix.** From protocol 5 on, the catalog continues at least 2^27 above the ID of each topic in the recovered map.
+**Cause.** A restore adds 1,000 to each term, and the recovery took the term only from the empty replicas and the view of the contacted node, which had restarted.
+It also assumed one ID for each lost entry, but a restore's entry skips up to 2^28.
 
-**Test.** `core::recovery_of_an_empty_catalog_continues_above_the_ids_of_a_restored_cluster`.
+**Fix.** From protocol 5 on, the recovery asks each remaining storage node for the terms in its view and the highest log ID in its replicas (`GetSeenCounters`).
 
-**Cost.** None for a recovery whose survivor has all skips.
+- A shard continues above those terms. If its survivor has lost data, it also continues above the terms of all other groups, since a restart of all nodes resets their views.
+- The catalog continues at least 2^27 above the ID of each topic in the recovered map.
+- The map does not show restores after the last creation of a topic. So a second entry, `SkipUsedIds`, moves the catalog 2^27 above a higher ID that a shard has.
 
-**What remains.** From reading: the map does not show restores after the last creation of a topic, so the lost forks' IDs can still be higher.
-A shard that is recovered empty takes its term from the contacted node's view, which is 0 after a restart. Nodes that kept running then ignore its leader until they restart
-(`tests/known_bugs/recover_forgets_restore.py`). Starting from the highest term of all shards was not tried.
+**Tests.** `tests/test_recovery_after_restore.py` and `core::recovery_of_an_empty_catalog_continues_above_the_ids_of_a_restored_cluster`.
+
+**Cost.** A forced recovery takes one more request to each node and one more catalog entry.
+
+**Limits.** From reading: a lost fork of which no shard has a log can still have a higher ID than a new log, and so can any lost fork until `SkipUsedIds` commits. Neither is an ancestor of a new log.

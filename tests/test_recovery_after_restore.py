@@ -1,0 +1,97 @@
+"""A forced recovery of emptied groups continues above the terms and IDs of earlier restores."""
+
+import contextlib
+import json
+import shutil
+import signal
+import subprocess
+from collections.abc import Collection, Iterator
+from pathlib import Path
+
+import forklog
+import pytest
+
+from support.cluster import Cluster, run_cluster, start_process
+from support.waiting import wait_until
+
+NODE_COUNT = 6
+# They have all replicas of the controller and of shard 0.
+ERASED_NODE_IDS = [1, 2, 3]
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    settings = ["memory_limit_mb=256", f"initial_shard_count={NODE_COUNT}"]
+    with run_cluster(tmp_path, settings, node_count=NODE_COUNT) as cluster:
+        cluster.bootstrap_servers = cluster.nodes[1].kafka_address
+        cluster.run_command("topic", "create", "orders", f"--partitions={NODE_COUNT}")
+        yield cluster
+
+
+def get_status(cluster: Cluster) -> dict:
+    try:
+        return cluster.run_command("cluster", "status")
+    except subprocess.CalledProcessError as error:
+        # The command also fails if the cluster is not healthy.
+        if not error.output:
+            raise
+        return json.loads(error.output)
+
+
+def create_fork(cluster: Cluster, name: str) -> int:
+    """Returns the ID of a new fork of `orders`."""
+    cluster.run_command("fork", "create", name, "--parent=orders")
+    return cluster.run_command("fork", "describe", name)["summary"]["id"]
+
+
+def restore_cluster(cluster: Cluster) -> None:
+    cluster.kill_nodes(cluster.nodes, signal.SIGTERM)
+    for node in cluster.nodes.values():
+        backup_directory = Path(node.data_dir).rename(f"{node.data_dir}.backup")
+        subprocess.run(["cp", "-a", backup_directory, node.data_dir], check=True)
+        shutil.rmtree(backup_directory)
+    cluster.restart_nodes(cluster.nodes)
+
+
+def recover_erased_nodes(cluster: Cluster, restarted_ids: Collection[int]) -> None:
+    cluster.kill_nodes(restarted_ids)
+    for node in (cluster.nodes[node_id] for node_id in restarted_ids):
+        if node.node_id in ERASED_NODE_IDS:
+            shutil.rmtree(node.data_dir)
+        log_path = cluster.directory / f"restarted-node-{node.node_id}.log"
+        node.process = start_process(node.command, log_path)
+        node.pid = node.process.pid
+
+    def try_recovery() -> bool:
+        with contextlib.suppress(subprocess.CalledProcessError):
+            cluster.run_command("cluster", "recover", "--accept-data-loss")
+            has_controller = get_status(cluster)["controller_leader"] is not None
+            return has_controller and all(node.is_ready() for node in cluster.nodes.values())
+        return False
+
+    wait_until(try_recovery, "all nodes to be ready after the recovery")
+
+
+@pytest.mark.parametrize("is_full_restart", [False, True])
+def test_emptied_shard_continues_above_its_term(cluster: Cluster, is_full_restart: bool) -> None:
+    restore_cluster(cluster)
+    shard = get_status(cluster)["shards"][0]
+    assert sorted(shard["replicas"]) == ERASED_NODE_IDS
+
+    recover_erased_nodes(cluster, cluster.nodes if is_full_restart else ERASED_NODE_IDS)
+    assert get_status(cluster)["shards"][0]["term"] > shard["term"]
+
+
+def test_emptied_controller_continues_above_the_id_of_a_lost_fork(cluster: Cluster) -> None:
+    # A recovery skips fewer IDs by itself, and no topic has a high ID.
+    lost_id = 0
+    while lost_id < (1 << 29) + (1 << 20):
+        restore_cluster(cluster)
+        name = f"after-{lost_id}"
+        lost_id = create_fork(cluster, name)
+    with forklog.Client(cluster.bootstrap_servers) as client, client.get_topic(name) as fork:
+        for partition in range(NODE_COUNT):
+            fork.append_record("lost", partition=partition)
+
+    recover_erased_nodes(cluster, cluster.nodes)
+    assert create_fork(cluster, "new") > lost_id
