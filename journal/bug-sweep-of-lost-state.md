@@ -13,6 +13,6 @@ The first version gave up every object from before the last claim. The independe
 unprotected for all history from before any restore. A claim now counts only if it is newer than the shard's state. So a restored shard
 that had no first epoch in its backup keeps the abandoned objects until a second claim.
 
-**Tests.** `an_object_that_is_older_than_its_shard_stays_until_a_claim`, `a_claim_that_is_older_than_a_shard_gives_up_none_of_its_objects`.
+**Tests.** `an_object_that_is_older_than_its_shard_stays_until_a_claim`, `a_claim_that_is_older_than_the_loss_of_a_shard_gives_up_none_of_its_objects`.
 
 **Cost.** A command and a checkpoint key, in protocol 5.
