@@ -13,5 +13,5 @@ After the later nodes were erased and had joined again, the added shards had no 
 
 **Cost.** A node sees a new member only once it has the map with that member, and has probed it.
 
-**What remains.** Later nodes that are a majority of a shard serve the clients that have their addresses. To them the restore equals an outage of their peers, and a refusal can come from a drill,
+**What remains.** Later nodes that are a majority of a shard serve the clients that have their addresses (`later_nodes_acknowledge_records`). No fix was attempted. To them the restore equals an outage of their peers, and a refusal can come from a drill,
 so they do not exit. From reading: an erased node can take their terms before it has a map, and keeps those until its restart.

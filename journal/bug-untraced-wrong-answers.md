@@ -3,8 +3,6 @@
 None of these has a known cause or a script that repeats it on real processes. **No fix was attempted.**
 
 - Under a reused name, the [independent check](independent-check.md) once read 10 records twice.
-- Under a reused name, kafkajs once skipped records.
-- Simulator seed 810050 with `--object-store`, on `b572a35`, had a valid offset refused under a reused name.
 - A node that was being removed denied a topic.
 
-A [member's second reset](bug-member-reset-twice.md) repeats or skips records too. Whether it explains the first two was not checked.
+A [member's second reset](bug-member-reset-twice.md) repeats records too. Whether it explains the first was not checked.

@@ -1,0 +1,11 @@
+# A Python handle denies a topic that was created again
+
+**Found by** the independent test of [the fix for added partitions](bug-python-handle-denies-added-partition.md), which caused it.
+
+**Symptom.** A topic was dropped under an idle handle, and created again 36 s later. `append_record` raised `NotFoundError`, just after `get_offsets` had found the topic.
+
+**Cause.** The refresh every 5 s makes librdkafka cache the topic as absent. An append refreshes the metadata after `_UNKNOWN_PARTITION`, but not after `_UNKNOWN_TOPIC`.
+
+**Fix.** None was attempted.
+
+**Test.** The expected failure `python_denies_recreated_topic`.
