@@ -1,6 +1,6 @@
 # A member that moved to another fork is fenced by a consumer of its previous one
 
-**Found by** the tester of clients. A static member subscribed to fork A, and then to fork B instead. A member with the same instance ID started on A.
+**Found by** the independent test of the clients. A static member subscribed to fork A, and then to fork B instead. A member with the same instance ID started on A.
 The first got `FENCED_INSTANCE_ID`, or under the consumer protocol the second got `UNRELEASED_INSTANCE_ID`.
 
 **Cause.** A member keeps its scope when its forks change, and a "new" scope was always named by its lowest fork ID, even if that scope had members.

@@ -1,6 +1,6 @@
 # The Python package builds batches above `max.message.bytes`
 
-**Found by** the tester of clients. With `max.message.bytes=100000`, 969 to 1,000 of 1,000 records of 1 kB failed with `MESSAGE_TOO_LARGE`.
+**Found by** the independent test of the clients. With `max.message.bytes=100000`, 969 to 1,000 of 1,000 records of 1 kB failed with `MESSAGE_TOO_LARGE`.
 
 **Cause.** The producer kept librdkafka's `batch.size` of 1 MB, and librdkafka splits no refused batch.
 
