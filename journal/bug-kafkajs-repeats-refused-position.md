@@ -21,4 +21,5 @@ each reset and each join. The refusal is a copy in the table of positions, so th
 
 **Cost.** Such a refusal waits up to 250 ms for the other nodes; not measured. It needs protocol version 5.
 
-**What remains** (from the code; not reproduced). The refusal is not repeated on a new connection or leader, or after an OffsetFetch of another consumer with the same principal, client ID and host.
+**What remains.** The refusal is not repeated on a new connection or leader (from the code; not reproduced), or after an OffsetFetch of another consumer with the same principal, client ID and host.
+The independent test of this fix showed the latter in 4 of 84 consumers, without a permanent skip: `other_kafkajs_ends_refusal`. Five later runs of that script did not show it. No fix was attempted.
