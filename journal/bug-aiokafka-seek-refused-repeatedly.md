@@ -6,6 +6,6 @@
 
 **Cause.** aiokafka sends Fetch 11 too, so a connection whose Metadata went to another node looks like kafkajs's.
 
-**Fix.** None was attempted. Not tried: exempting connections that began with ApiVersions 0.
+**Fix.** A connection that began with ApiVersions 0, as aiokafka's do, is refused only once. All 8 consumers of the script then got one refusal. It has no cost.
 
-**Test.** The expected failure `aiokafka_seek_refused_repeatedly`.
+**Test.** `test_refusal_does_not_repeat_after_api_versions_0` in `tests/test_reused_names.py`.

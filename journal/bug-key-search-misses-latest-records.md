@@ -6,6 +6,8 @@
 
 **Cause.** The search estimates its start from the value sizes of the last 32 records, and reads forward. It reaches its limit of 8 MiB before the end, and its empty page counts as "not found".
 
-**Fix.** None was attempted. Not tried: starting again closer to the end when the page ends early.
+**Fix.** The search needs no estimate now. It reads ranges that grow fourfold from the end, so its limit omits only older records.
 
-**Test.** The expected failure `key_search_misses_latest_records`.
+**Cost.** Up to five requests for each key. Adjacent ranges can share a batch, so the limit is 16 MiB.
+
+**Test.** `test_search_reaches_small_records_behind_large_ones` in `tests/test_key_history.py`.

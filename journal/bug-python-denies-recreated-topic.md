@@ -6,6 +6,6 @@
 
 **Cause.** The refresh every 5 s makes librdkafka cache the topic as absent. An append refreshes the metadata after `_UNKNOWN_PARTITION`, but not after `_UNKNOWN_TOPIC`.
 
-**Fix.** None was attempted.
+**Fix.** A topic's handle refreshes it after either error. That costs one Metadata request for each append to a missing topic.
 
-**Test.** The expected failure `python_denies_recreated_topic`.
+**Test.** `test_handle_appends_to_a_topic_that_its_producer_has_seen_missing` in `tests/test_python_handles.py`.

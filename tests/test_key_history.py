@@ -61,3 +61,11 @@ def test_check_uses_no_replay_quota(agent: HttpClient, fork: str) -> None:
     assert append_keys(agent, fork, find_disputed_key(itertools.count(KEY_COUNT))).status == 200
     [record] = agent.fetch_json("GET", get_records_path(fork), offset=-1)["records"]
     assert record["value"] == "rerouted"
+
+
+def test_search_reaches_small_records_behind_large_ones(agent: HttpClient, fork: str) -> None:
+    stored_key = find_disputed_key(itertools.count(KEY_COUNT))
+    other_keys = (f"route-{index}" for index in range(200))
+    keys = [stored_key, *(key for key in other_keys if zlib.crc32(key.encode()) % 2 == 1)]
+    agent.append_records(fork, [{"key": key, "value": "loaded"} for key in keys], partition=1)
+    assert append_keys(agent, fork, stored_key).status == 400

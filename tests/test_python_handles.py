@@ -566,3 +566,21 @@ def test_handle_maps_keys_to_added_partitions(
         return bool(list(topic.replay_records(partitions=[expected_partition])))
 
     wait_until(reaches_expected_partition, "the key to reach an added partition")
+
+
+def test_handle_appends_to_a_topic_that_its_producer_has_seen_missing(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    config = {"topic.metadata.propagation.max.ms": 0}
+    with forklog.Client(
+        cluster.bootstrap_servers, client_id="service", kafka_config=config
+    ) as client:
+        handle = client.get_topic(topic)
+        handle.append_record("old")
+        handle.flush()
+        cluster.run_command("topic", "drop", topic)
+        # The producer refreshes its metadata every 5 s.
+        time.sleep(6.5)
+        confluent.create_topic(topic, 1)
+        handle.append_record("new")
+        assert list_values(handle) == [b"new"]

@@ -27,6 +27,7 @@ from kafka.protocol.consumer import (
     OffsetFetchRequest,
     OffsetForLeaderEpochRequest,
 )
+from kafka.protocol.metadata import ApiVersionsRequest
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, get_binary, run_cluster
@@ -384,6 +385,19 @@ def test_repeated_refusal_ends_with_an_offset_fetch_or_at_its_maximum_count(
         request = OffsetFetchRequest(version=3, group_id=fork, topics=[entry])
         assert wait_for_error_code(lambda: coordinator.call(request)) == ErrorCode.NONE
         time.sleep(1.5)
+    assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
+
+
+def test_refusal_does_not_repeat_after_api_versions_0(
+    api: HttpClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    """The connection sends the same requests as one of aiokafka."""
+    recreate_fork_under_idle_reader(api, raw, topic, fork)
+    leader = raw.connect_leader(fork)
+    leader.call(ApiVersionsRequest(version=0))
+    fetch_offset = functools.partial(leader.fetch_partition, fork, OLD_RECORD_COUNT, version=11)
+    assert wait_for_error_code(fetch_offset) == ErrorCode.OFFSET_OUT_OF_RANGE
+    time.sleep(KAFKAJS_RETRY_DELAY_S)
     assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
 
 

@@ -19,6 +19,7 @@ _POLL_INTERVAL_RECORD_COUNT = 1024
 # A topic can gain partitions. librdkafka would derive a `metadata.max.age.ms` of 15 s from this
 # interval, and then stop sending while a Metadata request hangs.
 _TOPIC_CONFIG = {"topic.metadata.refresh.interval.ms": 5000, "metadata.max.age.ms": 900_000}
+_METADATA_ERROR_CODES = (KafkaError._UNKNOWN_TOPIC, KafkaError._UNKNOWN_PARTITION)
 # librdkafka's default `batch.size`.
 _DEFAULT_BATCH_BYTES = 1_000_000
 _DESCRIPTION_TIMEOUT_S = 2.0
@@ -56,6 +57,8 @@ class Appender:
     ) -> None:
         self._name = name
         self._timeout_s = settings.timeout_s
+        # A topic can gain partitions or be created again, unlike the fork `fork_id`.
+        self._cached_error_codes = _METADATA_ERROR_CODES if fork_id is None else ()
         self._on_failure = on_failure
         # No record is queued after `discard_records` has purged the queue.
         self._queue_lock = threading.Lock()
@@ -121,7 +124,7 @@ class Appender:
                 self._producer.poll(_QUEUE_POLL_TIMEOUT_S)
                 raise_failures([failures.take_own_report()])
             except KafkaException as error:
-                if has_refreshed_metadata or error.args[0].code() != KafkaError._UNKNOWN_PARTITION:
+                if has_refreshed_metadata or error.args[0].code() not in self._cached_error_codes:
                     raise convert_kafka_error(error.args[0], self._name) from error
                 has_refreshed_metadata = True
                 self._check_existence(self._timeout_s)

@@ -186,7 +186,9 @@ impl Connection {
     /// kafkajs resets a position with a commit, and fetches the same offset again if that fails. So
     /// its refusal lasts until its next OffsetFetch, which only a coordinator of release 0.3 reports.
     fn record_refusal(&mut self, slot_index: u32, log_id: TopicId) {
+        // aiokafka has the same version of Fetch, but starts with another of ApiVersions.
         if self.client.is_fetch_only
+            && !self.client.has_api_versions_0
             && self.client.access.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION
         {
             let count = &mut self.fetch_session.slots[slot_index as usize].refusal_count;

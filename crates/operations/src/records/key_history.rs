@@ -1,6 +1,7 @@
 //! Keeps an append by Murmur2 from separating a key from its history, which librdkafka placed by CRC32.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use forklog_access::{LogAccess, Permission, Principal};
@@ -18,9 +19,9 @@ const SAMPLE_LIMITS: PageLimits =
 /// An append must not depend on another partition's leader, or on the object store.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// If the sample's other keys are placed by CRC32, this many of the latest records are searched.
-const SEARCHED_RECORD_COUNT: u64 = 10_000;
+const SEARCHED_RECORD_COUNT: i64 = 10_000;
 /// Bounds each sample and search, since no quota does.
-const MAX_SEARCHED_BYTES: u64 = 8 << 20;
+const MAX_SEARCHED_BYTES: u64 = 16 << 20;
 const MIN_CRC32_KEY_COUNT: usize = 8;
 const MIN_CRC32_MATCH_PERCENT: usize = 90;
 
@@ -69,21 +70,39 @@ async fn find_crc32_history<'a>(
     if let Some(key) = keys.iter().find(|key| samples.contains(*key)) {
         return Ok(Some(key));
     }
-    // A search reads forward, so it starts where half of its bytes are expected to reach the end.
-    let sample_bytes: u64 = page.records.iter().map(|record| u64::from(record.value_size)).sum();
-    let record_count = MAX_SEARCHED_BYTES / 2 * page.records.len() as u64 / sample_bytes.max(1);
     for key in keys {
-        let search = Scan {
-            offset: Some(-(record_count.clamp(1, SEARCHED_RECORD_COUNT) as i64)),
-            filter: Filter::parse(RecordFilter { key: Some(key.into()), ..Default::default() }, 0)?,
-            limits: PageLimits { record_count: 1, ..SAMPLE_LIMITS },
-            ..scan
-        };
-        if !reader.scan_without_quota(partition, search).await?.records.is_empty() {
+        let filter =
+            Filter::parse(RecordFilter { key: Some(key.into()), ..Default::default() }, 0)?;
+        let limits = PageLimits { record_count: 1, ..SAMPLE_LIMITS };
+        let offsets =
+            page.start_offset.max(page.end_offset - SEARCHED_RECORD_COUNT)..page.end_offset;
+        if search_backward(reader, partition, offsets, Scan { filter, limits, ..scan }).await? {
             return Ok(Some(key));
         }
     }
     Ok(None)
+}
+
+/// Whether `scan` matches in `offsets`. A scan reads forward, so this one is split into growing
+/// ranges from the end, and its `max_scan_bytes` go to the latest records first.
+async fn search_backward(
+    reader: TargetReader<'_>,
+    partition: u32,
+    mut offsets: Range<i64>,
+    mut scan: Scan,
+) -> Result<bool> {
+    let mut record_count = i64::from(SAMPLE_LIMITS.record_count);
+    while !offsets.is_empty() && scan.max_scan_bytes > 0 {
+        let start_offset = offsets.start.max(offsets.end - record_count);
+        (scan.offset, scan.end_offset) = (Some(start_offset), Some(offsets.end));
+        let page = reader.scan_without_quota(partition, scan.clone()).await?;
+        if !page.records.is_empty() {
+            return Ok(true);
+        }
+        scan.max_scan_bytes = scan.max_scan_bytes.saturating_sub(page.scanned_bytes);
+        (offsets.end, record_count) = (start_offset, 4 * record_count);
+    }
+    Ok(false)
 }
 
 /// Fails if the history of a key of `records` is known to be in another partition than `partition`.
