@@ -277,6 +277,9 @@ pub struct Failure {
     pub message: String,
 }
 
+/// Marks the read of a partition without records, in a response that has those of another.
+pub const OMITTED_READ_MESSAGE: &str = "the response has only other partitions' records";
+
 impl Failure {
     /// A failure without a usable reply.
     pub fn from_message(message: impl ToString) -> Self {

@@ -4,7 +4,7 @@ use kafka_protocol::ResponseError;
 
 use super::names::Incarnation;
 use super::report::{Findings, Promise};
-use crate::history::{Operation, Request};
+use crate::history::{OMITTED_READ_MESSAGE, Operation, Request};
 
 fn has_old_position(incarnation: &Incarnation, operation: &Operation) -> bool {
     operation.context.position_ns.is_some_and(|time_ns| time_ns < incarnation.creation.invoked_ns)
@@ -19,6 +19,13 @@ pub fn can_continue_old_position(incarnation: &Incarnation, read: &Operation) ->
             Some(records) => records.runs.last().map_or(offset, |run| run.get_end_offset()),
             // The client keeps the offset at which it waited for records when the log was dropped.
             None if earlier.outcome.has_error(ResponseError::UnknownTopicOrPartition) => offset,
+            None if earlier
+                .outcome
+                .get_failure()
+                .is_some_and(|failure| failure.message == OMITTED_READ_MESSAGE) =>
+            {
+                offset
+            }
             None => return false,
         };
         earlier.client == read.client

@@ -129,7 +129,7 @@ impl NodeConnection {
                 Err(failure) => Some(Err(failure.clone())),
             };
             let Some(outcome) = reply.map(|reply| to_outcome(reply, false)) else {
-                recorder.discard(id);
+                recorder.complete_omitted_read(id);
                 continue;
             };
             if let Some(records) = outcome.get_records() {

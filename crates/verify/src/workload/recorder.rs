@@ -7,7 +7,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::progress::Progress;
-use crate::history::{Failure, History, Operation, Outcome, Request, RequestContext};
+use crate::history::{
+    Failure, History, OMITTED_READ_MESSAGE, Operation, Outcome, Request, RequestContext,
+};
 
 #[derive(Default)]
 struct State {
@@ -86,9 +88,13 @@ impl Recorder {
         state.completed.push(operation);
     }
 
-    /// Forgets a read whose reply says nothing about its log.
-    pub fn discard(&self, id: u64) {
-        self.state.lock().pending.remove(&id);
+    /// For a read whose reply says nothing about its log. It counts as neither success nor failure.
+    pub fn complete_omitted_read(&self, id: u64) {
+        let state = &mut *self.state.lock();
+        let Some(operation) = state.pending.remove(&id) else { return };
+        let outcome = Outcome::Unknown(Failure::from_message(OMITTED_READ_MESSAGE));
+        let operation = Operation { completed_ns: self.take_time_ns(state), outcome, ..operation };
+        state.completed.push(operation);
     }
 
     pub fn get_progress(&self) -> Progress {

@@ -1,7 +1,7 @@
 //! Late requests, old positions, reused sequences, and answers from old state.
 
 use forklog_verify::Promise;
-use forklog_verify::history::{Batch, Request, Setting};
+use forklog_verify::history::{Batch, Failure, OMITTED_READ_MESSAGE, Outcome, Request, Setting};
 use kafka_protocol::ResponseError::{
     DuplicateSequenceNumber, NotLeaderOrFollower, OffsetOutOfRange, UnknownTopicOrPartition,
 };
@@ -121,6 +121,23 @@ fn detects_a_position_from_an_earlier_log() {
     let mut committed = use_position(base.commit_offset("main", 9, DONE));
     committed.clone().fetch_offset("main", -1).assert_legal();
     committed.fetch_offset("main", 9).assert_violates(Promise::NoStaleName);
+}
+
+#[test]
+fn omitted_read_excuses_only_the_refusal_of_its_own_offset() {
+    let create_history = |outcome| {
+        let mut builder = Builder::new();
+        builder.add("main", Request::Read { partition: 0, offset: 1 }, outcome);
+        builder.recreate_main().append("main", 1, 0).append("main", 2, 1);
+        builder
+    };
+    let check_refusal = |mut builder: Builder, offset| {
+        builder.refuse_read("main", offset, OffsetOutOfRange).get_start("main", 0).clone()
+    };
+    let omitted = create_history(Outcome::Unknown(Failure::from_message(OMITTED_READ_MESSAGE)));
+    check_refusal(omitted.clone(), 1).assert_legal();
+    check_refusal(omitted, 2).assert_violates(Promise::FreshOutOfRange);
+    check_refusal(create_history(create_timeout()), 1).assert_violates(Promise::FreshOutOfRange);
 }
 
 #[test]
