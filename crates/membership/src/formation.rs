@@ -18,12 +18,14 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::contacts::list_contacts;
 use crate::membership::Membership;
-use crate::offers::query_formation_state;
+use crate::offers::MEMBER_TIMEOUT;
 
 /// The members of an existing cluster contact a started node within three report intervals.
 pub(crate) const DISCOVERY_DURATION: Duration = Duration::from_secs(3);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 const FORMATION_TIMEOUT: Duration = Duration::from_secs(8);
+/// A replay node's response to a guest's membership request.
+pub const REPLAY_NODE_REFUSAL: &str = "this node admits no other";
 
 pub(crate) fn list_initial_node_ids(config: &NodeConfig) -> Vec<NodeId> {
     config.get_initial_nodes().iter().map(|initial| initial.node_id).collect()
@@ -53,6 +55,20 @@ pub(crate) async fn verify_formation_state(membership: &Membership) -> Result<Fo
     Ok(state)
 }
 
+/// Returns `None` if that is unknown. A replay node tells it only in its handshake.
+async fn is_seed_in_cluster(cluster: &Cluster, address: &str) -> Option<bool> {
+    let query = async {
+        Some(match cluster.peers.call_address(address, GetFormationState).await {
+            Ok(state) => state.is_cluster_known,
+            Err(error) if error.message == REPLAY_NODE_REFUSAL => {
+                cluster.peers.dialer.probe_address(address).await.ok()??.cluster_uid != 0
+            }
+            Err(_) => return None,
+        })
+    };
+    timeout(MEMBER_TIMEOUT, query).await.ok()?
+}
+
 /// Fails unless each seed answers that it has no cluster. One that does not answer can have the data
 /// of a cluster whose initial nodes were erased. The sender of the request asks the initial nodes.
 async fn check_seeds(cluster: &Cluster) -> Result<()> {
@@ -60,12 +76,12 @@ async fn check_seeds(cluster: &Cluster) -> Result<()> {
     for node in &cluster.config.initial_nodes {
         addresses.remove(node.peer_address.as_str());
     }
-    let queries = addresses.iter().map(|address| query_formation_state(cluster, address));
+    let queries = addresses.iter().map(|address| is_seed_in_cluster(cluster, address));
     let states = join_all(Vec::from_iter(queries)).await;
     for (address, state) in addresses.iter().zip(states) {
         let problem = match state {
-            Some(state) if !state.is_cluster_known => continue,
-            Some(_) => "is in a cluster already; for a separate cluster,",
+            Some(false) => continue,
+            Some(true) => "is in a cluster already; for a separate cluster,",
             None => {
                 "does not answer, and can have the cluster's data; start it, or, if it has none,"
             }

@@ -16,7 +16,8 @@ mod tasks;
 
 pub use self::forced_recovery::recover_groups;
 pub use self::formation::{
-    explain_missing_map, initialize_cluster, load_formation_request, wait_for_later_members,
+    REPLAY_NODE_REFUSAL, explain_missing_map, initialize_cluster, load_formation_request,
+    wait_for_later_members,
 };
 pub use self::membership::Membership;
 pub use self::readiness::check_readiness;

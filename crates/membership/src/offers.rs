@@ -17,7 +17,7 @@ use crate::contacts::list_contacts;
 use crate::formation::{DISCOVERY_DURATION, list_initial_node_ids};
 use crate::membership::{Membership, list_replica_statuses};
 
-const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A member offers its map to one absent member every 500 ms, in turn.
 const OFFER_VALIDITY: Duration = Duration::from_secs(10);
 
@@ -96,10 +96,7 @@ async fn has_contradicting_member(cluster: &Cluster, topology: &Topology) -> boo
     join_all(Vec::from_iter(checks)).await.contains(&true)
 }
 
-pub(crate) async fn query_formation_state(
-    cluster: &Cluster,
-    address: &str,
-) -> Option<FormationState> {
+async fn query_formation_state(cluster: &Cluster, address: &str) -> Option<FormationState> {
     timeout(MEMBER_TIMEOUT, cluster.peers.call_address(address, GetFormationState)).await.ok()?.ok()
 }
 

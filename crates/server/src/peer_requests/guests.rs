@@ -34,7 +34,11 @@ impl RpcHandler for GuestHandler {
             (Request::Membership(request), Some(storage)) => {
                 return Ok(storage.membership.handle_guest_request(peer, *identity, request).await);
             }
-            _ => return Ok(encode_error(RequestError::not_leader("this node admits no other"))),
+            _ => {
+                return Ok(encode_error(RequestError::not_leader(
+                    forklog_membership::REPLAY_NODE_REFUSAL,
+                )));
+            }
         }
         services.clone().handle_request(peer, encoded).await
     }

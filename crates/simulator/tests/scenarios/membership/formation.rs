@@ -91,6 +91,22 @@ fn request_waits_for_the_seeds_of_every_initial_node() {
 }
 
 #[test]
+fn replay_node_among_the_seeds_does_not_block_the_request() {
+    let result = forklog_simenv::run_test(0, async |simulation| {
+        let settings = ClusterSettings { replay_node_count: 1, ..create_settings(3, 0, 2) };
+        let mut cluster = Cluster::start_uninitialized(simulation, &settings)?;
+        cluster.nodes[0].host.kill_process();
+        cluster.nodes[0].config.seed_addresses =
+            vec![cluster.replay_nodes[0].config.peer_address.clone()];
+        cluster.start_servers()?;
+        sleep(Duration::from_secs(2)).await;
+        assert!(initialize_cluster(&cluster.nodes[0]).await?.is_new);
+        cluster.wait_for_replay_nodes().await
+    });
+    result.unwrap();
+}
+
+#[test]
 fn erased_first_node_that_is_cut_off_from_its_seeds_refuses_the_request() {
     run_scenario_with(&create_settings(1, 2, 1), async |scenario| {
         let (cluster, first) = (&scenario.cluster, scenario.cluster.get_node(1));
