@@ -9,6 +9,9 @@
 **Fix.** If the last commit's duration shows that staging would take over a third of the remaining time, the leader doubles the batches in flight, up to 1 MiB.
 With fast commits it stages as before. A request still does not resume another's staging, so commits of about 0.4 s have the same effect; that limit is calculated.
 
-**Test.** `large_partition_is_promoted_although_commits_are_slow`.
+The first version also doubled where bandwidth was the limit. Its independent test measured production's appends at 500 ms instead of 16 ms on links of 2 MB/s.
+The depth now falls whenever a group takes over 1.5 times as long as the fastest.
+
+**Tests.** `large_partition_is_promoted_although_commits_are_slow` and `promotion_queues_few_bytes_on_a_link_of_low_bandwidth`.
 
 **Cost.** While commits are slow, an append of production can wait behind 1 MiB instead of 64 KiB; not measured.

@@ -1,6 +1,8 @@
 //! Commits one partition's promotion. Its batches go ahead in small entries, each through fork
 //! admission, and the entry that appends them all has only the last.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use forklog_admission::check_replica_capacity;
 use forklog_cluster::protocol::Fencing;
@@ -101,7 +103,7 @@ impl Committer<'_> {
         // The rest of the time is for a second attempt and for the last entry.
         let target_time =
             Instant::now() + self.deadline.saturating_duration_since(Instant::now()) / 3;
-        let (mut remaining, mut pipeline_depth) = (batches, 1);
+        let (mut remaining, mut pipeline_depth, mut min_duration) = (batches, 1, Duration::MAX);
         while !remaining.is_empty() {
             let group;
             (group, remaining) =
@@ -121,11 +123,15 @@ impl Committer<'_> {
             }
             wait_until_staged(outputs).await?;
             let group_count = remaining.len().div_ceil(group.len()) as u32;
-            pipeline_depth = match Instant::now() + start_time.elapsed() * group_count > target_time
-            {
-                true => (pipeline_depth * 2).min(MAX_PIPELINE_DEPTH),
-                false => (pipeline_depth - 1).max(1),
-            };
+            let duration = start_time.elapsed();
+            min_duration = min_duration.min(duration);
+            // If bandwidth is the limit, more batches in flight only delay production's entries.
+            let is_queued = duration > min_duration.mul_f32(1.5);
+            pipeline_depth =
+                match Instant::now() + duration * group_count > target_time && !is_queued {
+                    true => (pipeline_depth * 2).min(MAX_PIPELINE_DEPTH),
+                    false => (pipeline_depth - 1).max(1),
+                };
         }
         Ok(Some(attempt_id))
     }

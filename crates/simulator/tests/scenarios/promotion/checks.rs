@@ -391,25 +391,55 @@ fn record_that_follows_a_finished_promotion_is_no_conflict_for_a_later_request()
     });
 }
 
+async fn create_large_tail(scenario: &Scenario) -> Result<()> {
+    scenario.enable_promotion(TOPIC).await?;
+    scenario.create_fork(FORK, TOPIC).await?;
+    for _ in 0..10 {
+        let mut builder = forklog_client::BatchBuilder::new();
+        for _ in 0..750 {
+            builder.append_record(0, None, Some(&[0; 1000]), &[]);
+        }
+        let stamp = scenario.client.init_producer_id().await?.create_stamp(0);
+        let batch = builder.finish(forklog_client::Compression::None, stamp);
+        scenario.append_batch(&get_partition(FORK), &batch).await?;
+    }
+    Ok(())
+}
+
 #[test]
 fn large_partition_is_promoted_although_commits_are_slow() {
     run_scenario_with(&create_staging_settings(), async |scenario| {
-        scenario.enable_promotion(TOPIC).await?;
-        scenario.create_fork(FORK, TOPIC).await?;
-        for _ in 0..10 {
-            let mut builder = forklog_client::BatchBuilder::new();
-            for _ in 0..750 {
-                builder.append_record(0, None, Some(&[0; 1000]), &[]);
-            }
-            let stamp = scenario.client.init_producer_id().await?.create_stamp(0);
-            let batch = builder.finish(forklog_client::Compression::None, stamp);
-            scenario.append_batch(&get_partition(FORK), &batch).await?;
-        }
+        create_large_tail(scenario).await?;
         let latency = Latency { delay_probability: 1.0, max_delay_ms: 60, ..Latency::default() };
         scenario
             .cluster
             .get_network()
             .set_profile(NetworkProfile { latency, ..create_staging_settings().network_profile });
         scenario.expect_status(FORK, Keys, Promoted).await.map(drop)
+    });
+}
+
+#[test]
+fn promotion_queues_few_bytes_on_a_link_of_low_bandwidth() {
+    run_scenario_with(&create_staging_settings(), async |scenario| {
+        create_large_tail(scenario).await?;
+        let bytes_per_second = 2_000_000;
+        let profile = create_staging_settings().network_profile;
+        let network = scenario.cluster.get_network();
+        network.set_profile(NetworkProfile { bytes_per_second: Some(bytes_per_second), ..profile });
+        let appends = async {
+            for _ in 0..20 {
+                let start_time = tokio::time::Instant::now();
+                scenario.append_key(TOPIC, 0, "production").await?;
+                let queued_bytes = (start_time.elapsed() * bytes_per_second).as_secs();
+                assert!(queued_bytes < 512 << 10, "an append waited for {queued_bytes} bytes");
+            }
+            Ok(())
+        };
+        // A connection serves its requests in order, so the appends need another.
+        let connection = scenario.connect(&scenario.cluster.nodes[0]).await?;
+        let (report, appends) = join(send_promotion(&connection, FORK), appends).await;
+        assert_eq!(report?.status, Promoted);
+        appends
     });
 }
