@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect one scrape job for each cluster, with a name that starts with
-# `forklog`. docs/operations.md has the procedures.
+# `forklog`. docs/operations/operations.md has the procedures.
 groups:
   - name: forklog-availability
     rules:
@@ -26,7 +26,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Production appends fail with {{ $labels.error }}."
-          action: "Look the error up in docs/kafka-clients.md."
+          action: "Look the error up in docs/guide/kafka-clients.md."
       - alert: ForklogProductionAppendsSlow
         expr: >
           histogram_quantile(0.99, rate(forklog_production_append_seconds_bucket[5m])) > 0.032

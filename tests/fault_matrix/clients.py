@@ -18,7 +18,7 @@ class Client:
     gzip_arguments: list[str]
     timeout_arguments: list[str]
     size_arguments: list[str]
-    # Whether docs/kafka-clients.md says that it can store a record again under a new sequence.
+    # Whether it can store a record again under a new sequence: see docs/guide/kafka-clients.md.
     can_resequence: bool = False
 
 

@@ -1,4 +1,4 @@
-//! Keeps an old cluster map from producing a final answer. See `journal/map-confirmation.md`.
+//! Keeps an old cluster map from producing a final answer. See `journal/decisions/map-confirmation.md`.
 //!
 //! A success that a shard or the catalog has validated needs no confirmation, so production needs
 //! no controller. A refusal, and an answer that states the map's content, is sent only if a

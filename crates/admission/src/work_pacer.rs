@@ -1,5 +1,5 @@
 //! Paces all of a node's fork work by its effect on the latency of production's appends. That one
-//! signal covers the network, the cores and the WAL. See `journal/isolation-control.md`.
+//! signal covers the network, the cores and the WAL. See `journal/decisions/isolation-control.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

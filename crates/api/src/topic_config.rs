@@ -17,7 +17,7 @@ pub const FORK_MIN_CREATED_AT_MS: &str = "fork.min.created.at.ms";
 pub const FORK_STOPPED: &str = "fork.stopped";
 /// Lets the forks of a topic or fork be promoted into it. It is off because a promotion appends to the
 /// parent irreversibly. Turn it on where writes are validated on a fork first. See
-/// `journal/promotion.md`.
+/// `journal/decisions/promotion.md`.
 pub const FORK_PROMOTE_ENABLE: &str = "fork.promote.enable";
 pub const RETENTION_MS: &str = "retention.ms";
 pub const RETENTION_BYTES: &str = "retention.bytes";

@@ -1,4 +1,4 @@
-//! Keeps stock clients away from a node that cannot serve them. `journal/client-failover.md` has
+//! Keeps stock clients away from a node that cannot serve them. `journal/decisions/client-failover.md` has
 //! each client's behaviour.
 
 use std::io;

@@ -101,7 +101,7 @@ pub struct LostPositions {
 }
 
 /// A listener's receiver. Every fetch waits on it, and polling an idle channel costs cache misses,
-/// so it polls only after a send on this node. See `journal/correctness-cost.md`.
+/// so it polls only after a send on this node. See `journal/measurements/correctness-cost.md`.
 pub(crate) struct LostLogReceiver {
     log_ids: mpsc::Receiver<TopicId>,
     /// The `send_sequence` at which the channel was empty, and the waker that it then registered.

@@ -1,4 +1,4 @@
-//! The global allocator, and its statistics. `journal/memory-limit.md` compares it with mimalloc.
+//! The global allocator, and its statistics. `journal/decisions/memory-limit.md` compares it with mimalloc.
 
 use std::ptr::null_mut;
 

@@ -1,5 +1,5 @@
 //! A storage node that resumes has its old view, and first receives the reports that waited in its
-//! sockets. So it asks its peers for their maps. See `journal/bug-paused-node-reports-old-count.md`.
+//! sockets. So it asks its peers for their maps. See `journal/bugs/replication/paused-node-reports-old-count.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};

@@ -23,7 +23,7 @@ const PERIODIC_INTERVAL_PER_PEER: Duration = Duration::from_millis(20);
 /// 100 messages a second while replicas fall behind and catch up.
 const MINOR_INTERVAL_PER_PEER: Duration = Duration::from_millis(10);
 /// 200 messages a second while leaders keep changing. Without a limit, the reports of elections
-/// congest the network and cause more elections: see `journal/cluster-scale.md`.
+/// congest the network and cause more elections: see `journal/measurements/cluster-scale.md`.
 const URGENT_INTERVAL_PER_PEER: Duration = Duration::from_millis(5);
 /// Urgent broadcasts that can follow each other before their interval applies.
 const URGENT_BURST_COUNT: u32 = 6;

@@ -1,5 +1,5 @@
 //! Advances the clock on which leases are measured, only over time for which every node that can
-//! serve a fork has reported its uses. See `journal/fork-leases.md`.
+//! serve a fork has reported its uses. See `journal/decisions/fork-leases.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,5 +1,5 @@
 //! Keeps forks from taking production's disk space: admits a fork only if its prefix fits, and stops
-//! the continuous forks once their growth does not. See `journal/disk-protection.md`.
+//! the continuous forks once their growth does not. See `journal/decisions/disk-protection.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,5 +1,5 @@
 //! Ends descriptor leases before a change of their forks is proposed. No committed state then
-//! contradicts a valid lease, so no read of the catalog has to wait. See `journal/descriptor-leases.md`.
+//! contradicts a valid lease, so no read of the catalog has to wait. See `journal/decisions/descriptor-leases.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Bounds on what clients may request. `docs/consumer-groups.md` lists them.
+//! Bounds on what clients may request. `docs/guide/consumer-groups.md` lists them.
 
 use std::ops::RangeInclusive;
 

@@ -3,7 +3,7 @@
 //! Once a second, all nodes nearly stop that work for a *probe*. A [`LatencyMonitor`] takes the
 //! latency of production during probes as the baseline, and a [`FeedbackLimit`] finds the most work
 //! that keeps the latency between probes near it. A [`Pacer`] applies such a limit, and a
-//! [`FairQueue`] decides whose work is next. See `journal/isolation-control.md`.
+//! [`FairQueue`] decides whose work is next. See `journal/decisions/isolation-control.md`.
 //!
 //! Production only writes to monitors, which take no lock. So it never waits for a thread that runs
 //! at idle priority.

@@ -1,5 +1,5 @@
 //! Bounds the bulk fetches that a node serves at once, and gives them to the oldest replays. Equal
-//! shares of a growing backlog would finish nothing. See `journal/overload.md`.
+//! shares of a growing backlog would finish nothing. See `journal/decisions/overload.md`.
 //!
 //! A turn lasts from the read of one response until the socket has taken it. So turns take longer, and
 //! the backlog forms here, whether a pacer, the disk, the cores or the link limit the node.

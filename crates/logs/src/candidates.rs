@@ -15,7 +15,7 @@ use crate::shard_access::Span;
 /// A chunk is summarized in parts of about this size, which bounds the work of one step.
 const PART_BYTES: u32 = 1 << 20;
 const CONCURRENT_PARTS: usize = 8;
-/// Each takes a blocking thread of idle priority. See `journal/key-filters.md`.
+/// Each takes a blocking thread of idle priority. See `journal/decisions/key-filters.md`.
 const CONCURRENT_CHUNKS: usize = 4;
 /// The candidates in a span, and the span's end offset.
 type SpanSelection = (Vec<Range<i64>>, i64);

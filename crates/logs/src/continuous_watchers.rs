@@ -1,7 +1,7 @@
 //! Wakes the readers of continuous forks when a log that they follow changes.
 //!
 //! However many wait on a log, an append to it raises one flag and sends one message. A task on the
-//! fork threads then notifies each reader. See `journal/continuous-forks.md`.
+//! fork threads then notifies each reader. See `journal/decisions/continuous-forks.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,7 +1,7 @@
 //! Resolves names that the cluster map lacks, which are mostly forks.
 //!
 //! A fork on whose descriptor this node holds a lease is resolved without a request. Every other
-//! answer follows a controller read that began after the lookup. See `journal/descriptor-leases.md`.
+//! answer follows a controller read that began after the lookup. See `journal/decisions/descriptor-leases.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

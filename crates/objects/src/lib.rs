@@ -1,5 +1,5 @@
 //! A node's use of the object store: keys, the ownership of the prefix, verified writes, and reads
-//! with read-ahead and with the replicas as a fallback. `docs/object-store.md` describes it.
+//! with read-ahead and with the replicas as a fallback. `docs/operations/object-store.md` describes it.
 
 mod check;
 mod chunk;

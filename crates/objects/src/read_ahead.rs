@@ -1,5 +1,5 @@
 //! Requests the bytes that a sequential reader will need next, across chunks and objects. The window
-//! follows the reader's own rate, so a slow one holds no memory. See `journal/object-reads.md`.
+//! follows the reader's own rate, so a slow one holds no memory. See `journal/decisions/object-reads.md`.
 
 use std::ops::Range;
 use std::sync::Arc;

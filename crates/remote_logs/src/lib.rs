@@ -1,5 +1,5 @@
 //! The `LogReader` of a replay node. It mirrors the metadata of the logs that are being read, and
-//! caches their chunks on disk. See `journal/replay-reads.md`.
+//! caches their chunks on disk. See `journal/decisions/replay-reads.md`.
 
 mod chunks;
 mod end_leases;

@@ -24,7 +24,7 @@ use tokio::time::Instant;
 use crate::metrics::ForwardingMetrics;
 
 /// The fork appends in flight. They cross the leader's link before it admits them, and production's
-/// packets queue behind them there. See `journal/replay-measurements.md`.
+/// packets queue behind them there. See `journal/measurements/replay-measurements.md`.
 const WINDOW_BYTES: usize = 256 << 10;
 const MAX_APPENDS_PER_WRITE: usize = 4096;
 

@@ -1,5 +1,5 @@
 //! Where a replica that catches up copies its segments from, and how fast. A copy yields to
-//! production unless it is urgent. See `journal/catch-up.md`.
+//! production unless it is urgent. See `journal/decisions/catch-up.md`.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! Writes the summary files of the new segments of led shards, since only a leader serves searches.
-//! It is fork work on batches that are still in the write cache. See `journal/key-filters.md`.
+//! It is fork work on batches that are still in the write cache. See `journal/decisions/key-filters.md`.
 
 use std::sync::Arc;
 

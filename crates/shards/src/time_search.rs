@@ -1,7 +1,7 @@
 //! Finds the offset of a time in a log that can have postdated records.
 //!
 //! A postdated record counts with the time of its append, or with the timestamp of the next record
-//! that is not postdated if that is earlier. See `journal/postdated-records.md`.
+//! that is not postdated if that is earlier. See `journal/decisions/postdated-records.md`.
 
 use std::ops::Range;
 use std::time::Duration;

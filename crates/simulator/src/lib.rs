@@ -1,5 +1,5 @@
 //! Runs the shipped server as a whole cluster on [`forklog_simenv`], under the workload and the
-//! checker of [`forklog_verify`], while it injects faults. See `docs/simulator.md`.
+//! checker of [`forklog_verify`], while it injects faults. See `docs/internals/simulator.md`.
 
 mod cluster;
 mod nemesis;

@@ -1,6 +1,6 @@
 //! Frees disk space in small steps. A file system that is mounted with `discard` occupies the
 //! device for about 0.25 ms for each freed megabyte, and WAL syncs wait meanwhile. See
-//! `journal/wal-tail-latency.md`.
+//! `journal/measurements/wal-tail-latency.md`.
 
 use std::io;
 use std::ops::Range;

@@ -40,7 +40,7 @@ pub(crate) fn serialize_value(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("every stored type has a known length")
 }
 
-/// A kind of file, and the version of it that this build writes. `docs/formats.md` says what a
+/// A kind of file, and the version of it that this build writes. `docs/internals/formats.md` says what a
 /// change of a version requires.
 pub(crate) struct Format {
     pub name: &'static str,

@@ -1,5 +1,5 @@
 //! A node's durable state: the write-ahead log, checkpoints, segments and blobs. Also a replay
-//! node's chunk cache. `docs/formats.md` specifies the files.
+//! node's chunk cache. `docs/internals/formats.md` specifies the files.
 
 mod blob;
 mod checkpoint;

@@ -1,6 +1,6 @@
 //! Orders the configured administrator's promotions with its failed logins. Its hash changes node by
 //! node, so one node can finally refuse the retry of an attempt that another still accepts.
-//! See `journal/bug-promotion-after-failed-admin-login.md`.
+//! See `journal/bugs/promotion/promotion-after-failed-admin-login.md`.
 
 use forklog_api::{CONFIG_ADMIN_NAME, Secret};
 use forklog_cluster::protocol::{CheckAdminLogin, RELEASE_0_3_VERSION};

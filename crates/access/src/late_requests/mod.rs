@@ -1,4 +1,4 @@
-//! Keeps a request from taking effect after its sender gave up. See `journal/late-requests.md`.
+//! Keeps a request from taking effect after its sender gave up. See `journal/decisions/late-requests.md`.
 
 mod admin_login;
 mod audit;

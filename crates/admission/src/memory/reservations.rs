@@ -1,5 +1,5 @@
 //! The memory of work in progress. Work reserves its bytes before it allocates them, and waits while
-//! their budget is in use. See `journal/admission-path.md`.
+//! their budget is in use. See `journal/decisions/admission-path.md`.
 
 use std::sync::Arc;
 

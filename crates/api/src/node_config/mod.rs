@@ -1,4 +1,4 @@
-//! The settings of one node. `docs/configuration.md` describes each.
+//! The settings of one node. `docs/reference/configuration.md` describes each.
 
 mod sources;
 mod validation;
@@ -15,7 +15,7 @@ use crate::Quotas;
 use crate::address::check_connectable;
 
 pub const NODE_ID_RANGE: RangeInclusive<u32> = 1..=65_535;
-/// The versions of the peer protocol that this build speaks. `docs/operations.md` lists them.
+/// The versions of the peer protocol that this build speaks. `docs/operations/operations.md` lists them.
 pub const PROTOCOL_VERSION_RANGE: RangeInclusive<u32> = 2..=5;
 /// The version of the peer protocol that introduced replay nodes.
 pub const REPLAY_PROTOCOL_VERSION: u32 = 4;
@@ -73,7 +73,7 @@ pub struct NodeConfig {
     pub disk_limit_mb: Option<u64>,
     /// `s3://BUCKET/PREFIX` or `file:///DIRECTORY`. With it, history burdens neither disks nor
     /// recovery. It is unset because it needs a bucket, and cannot be undone. Set it once history
-    /// outgrows the disks. See `journal/object-store.md`.
+    /// outgrows the disks. See `journal/decisions/object-store.md`.
     pub object_store_url: Option<String>,
     /// The grace period before an unused object is deleted.
     pub object_deletion_delay_ms: u64,
@@ -96,7 +96,7 @@ pub struct NodeConfig {
     pub election_timeout_ms: u64,
     /// Keeps the cluster from using a later protocol version, so that an upgrade can be undone. It is
     /// unset because it disables the commands of later versions. Set it for the duration of an
-    /// upgrade. See "Protocol versions" in `journal/failover.md`.
+    /// upgrade. See "Protocol versions" in `journal/decisions/failover.md`.
     pub max_protocol_version: Option<u32>,
     pub max_fork_lease_ms: i64,
     pub scrub_interval_ms: u64,
@@ -108,7 +108,7 @@ pub struct NodeConfig {
     /// Allows a listener off loopback without TLS and authentication, which saves the certificates
     /// and the CPU time of TLS. It is off because any host that reaches a port could then read and
     /// change all data. Turn it on only on a trusted, isolated network, such as for a benchmark. See
-    /// `journal/authentication.md`.
+    /// `journal/decisions/authentication.md`.
     pub insecure: bool,
     pub tls_certificate_file: Option<PathBuf>,
     pub tls_key_file: Option<PathBuf>,

@@ -1,6 +1,6 @@
 //! Sizes the responses of fork work, and loads the blocks of the next one while the client receives
 //! this one. Both make one reader faster, and both stop when many readers keep the node busy anyway.
-//! See `journal/replay-reads.md`.
+//! See `journal/decisions/replay-reads.md`.
 
 use std::time::Duration;
 

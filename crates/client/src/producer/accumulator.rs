@@ -16,7 +16,7 @@ use crate::topic_partition::copy_string;
 use crate::{ClientError, Result, TopicPartition};
 
 /// Tokio rounds a deadline up to a whole millisecond and then sleeps for whole milliseconds, so
-/// a timer fires about this much late. See `journal/client-linger.md`.
+/// a timer fires about this much late. See `journal/decisions/client-linger.md`.
 const TIMER_LATENESS: Duration = Duration::from_micros(999);
 
 /// A future of a batch's base offset.

@@ -1,5 +1,5 @@
 //! Measures the memory and the time that full-scale metadata takes. The results are in
-//! `journal/metadata-scale.md`.
+//! `journal/measurements/metadata-scale.md`.
 //!
 //! `cargo run --release -p forklog-core --example measure_metadata -- SCENARIO`
 //!

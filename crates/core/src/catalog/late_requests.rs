@@ -1,6 +1,6 @@
 //! Refuses a client's command if its sender may have given up: the request has had its final answer,
 //! or another connection has since reused the name or changed the setting that it acts on.
-//! See `journal/late-requests.md`.
+//! See `journal/decisions/late-requests.md`.
 
 use forklog_api::AdminErrorKind;
 use serde::{Deserialize, Serialize};

@@ -1,5 +1,5 @@
 //! The object store that the cluster uses, and whether this cluster or a copy of it owns the prefix.
-//! See `journal/prefix-ownership.md`.
+//! See `journal/decisions/prefix-ownership.md`.
 
 use std::collections::BTreeMap;
 

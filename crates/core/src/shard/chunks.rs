@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::objects::ObjectRange;
 
-/// Near the square root of a day's chunk count. See `journal/metadata-scale.md`.
+/// Near the square root of a day's chunk count. See `journal/measurements/metadata-scale.md`.
 const MAX_PAGE_LENGTH: usize = 128;
 /// No segment has this many chunks.
 const MANIFEST_ORDINAL: u32 = u32::MAX;

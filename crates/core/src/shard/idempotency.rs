@@ -1,4 +1,4 @@
-//! Deduplication of appends that carry an idempotency key. See `journal/idempotency-keys.md`.
+//! Deduplication of appends that carry an idempotency key. See `journal/decisions/idempotency-keys.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

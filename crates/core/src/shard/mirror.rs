@@ -1,5 +1,5 @@
 //! Copies some logs of a shard into a *mirror*: a replay node's [`Shard`], on which every read runs
-//! as it does on the leader. See `journal/replay-reads.md`.
+//! as it does on the leader. See `journal/decisions/replay-reads.md`.
 //!
 //! A mirror holds few batches. It lists the other records that no segment has yet as *provisional*
 //! chunks, until real chunks supersede them.

@@ -1,5 +1,5 @@
 //! The objects that a shard's resident chunks refer to, and the queue of those to delete. See
-//! `journal/object-deletion.md`.
+//! `journal/decisions/object-deletion.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -1,6 +1,6 @@
 //! The appends that were refused for a cause which can end, such as a quota. Every attempt passes its
 //! shard, so an earlier one that was delayed is refused too, whichever node receives it.
-//! See `journal/bug-append-after-its-refusal.md`.
+//! See `journal/bugs/late-requests/append-after-its-refusal.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

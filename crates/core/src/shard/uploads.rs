@@ -1,5 +1,5 @@
 //! Records the uploads of chunks, and folds old uploaded chunks into manifests. See
-//! `journal/object-metadata.md`.
+//! `journal/decisions/object-metadata.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

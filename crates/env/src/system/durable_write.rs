@@ -1,5 +1,5 @@
 //! One write with `RWF_DSYNC`, through io_uring where the kernel allows it. The task that submits
-//! it then needs no thread of its own, which saves wake-ups. See `journal/wal-io.md`.
+//! it then needs no thread of its own, which saves wake-ups. See `journal/decisions/wal-io.md`.
 
 use std::io::{self, IoSlice};
 use std::mem::ManuallyDrop;

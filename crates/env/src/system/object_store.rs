@@ -1,4 +1,4 @@
-//! S3 and directories, through the `object_store` crate. `journal/object-store.md` lists what this
+//! S3 and directories, through the `object_store` crate. `journal/decisions/object-store.md` lists what this
 //! relies on.
 
 use std::io;

@@ -1,5 +1,5 @@
 //! Binds the cluster to its prefix, and decides whether this node may write, evict and delete. See
-//! `journal/prefix-ownership.md`.
+//! `journal/decisions/prefix-ownership.md`.
 
 mod binding;
 mod claims;

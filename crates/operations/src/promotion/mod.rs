@@ -2,7 +2,7 @@
 //!
 //! Any node coordinates. It has the leaders check all partitions, and only then promote them. Each
 //! shard remembers what was promoted, so the coordinator keeps no state and a request can be
-//! repeated. All of it is fork work. See `journal/promotion.md`.
+//! repeated. All of it is fork work. See `journal/decisions/promotion.md`.
 
 mod closure;
 mod coordinator;

@@ -1,6 +1,6 @@
 //! Delays the return of leaderships to a peer that was silent. TCP doubles its retransmission
 //! timeout, so a client's request to that peer can stay pending for as long again as the silence.
-//! Most clients send it no other request until then: see `journal/client-failover.md`.
+//! Most clients send it no other request until then: see `journal/decisions/client-failover.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! The half of a promotion that runs on a partition's leader. See `journal/promotion.md`.
+//! The half of a promotion that runs on a partition's leader. See `journal/decisions/promotion.md`.
 
 mod commit;
 mod conflicts;

@@ -1,4 +1,4 @@
-//! Moves sealed chunks to the object store, and deletes their objects. `docs/object-store.md`
+//! Moves sealed chunks to the object store, and deletes their objects. `docs/operations/object-store.md`
 //! describes the steps.
 
 mod deletion;

@@ -1,5 +1,5 @@
 //! Compares a shard's objects in the store with those that its state refers to. That finds abandoned
-//! uploads, the objects of deleted manifests, and lost objects. See `journal/object-deletion.md`.
+//! uploads, the objects of deleted manifests, and lost objects. See `journal/decisions/object-deletion.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -1,5 +1,5 @@
 //! Blobs: large batches that are written once, to files that all shards share. The WAL record and
-//! later the segment hold only a blob's location. See `journal/write-once.md`.
+//! later the segment hold only a blob's location. See `journal/decisions/write-once.md`.
 //!
 //! A blob is synced before anything that refers to it is written, so it is never torn: one that
 //! fails its checksum is corrupt. A file is removed once no [`Blob`] and no segment refers to it.

@@ -1,6 +1,6 @@
 //! Chooses the region to evict, by how often each is read. A new region displaces an old one only if
 //! it is read far more, so a repeated scan that exceeds the cache keeps a fixed part of it.
-//! `journal/replay-cache.md` compares the alternatives.
+//! `journal/decisions/replay-cache.md` compares the alternatives.
 
 use std::collections::BTreeMap;
 

@@ -1,6 +1,6 @@
 //! A replay node's cache of chunks on disk. It wraps any [`ChunkSource`], and verifies whatever it
 //! reads, so a damaged, erased or full disk only causes another fetch. See
-//! `journal/replay-cache.md`.
+//! `journal/decisions/replay-cache.md`.
 
 mod entries;
 mod eviction;

@@ -1,7 +1,7 @@
 //! How much disk I/O each class may have in flight. All tuning values of the scheduler are here.
 //!
 //! The unit is depth: the mean number of operations in flight. A depth below 1 is one operation
-//! followed by a pause. See `journal/isolation-control.md`.
+//! followed by a pause. See `journal/decisions/isolation-control.md`.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use super::IoClass;
 /// Longer reads are split. It holds a whole block and its alignment.
 pub(crate) const MAX_READ_LENGTH: usize = 160 << 10;
 /// A shard's replicas all write its segment at once. Unpaced, they take the whole device for about
-/// 10 ms, and every sync waits. See `journal/tail-latency.md`.
+/// 10 ms, and every sync waits. See `journal/measurements/tail-latency.md`.
 pub(crate) const PACED_FLUSH_PAUSE: Duration = Duration::from_millis(6);
 /// Bounds the pause after one operation, whose measured duration includes any descheduling.
 pub(super) const MAX_PAUSE: Duration = Duration::from_millis(100);

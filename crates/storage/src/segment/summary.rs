@@ -1,6 +1,6 @@
 //! What a search needs to know to skip a block: a Bloom filter of its keys, and its time range.
 //! A flush stores it in the index if that is cheap. Otherwise it is built as fork work: for the
-//! summary file, or by the first search. See `journal/key-filters.md`.
+//! summary file, or by the first search. See `journal/decisions/key-filters.md`.
 
 use std::ops::RangeInclusive;
 

@@ -1,7 +1,7 @@
 //! Deduplication of one idempotent producer's batches in one log.
 //!
 //! Stock clients reuse, rewind and skip sequences. So a sequence only selects the stored batches to
-//! compare with, and digests decide. See `journal/content-deduplication.md`.
+//! compare with, and digests decide. See `journal/decisions/content-deduplication.md`.
 
 mod rewinds;
 mod sequence_only;

@@ -1,4 +1,4 @@
-//! Opens the data directories in `tests/formats`, one for each release. See `docs/formats.md`.
+//! Opens the data directories in `tests/formats`, one for each release. See `docs/internals/formats.md`.
 //!
 //! The simulator sets the wall clock, so no producer, group or idempotency key in them ever expires.
 
@@ -166,7 +166,9 @@ fn data_of_each_release_is_read_completely() {
     assert!(get_current_archive_path().exists(), "tests/formats has no archive of this release");
     for entry in std::fs::read_dir(ARCHIVE_DIRECTORY).unwrap() {
         let path = entry.unwrap().path();
-        println!("opening {path:?}; after a failure, see \"Changing a format\" in docs/formats.md");
+        println!(
+            "opening {path:?}; after a failure, see \"Changing a format\" in docs/internals/formats.md"
+        );
         let files = read_archive(&path).unwrap();
         run_cluster(async |scenario| {
             start_from_files(&scenario.cluster, &files).await?;

@@ -1,11 +1,0 @@
-# aiokafka's valid seek is refused seven more times
-
-**Found by** the independent test of [the fix for kafkajs](bug-kafkajs-repeats-refused-position.md), which caused it.
-
-**Symptom.** After the refusal of its old position, an aiokafka consumer sought the same offset of the new log. 9 of 16 consumers were refused again.
-
-**Cause.** aiokafka sends Fetch 11 too, so a connection whose Metadata went to another node looks like kafkajs's.
-
-**Fix.** A connection that began with ApiVersions 0, as aiokafka's do, is refused only once. All 8 consumers of the script then got one refusal. It has no cost.
-
-**Test.** `test_refusal_does_not_repeat_after_api_versions_0` in `tests/test_reused_names.py`.

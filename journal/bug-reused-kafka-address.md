@@ -1,21 +1,0 @@
-# Another cluster on a node's Kafka address acknowledged a producer's records
-
-**Found by** the review of [a second cluster on a reused address](bug-second-cluster-on-reused-address.md).
-
-**Symptom.** A running producer dialed a stopped node's address, and the cluster that now had it stored and acknowledged its record.
-
-**Cause.** Produce up to version 11 names topics by name, and no request names the cluster.
-
-**Fix.** The producer ID is the one value that such a request has from its cluster. From protocol 5 it has 14 bits of the cluster's UID, and a node closes the connection
-that sends another cluster's. An error code would make the client ask that node for metadata. The shards allocate IDs as before, and the tagged form is computed from theirs, so no stored format changed.
-
-**Tests.** `test_producer_of_another_cluster_is_disconnected`, `ids_stay_unique_and_keep_their_time_whether_or_not_the_tag_fits`.
-
-**Cost.** A producer that outlives its cluster's erasure times out until it is restarted; the node logs why. Each batch's header is parsed once more; not measured.
-
-## What remains
-
-- A request without a producer ID is byte for byte that of a client which was configured with this address, so a refusal would refuse that client too. The same holds for
-  a producer that asks the other cluster for a new ID. `tests/known_bugs/reused_kafka_address.py` shows the first case.
-- One pair of clusters in 16,384 has the same tag, and a restored copy has its original's.
-- An ID has no tag if it precedes protocol 5, is beyond a shard's first 128 in one second, or is from a shard above 2,047.

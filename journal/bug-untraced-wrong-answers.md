@@ -1,8 +1,0 @@
-# Wrong answers that were seen, but not traced
-
-None of these has a known cause or a script that repeats it on real processes. **No fix was attempted.**
-
-- Under a reused name, the [independent check](independent-check.md) once read 10 records twice.
-- A node that was being removed denied a topic.
-
-A [member's second reset](bug-member-reset-twice.md) repeats records too. Whether it explains the first was not checked.

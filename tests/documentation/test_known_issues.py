@@ -1,0 +1,25 @@
+"""The scripts in tests/known_bugs, their table and docs/known-issues.md agree."""
+
+import re
+
+from support.known_bugs import SCRIPT_DIRECTORY, list_known_bugs
+from support.markdown import ROOT
+
+SOURCES = {path.stem: path.read_text() for path in SCRIPT_DIRECTORY.glob("*.py")}
+SCRIPT_NAMES = {name for name, source in SOURCES.items() if source.startswith("#!")}
+
+
+def test_each_script_has_one_row() -> None:
+    assert sorted(bug.script_name for bug in list_known_bugs()) == sorted(SCRIPT_NAMES)
+
+
+def test_known_issues_name_exactly_the_rows() -> None:
+    page = (ROOT / "docs/known-issues.md").read_text()
+    test_cells = [line.split("|")[-2] for line in page.splitlines() if line.startswith("|")]
+    names = set(re.findall(r"`(\w+)`", "".join(test_cells)))
+    assert names == {bug.script_name for bug in list_known_bugs()}
+
+
+def test_each_harness_module_is_imported() -> None:
+    imported_names = set(re.findall(r"^from (\w+) import", "".join(SOURCES.values()), re.MULTILINE))
+    assert SOURCES.keys() - SCRIPT_NAMES - imported_names == {"test_known_bugs"}
