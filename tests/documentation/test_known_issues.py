@@ -1,4 +1,4 @@
-"""The scripts in tests/known_bugs, their table and docs/known-issues.md agree."""
+"""The scripts in tests/known_bugs, their table, the known issues and the limits agree."""
 
 import re
 
@@ -13,10 +13,12 @@ def test_each_script_has_one_row() -> None:
     assert sorted(bug.script_name for bug in list_known_bugs()) == sorted(SCRIPT_NAMES)
 
 
-def test_known_issues_name_exactly_the_rows() -> None:
+def test_known_issues_and_limits_name_exactly_the_rows() -> None:
     page = (ROOT / "docs/known-issues.md").read_text()
     test_cells = [line.split("|")[-2] for line in page.splitlines() if line.startswith("|")]
     names = set(re.findall(r"`(\w+)`", "".join(test_cells)))
+    limits_page = (ROOT / "docs/reference/limits.md").read_text()
+    names |= set(re.findall(r"^Test: `(\w+)`$", limits_page, re.MULTILINE))
     assert names == {bug.script_name for bug in list_known_bugs()}
 
 

@@ -1,0 +1,108 @@
+# Journal
+
+Each entry records one decision, measurement or bug as it was understood then: the problem, the options with their numbers, and what
+failed. Later work can replace a design, so the [manual](../docs/README.md) is the description of today's product.
+The entries on single bugs have [their own index](bugs/README.md).
+
+## Design decisions
+
+- [A memory limit that holds](decisions/memory-limit.md)
+- [Abandoned member IDs](decisions/abandoned-member-ids.md)
+- [Authentication and authorization](decisions/authentication.md)
+- [Bounding request decoding](decisions/request-decoding.md)
+- [Branches, quotas and the audit log](decisions/branches-and-quotas.md)
+- [Changing a group's members](decisions/membership-change.md)
+- [Confirming reads](decisions/read-confirmation.md)
+- [Consumer groups: scopes and failover](decisions/consumer-groups.md)
+- [Continuous forks](decisions/continuous-forks.md)
+- [Controlling fork work](decisions/isolation-control.md)
+- [Deduplication by content](decisions/content-deduplication.md)
+- [Deleting objects](decisions/object-deletion.md)
+- [Descriptor leases](decisions/descriptor-leases.md)
+- [Final answers from an old cluster map](decisions/map-confirmation.md)
+- [Finishing work in overload](decisions/overload.md)
+- [Fork descriptors](decisions/fork-descriptors.md)
+- [Fork names that others expect](decisions/fork-names.md)
+- [Format compatibility](decisions/format-compatibility.md)
+- [Forming a cluster once](decisions/cluster-formation.md)
+- [Forwarding appends from replay nodes](decisions/append-forwarding.md)
+- [Group requests through replay nodes](decisions/group-proxy.md)
+- [Handover and failover](decisions/failover.md)
+- [Hard-linked copies of a data directory](decisions/hard-links.md)
+- [How a WAL commit reaches the disk](decisions/wal-io.md)
+- [HTTP, MCP and the console](decisions/http-interfaces.md)
+- [I/O scheduler](decisions/io-scheduler.md)
+- [Idempotency keys](decisions/idempotency-keys.md)
+- [Keeping forks out of production's disk space](decisions/disk-protection.md)
+- [Key filters](decisions/key-filters.md)
+- [Late requests](decisions/late-requests.md)
+- [Layers of the server](decisions/server-layers.md)
+- [Leaders and rebuilds during failures](decisions/recovery-planning.md)
+- [Linger on a timer with 1 ms ticks](decisions/client-linger.md)
+- [Local cluster launcher](decisions/local-cluster-launcher.md)
+- [Making stock clients leave a node](decisions/client-failover.md)
+- [Metadata of uploaded history](decisions/object-metadata.md)
+- [One admission path](decisions/admission-path.md)
+- [One cut link between two nodes](decisions/cut-links.md)
+- [Placing replicas and leaders](decisions/placement.md)
+- [Positions under a reused name](decisions/reused-names.md)
+- [Promotion](decisions/promotion.md)
+- [Reading objects](decisions/object-reads.md)
+- [Reads on replay nodes](decisions/replay-reads.md)
+- [Recovery of a replica that has forgotten something](decisions/replica-recovery.md)
+- [Routing to replay nodes](decisions/replay-routing.md)
+- [Segment layout](decisions/segment-layout.md)
+- [The answer to a gap in a producer's sequence](decisions/sequence-gaps.md)
+- [The backlog of wide fork appends](decisions/fork-append-backlog.md)
+- [The chunk cache of replay nodes](decisions/replay-cache.md)
+- [The client's design](decisions/client-design.md)
+- [The consumer group protocol (KIP-848)](decisions/consumer-protocol.md)
+- [The group state of agents](decisions/group-state-quota.md)
+- [The limits on a segment copy](decisions/catch-up.md)
+- [The Python package and the timings of the clients](decisions/python-package.md)
+- [The Raft host](decisions/raft-host.md)
+- [Thread model](decisions/thread-model.md)
+- [Time](decisions/cluster-time.md)
+- [Times in fork configs](decisions/postdated-records.md)
+- [Uploading history](decisions/object-store.md)
+- [Validating record batches](decisions/batch-validation.md)
+- [WAL format and write path](decisions/wal-format.md)
+- [What each isolation mechanism gains](decisions/isolation-mechanisms.md)
+- [When a fork may expire](decisions/fork-leases.md)
+- [Whether catch-up needs a congestion controller](decisions/catch-up-limits.md)
+- [Which replica serves forks](decisions/fork-serving.md)
+- [Who owns a prefix](decisions/prefix-ownership.md)
+- [Writing large batches once](decisions/write-once.md)
+
+## Measurements
+
+- [Benchmark method](measurements/benchmark-method.md)
+- [Measuring replay nodes on separate machines](measurements/replay-measurements.md)
+- [Metadata at full scale](measurements/metadata-scale.md)
+- [Release 0.3.0 against its rooflines](measurements/release-0.3-rooflines.md)
+- [Retention at scale](measurements/retention-at-scale.md)
+- [Round trips in the creation of a fork](measurements/fork-creation-latency.md)
+- [Sources of WAL sync latency](measurements/wal-tail-latency.md)
+- [Tail latency of production](measurements/tail-latency.md)
+- [The baseline](measurements/baseline.md)
+- [The cost of a large cluster](measurements/cluster-scale.md)
+- [The CPU cost of the correctness fixes](measurements/correctness-cost.md)
+- [The rate of fork creations](measurements/fork-creation-rate.md)
+
+## Testing and reviews
+
+- [An independent fault test with stock clients](testing/independent-check.md)
+- [Bugs found by reading](testing/code-reviews.md)
+- [Design review](testing/design-review.md)
+- [Faults on separate machines](testing/fault-campaign.md)
+- [Fuzzing](testing/fuzzing.md)
+- [Generating late requests, reused names and reused sequences](testing/reuse-generators.md)
+- [Known faults of Kafka-compatible brokers, and their tests](testing/kafka-client-pitfalls.md)
+- [librdkafka's integration tests](testing/librdkafka-suite.md)
+- [Paths that disagreed](testing/path-agreement.md)
+- [Planted bugs: can the checks fail?](testing/planted-bugs.md)
+- [Simulator: our own runtime, disk and network instead of turmoil](testing/simulator.md)
+- [Testing stock producers under faults](testing/client-fault-matrix.md)
+- [The handlers against Kafka's protocol](testing/protocol-review.md)
+- [The history checker](testing/history-checker.md)
+- [What the code assumes of raft-rs and of Linux](testing/durability-review.md)
