@@ -24,6 +24,7 @@ from pathlib import Path
 from fault_matrix.clients import SOURCE_DIRECTORY, find_clients
 from support.clients import ConfluentClient
 from support.cluster import Cluster
+from support.java import build_java_command
 from support.waiting import wait_until
 
 PARTITION_COUNT = 48
@@ -57,12 +58,11 @@ class Driver:
 def list_consumer_commands(servers: str, topic: str, settings: list[str]) -> dict[str, list[str]]:
     """Each command has a new group."""
     script = [sys.executable, str(SOURCE_DIRECTORY / "python/group_consumer.py")]
-    java = ["java", "-Xmx128m", "-cp", os.environ.get("KAFKA_CLASSPATH", "")]
     commands = {
         "librdkafka": [*script, "confluent-kafka", *settings],
         "kafka-python": [*script, "kafka-python", *settings],
         "aiokafka": [*script, "aiokafka", *settings],
-        "java": [*java, str(SOURCE_DIRECTORY / "java/GroupConsumer.java"), *settings],
+        "java": [*build_java_command("GroupConsumer"), *settings],
         "kafkajs": ["node", str(SOURCE_DIRECTORY / "kafkajs/group_consumer.mjs")],
     }
     for name, variable in ("sarama", "SARAMA_CONSUMER"), ("franz-go", "FRANZ_GO_CONSUMER"):

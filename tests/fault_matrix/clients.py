@@ -6,6 +6,8 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+from support.java import build_java_command
+
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "clients"
 DEBIAN_GOPATH = Path("/usr/share/gocode")
 
@@ -54,6 +56,12 @@ def find_clients(build_directory: Path) -> dict[str, Client]:
             ['{"delivery_timeout_ms": 2000, "request_timeout_ms": 1000}'],
             ['{"max_request_size": 4000000}'],
         ),
+        "java": Client(
+            build_java_command("ProducerDriver"),
+            ["compression.type=gzip"],
+            ["delivery.timeout.ms=2000", "request.timeout.ms=1000"],
+            ["max.request.size=4000000"],
+        ),
         "aiokafka": Client(
             get_python_command("aiokafka"),
             ['{"compression_type": "gzip"}'],
@@ -68,13 +76,6 @@ def find_clients(build_directory: Path) -> dict[str, Client]:
         mixed_command = [*command, "--mix-partitions"]
         clients["kafkajs-mixed"] = Client(mixed_command, *arguments, can_resequence=True)
         clients["kafkajs-safe"] = Client([*command, "--concurrent-sends=1"], *arguments)
-    if class_path := os.environ.get("KAFKA_CLASSPATH"):
-        clients["java"] = Client(
-            ["java", "-cp", class_path, str(SOURCE_DIRECTORY / "java/ProducerDriver.java")],
-            ["compression.type=gzip"],
-            ["delivery.timeout.ms=2000", "request.timeout.ms=1000"],
-            ["max.request.size=4000000"],
-        )
 
     go_arguments = ["-gzip"], ["-timeout=2s"], ["-max-bytes=4000000"]
     if (DEBIAN_GOPATH / "src/github.com/Shopify/sarama").exists():

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from support.clients import ConfluentClient, make_records, make_values
+from support.java import build_java_command
 from support.raw import ErrorCode, RawClient
 
 CLIENTS = Path(__file__).parents[1] / "clients"
@@ -20,6 +21,8 @@ COMMANDS = {
     "confluent-kafka with KIP-848": [*CONFLUENT_KAFKA, "consumer"],
     "kafka-python": [sys.executable, "python/kafka_python_lifecycle.py"],
     "aiokafka": [sys.executable, "python/aiokafka_lifecycle.py"],
+    "java": [*build_java_command("ForkLifecycle"), "classic"],
+    "java with KIP-848": [*build_java_command("ForkLifecycle"), "consumer"],
     "kafkajs": ["node", "kafkajs/fork_lifecycle.mjs"],
     "rdkafka": ["cargo", "run", "--quiet", "--locked", "--manifest-path", "rdkafka/Cargo.toml"],
 }
