@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use forklog_core::catalog::{Branch, User};
-use serde::{Deserialize, Serialize};
+use forklog_encoding::wire_format;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone)]
 pub enum Identity {
     /// The name is a `client.id`, which proves nothing. So it has every grant and reaches every fork.
-    Unauthenticated,
-    User(Arc<User>),
-    Branch(Arc<Branch>),
+    Unauthenticated = 0,
+    User(Arc<User>) = 1,
+    Branch(Arc<Branch>) = 2,
 }

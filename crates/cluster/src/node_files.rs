@@ -59,7 +59,8 @@ pub async fn check_directory_owner(
     }
     // An entry of a new version can reach the WAL before the map that announces the version.
     let file_version = match config.get_max_protocol_version() {
-        RELEASE_0_3_VERSION.. => 3,
+        version if version >= forklog_core::Feature::TaggedFields.get_version() => 4,
+        RELEASE_0_3_VERSION => 3,
         RELEASE_0_2_VERSION => 2,
         _ => 1,
     };

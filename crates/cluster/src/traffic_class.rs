@@ -4,12 +4,11 @@ use forklog_env::Pool;
 use forklog_replication::{Channel, Priority};
 
 /// Whose work a request is. It decides the threads, queues, caches and connections that it uses.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
-)]
+#[forklog_encoding::wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TrafficClass {
-    Production,
-    Fork,
+    Production = 0,
+    Fork = 1,
 }
 
 impl TrafficClass {

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use forklog_core::Feature;
 use forklog_core::catalog::{CatalogCommand, ClusterMap};
 use forklog_kafka::protocol::ResponseError;
 use futures::future::join_all;
@@ -26,6 +27,16 @@ impl Cluster {
         }
         let message = "the cluster has not formed yet, or this node has not joined it; retry";
         Box::pin(wait_for_map(self, 1)).await.map_err(|_| RequestError::not_leader(message))
+    }
+
+    /// Whether every member can decode and apply what `feature` adds. Once true, it stays true.
+    pub fn supports(&self, feature: Feature) -> bool {
+        self.map.load().supports(feature)
+    }
+
+    /// Refuses a client's `operation` until the cluster supports `feature`.
+    pub fn require_feature(&self, feature: Feature, operation: &str) -> Result<()> {
+        self.require_protocol_version(feature.get_version(), operation)
     }
 
     pub fn require_protocol_version(&self, required_version: u32, operation: &str) -> Result<()> {

@@ -11,10 +11,9 @@ use forklog_cluster::protocol::{
 use forklog_cluster::{Cluster, Result, TrafficClass, publish_map, raise_protocol_version};
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
 use forklog_core::membership::{
-    LINEAGE_VERSION, NodeEntry, NodeState, Topology, TopologyCommand, assign_replicas,
-    get_controller_size,
+    NodeEntry, NodeState, Topology, TopologyCommand, assign_replicas, get_controller_size,
 };
-use forklog_core::{NodeId, ShardId, TopicId};
+use forklog_core::{Feature, NodeId, ShardId, TopicId};
 use tokio::time::{Instant, sleep};
 
 use crate::replica::CatalogReplica;
@@ -41,9 +40,7 @@ pub(crate) async fn maintain_catalog(replica: Arc<CatalogReplica>) {
             let _ = bootstrap_cluster(&replica).await;
         }
         let boot_id = replica.cluster.get_process_identity().boot_id;
-        if map.protocol_version >= LINEAGE_VERSION
-            && map.lineage.get_last_boot_id() != Some(boot_id)
-        {
+        if map.supports(Feature::MapLineage) && map.lineage.get_last_boot_id() != Some(boot_id) {
             let command = CatalogCommand::Topology(TopologyCommand::RecordLeader { boot_id });
             let _ = replica.commit(&command).await;
         }

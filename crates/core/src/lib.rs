@@ -3,6 +3,7 @@
 
 pub mod catalog;
 mod changes;
+mod feature;
 pub mod fork;
 pub mod membership;
 mod placement;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 pub use changes::{Change, LazyChanges};
+pub use feature::Feature;
 pub use placement::Placement;
 
 pub type NodeId = u32;
@@ -29,7 +31,7 @@ pub struct LogId {
 
 /// Serializes a command, a checkpoint value or a message between nodes.
 pub fn encode(value: &impl Serialize) -> bytes::Bytes {
-    postcard::to_stdvec(value).expect("the value is serializable").into()
+    forklog_encoding::encode(value).into()
 }
 
 pub fn compute_digest<const LENGTH: usize>(value: &impl Serialize) -> [u8; LENGTH] {
@@ -37,5 +39,5 @@ pub fn compute_digest<const LENGTH: usize>(value: &impl Serialize) -> [u8; LENGT
 }
 
 pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> std::io::Result<T> {
-    postcard::from_bytes(bytes).map_err(std::io::Error::other)
+    forklog_encoding::decode(bytes).map_err(std::io::Error::other)
 }

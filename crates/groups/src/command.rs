@@ -1,18 +1,18 @@
 //! The replicated commands and the records that they carry.
 //!
-//! These types are stored in the WAL and in checkpoints with postcard, which encodes by position:
-//! append new variants, and never reorder variants or change fields.
+//! These types are stored in the WAL and in checkpoints, so a new field needs a tag.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use forklog_encoding::wire_format;
 
 use crate::ConsumerRecord;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GroupKey {
     /// Empty for production, else the agent principal.
     pub namespace: String,
@@ -35,18 +35,20 @@ impl GroupKey {
 }
 
 /// A set of members of one group that rebalance together, independently of its other members.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Scope {
     /// Consumers of production topics, and members of other protocol types than `consumer`.
-    Primary,
+    Primary = 0,
     /// Consumers of forks. The value is the lowest fork ID that the first member subscribed to,
     /// with other high bits if that scope had members.
-    Fork(u64),
+    Fork(u64) = 1,
     /// Consumers whose subscriptions name nothing that exists.
-    Unresolved,
+    Unresolved = 2,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PartitionId {
     pub topic_id: u64,
     pub index: u32,
@@ -58,7 +60,8 @@ impl PartitionId {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CommittedOffset {
     pub offset: i64,
     pub leader_epoch: i32,
@@ -66,13 +69,15 @@ pub struct CommittedOffset {
 }
 
 /// An assignment strategy that a member supports, with the member's input to it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Protocol {
     pub name: String,
     pub metadata: Bytes,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MemberRecord {
     pub member_id: String,
     /// Set for a static member.
@@ -91,7 +96,8 @@ pub struct MemberRecord {
 }
 
 /// The result of a completed rebalance under the classic protocol.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Membership {
     pub generation: i32,
     pub protocol_type: String,
@@ -106,46 +112,47 @@ pub type ConsumerChanges = Vec<(String, Option<Arc<ConsumerRecord>>)>;
 /// By member ID, the milliseconds of its session that a member has used without sending a heartbeat.
 pub type Silences = BTreeMap<String, u32>;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupCommand {
     CommitOffsets {
         key: GroupKey,
         offsets: Vec<(PartitionId, CommittedOffset)>,
-    },
+    } = 0,
     DeleteOffsets {
         key: GroupKey,
         partitions: Vec<PartitionId>,
-    },
+    } = 1,
     /// Replaces the membership of `scope`. `None` records that its last member has left.
     StoreMembership {
         key: GroupKey,
         scope: Scope,
         membership: Option<Arc<Membership>>,
-    },
+    } = 2,
     DeleteGroup {
         key: GroupKey,
-    },
+    } = 3,
     /// Deletes a bounded number of groups that have had no member and no commit for 7 days.
-    ExpireGroups,
+    ExpireGroups = 4,
     /// Changes members of `scope` that use the consumer protocol.
     StoreConsumers {
         key: GroupKey,
         scope: Scope,
         changes: ConsumerChanges,
-    },
+    } = 5,
     /// Like [`Self::CommitOffsets`], and the group does not expire for `retention_ms`. Since protocol 5.
     CommitRetainedOffsets {
         key: GroupKey,
         offsets: Vec<(PartitionId, CommittedOffset)>,
         retention_ms: i64,
-    },
+    } = 6,
     /// Like [`Self::StoreConsumers`], which clears the scope's `silences`. Since protocol 5.
     StoreConsumersWithSilences {
         key: GroupKey,
         scope: Scope,
         changes: ConsumerChanges,
         silences: Silences,
-    },
+    } = 7,
 }
 
 impl GroupCommand {

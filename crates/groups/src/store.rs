@@ -98,29 +98,33 @@ impl GroupStore {
     }
 
     /// Loads one checkpoint entry. Entries may arrive in any order.
-    pub fn restore_entry(&mut self, key: &[u8], value: Bytes) -> Result<(), postcard::Error> {
-        let (key, entry_id): (GroupKey, EntryId) = postcard::from_bytes(key)?;
+    pub fn restore_entry(
+        &mut self,
+        key: &[u8],
+        value: Bytes,
+    ) -> Result<(), forklog_encoding::DecodeError> {
+        let (key, entry_id): (GroupKey, EntryId) = forklog_encoding::decode(key)?;
         match entry_id {
             EntryId::Header => {
-                let header = postcard::from_bytes(&value)?;
+                let header = forklog_encoding::decode(&value)?;
                 self.update_group(&key, |group| group.header = header);
             }
             EntryId::Membership(scope) => {
-                let membership = postcard::from_bytes(&value)?;
+                let membership = forklog_encoding::decode(&value)?;
                 self.update_group(&key, |group| group.memberships.insert(scope, membership));
             }
             EntryId::Offset(partition) => {
-                let offset = postcard::from_bytes(&value)?;
+                let offset = forklog_encoding::decode(&value)?;
                 self.update_offsets(&key, partition.topic_id, |table| {
                     table.insert_offset(partition, offset)
                 });
             }
             EntryId::Consumer(id) => {
-                let record = postcard::from_bytes(&value)?;
+                let record = forklog_encoding::decode(&value)?;
                 self.update_group(&key, |group| group.consumers.insert(id, record));
             }
             EntryId::Silences(scope) => {
-                let silences = postcard::from_bytes(&value)?;
+                let silences = forklog_encoding::decode(&value)?;
                 self.update_group(&key, |group| group.silences.insert(scope, silences));
             }
         }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use forklog_encoding::wire_format;
+use serde::Serialize;
 
 use crate::offset_table::OffsetTable;
 use crate::{ConsumerRecord, GroupKey, Membership, PartitionId, Scope, Silences};
@@ -13,16 +14,18 @@ use crate::{ConsumerRecord, GroupKey, Membership, PartitionId, Scope, Silences};
 type ConsumerId = (Scope, String);
 
 /// Identifies a checkpoint entry within its group.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum EntryId {
-    Header,
-    Membership(Scope),
-    Offset(PartitionId),
-    Consumer(ConsumerId),
-    Silences(Scope),
+    Header = 0,
+    Membership(Scope) = 1,
+    Offset(PartitionId) = 2,
+    Consumer(ConsumerId) = 3,
+    Silences(Scope) = 4,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Header {
     /// That of the latest membership. Empty if the group has only ever committed offsets.
     pub protocol_type: String,
@@ -108,5 +111,5 @@ fn iter_different_keys<K: Clone + Ord, V: Eq>(
 }
 
 fn encode_value(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("group records contain only sized sequences").into()
+    forklog_encoding::encode(value).into()
 }

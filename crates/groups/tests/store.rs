@@ -84,8 +84,8 @@ proptest! {
         let mut store = GroupStore::default();
         let mut checkpoint = BTreeMap::new();
         for (command, day, dropped_topic_id, is_checkpointed) in steps {
-            let encoded_command = postcard::to_stdvec(&command).unwrap();
-            store.apply(postcard::from_bytes(&encoded_command).unwrap(), day * DAY_MS);
+            let encoded_command = forklog_encoding::encode(&command);
+            store.apply(forklog_encoding::decode(&encoded_command).unwrap(), day * DAY_MS);
             store.remove_topics(&[dropped_topic_id]);
             if is_checkpointed {
                 update_checkpoint(&mut checkpoint, &mut store);

@@ -1,5 +1,6 @@
 //! The status of a cluster.
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -45,17 +46,16 @@ pub struct ObjectStoreStatus {
 }
 
 /// Ordered from best to worst.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
-)]
+#[wire_format(json)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     #[default]
-    Healthy,
+    Healthy = 0,
     /// All production traffic is served, but redundancy or forks are affected.
-    Degraded,
+    Degraded = 1,
     /// Some production traffic is refused.
-    Unavailable,
+    Unavailable = 2,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,17 +1,19 @@
 //! Descriptions of forks.
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// The value of the config `fork.mode`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[wire_format(json)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ForkMode {
     /// The fork sees nothing that its parent receives later.
     #[default]
-    Severed,
+    Severed = 0,
     /// The fork keeps receiving its parent's records, interleaved with its own.
-    Continuous,
+    Continuous = 1,
 }
 
 impl std::fmt::Display for ForkMode {

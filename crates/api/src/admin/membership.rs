@@ -2,20 +2,22 @@
 
 use std::fmt::{self, Display};
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[wire_format(json)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     #[default]
-    Active,
+    Active = 0,
     /// Its replicas move to other nodes, and it gets no new ones.
-    Draining,
+    Draining = 1,
     /// It is draining, and is removed once it holds no replica.
-    Removing,
+    Removing = 2,
     /// Final. Its ID is never reused.
-    Removed,
+    Removed = 3,
 }
 
 impl Display for NodeState {

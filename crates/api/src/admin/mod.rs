@@ -18,6 +18,7 @@ mod topics;
 mod traffic;
 mod users;
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 pub use self::audit::*;
@@ -252,29 +253,30 @@ impl AdminError {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[wire_format(json)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AdminErrorKind {
-    NotFound,
-    InvalidArgument,
+    NotFound = 0,
+    InvalidArgument = 1,
     /// The cluster cannot answer now. A retry can succeed.
-    Unavailable,
+    Unavailable = 2,
     /// A limit or a policy forbids the request.
-    Refused,
+    Refused = 3,
     /// The credential is missing, wrong or revoked.
-    Unauthenticated,
+    Unauthenticated = 4,
     /// The principal lacks a permission.
-    Forbidden,
-    AlreadyExists,
+    Forbidden = 5,
+    AlreadyExists = 6,
     /// The state differs from what the request expects.
-    Conflict,
+    Conflict = 7,
     /// The key was used for another request.
-    IdempotencyKeyReused,
+    IdempotencyKeyReused = 8,
     /// The offset is outside the partition's readable range.
-    OutOfRange,
-    TooLarge,
+    OutOfRange = 9,
+    TooLarge = 10,
     /// Load delays the request. A retry can succeed.
-    Throttled,
+    Throttled = 11,
 }
 
 impl AdminErrorKind {

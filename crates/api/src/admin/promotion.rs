@@ -1,5 +1,6 @@
 //! The request to append a fork's own records to its parent, and its report.
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -14,17 +15,18 @@ pub const MAX_LISTED_CONFLICTS: usize = 1000;
 pub const MAX_LISTED_KEY_BYTES: usize = 256;
 
 /// What the parent must not have received, in each partition that has records to promote.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[wire_format(json)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ConflictCheck {
     /// A record with a key that the fork wrote, unless the fork had that record when it last wrote
     /// the key. The parent's other partitions are searched from their fork points.
     #[default]
-    Keys,
+    Keys = 0,
     /// Any record that the fork did not have when it wrote the first of these records.
-    Unchanged,
+    Unchanged = 1,
     /// Nothing is checked.
-    None,
+    None = 2,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -46,22 +48,23 @@ pub struct PromotionRequest {
     pub expected_fork_id: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[wire_format(json)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PromotionStatus {
     /// Every record that the fork had when the request began is in the parent.
-    Promoted,
+    Promoted = 0,
     /// The dry run found no conflict and no exceeded limit.
-    Ready,
+    Ready = 1,
     /// A conflict or a limit stops the promotion, and none of its records entered the parent.
-    Refused,
+    Refused = 2,
     /// Time ran out, or a leader was unavailable. The same request resumes the promotion.
     #[default]
-    Incomplete,
+    Incomplete = 3,
     /// Some of the promotion's records entered the parent. A conflict or a limit stops the others.
-    Partial,
+    Partial = 4,
     /// All records entered the parent. A check, such as that of another partition, failed meanwhile.
-    PromotedWithConflict,
+    PromotedWithConflict = 5,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -82,19 +85,20 @@ pub struct PromotionReport {
     pub partitions: Vec<PartitionPromotion>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[wire_format(json)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PartitionState {
-    Promoted,
+    Promoted = 0,
     /// It passed the check. This request did not append its pending records.
-    Ready,
+    Ready = 1,
     /// Its check has not finished. This request did not append its pending records.
     #[default]
-    Unchecked,
+    Unchecked = 2,
     /// `reason` says why. This request did not append its pending records.
-    Refused,
+    Refused = 3,
     /// Its leader did not answer: all or none of its pending records are in the parent.
-    Unknown,
+    Unknown = 4,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,5 +1,6 @@
 //! Requests that read, search, append and compare records.
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -90,13 +91,14 @@ pub struct RecordPage {
 }
 
 /// How a producer maps keys to partitions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[wire_format(json)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Partitioner {
     /// The default of the Java client, kafka-python, aiokafka, kafkajs and forklog.
-    Murmur2,
+    Murmur2 = 0,
     /// The default of librdkafka, and so of confluent-kafka.
-    Crc32,
+    Crc32 = 1,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

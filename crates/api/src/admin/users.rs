@@ -2,18 +2,20 @@
 
 use std::fmt;
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[wire_format(json)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// May do anything.
-    Admin,
+    Admin = 0,
     /// A production application, limited by its grants.
-    Service,
+    Service = 1,
     /// Reads and forks what its grants allow, and never changes production.
-    Agent,
+    Agent = 2,
 }
 
 impl fmt::Display for Role {

@@ -16,7 +16,7 @@ use crate::address::check_connectable;
 
 pub const NODE_ID_RANGE: RangeInclusive<u32> = 1..=65_535;
 /// The versions of the peer protocol that this build speaks. `docs/operations/operations.md` lists them.
-pub const PROTOCOL_VERSION_RANGE: RangeInclusive<u32> = 2..=5;
+pub const PROTOCOL_VERSION_RANGE: RangeInclusive<u32> = 2..=6;
 /// The version of the peer protocol that introduced replay nodes.
 pub const REPLAY_PROTOCOL_VERSION: u32 = 4;
 

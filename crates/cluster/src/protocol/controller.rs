@@ -25,110 +25,110 @@ use crate::error::Result;
 
 define_requests! {
     pub enum ControllerRequest {
-        Commit { command: CatalogCommand, is_fork_work: bool } -> Committed;
+        Commit { command: CatalogCommand, is_fork_work: bool } -> Committed = 0;
         /// A key with `true` counts as a use of the fork. Only below protocol version 4.
-        Resolve { validated_index: u64, keys: Vec<(TopicKey, bool)> } -> Resolution;
-        GetPinTableIndex -> u64;
-        GetPins { shard_id: ShardId, topic_logs: Vec<LogId>, owner_ids: Vec<TopicId> } -> Pins;
+        Resolve { validated_index: u64, keys: Vec<(TopicKey, bool)> } -> Resolution = 1;
+        GetPinTableIndex -> u64 = 2;
+        GetPins { shard_id: ShardId, topic_logs: Vec<LogId>, owner_ids: Vec<TopicId> } -> Pins = 3;
         ListForks {
             scope: ForkScope,
             root_topic: Option<String>,
             after_name: String,
             limit: u32,
-        } -> ForkPage;
+        } -> ForkPage = 4;
         /// Lists a branch's forks, or else those of `owner` outside branches, shared ones included.
-        ListForksOf { owner: String, scope: ForkScope } -> Vec<TopicId>;
-        Query(CatalogQuery);
-        GetForkSummary { fork_id: TopicId } -> ForkSummary;
-        CountForks -> u64;
+        ListForksOf { owner: String, scope: ForkScope } -> Vec<TopicId> = 5;
+        Query(CatalogQuery) = 6;
+        GetForkSummary { fork_id: TopicId } -> ForkSummary = 7;
+        CountForks -> u64 = 8;
         /// Measures `fork_id`, or the `limit` largest forks.
-        MeasureForks { scope: ForkScope, fork_id: Option<TopicId>, limit: u32 } -> Vec<ForkUsage>;
+        MeasureForks { scope: ForkScope, fork_id: Option<TopicId>, limit: u32 } -> Vec<ForkUsage> = 9;
         /// Any replica answers it.
-        GetCatalogSnapshot -> Bytes;
+        GetCatalogSnapshot -> Bytes = 10;
         /// Also sends `catalog_index` and `has_proposed_starts`. Since protocol version 4.
-        CommitGuarded { command: CatalogCommand, is_fork_work: bool } -> (u64, bool, Committed);
+        CommitGuarded { command: CatalogCommand, is_fork_work: bool } -> (u64, bool, Committed) = 11;
         /// Since protocol version 4.
-        LookUpDescriptors { holder: LeaseHolder, queries: Vec<DescriptorQuery> } -> DescriptorAnswers;
+        LookUpDescriptors { holder: LeaseHolder, queries: Vec<DescriptorQuery> } -> DescriptorAnswers = 12;
         /// Renews descriptor leases, and the leases of the forks in `report`. Also reads the lease
         /// clock. Since protocol version 4.
         RenewLeases {
             holder: LeaseHolder,
             queries: Vec<DescriptorQuery>,
             report: UseReport,
-        } -> (DescriptorAnswers, u64);
+        } -> (DescriptorAnswers, u64) = 13;
         /// Also lists the topics that have forks. Since protocol version 4.
-        ReportDisk { node_id: NodeId, forecast: DiskForecast } -> Vec<TopicId>;
+        ReportDisk { node_id: NodeId, forecast: DiskForecast } -> Vec<TopicId> = 14;
         /// Since protocol version 4.
         GetPinsAndStops {
             shard_id: ShardId,
             topic_logs: Vec<LogId>,
             owner_ids: Vec<TopicId>,
-        } -> (Pins, Vec<StoppedPin>);
+        } -> (Pins, Vec<StoppedPin>) = 15;
         /// Since protocol version 4.
-        FindStoppedForks { fork_ids: Vec<TopicId> } -> Vec<TopicId>;
+        FindStoppedForks { fork_ids: Vec<TopicId> } -> Vec<TopicId> = 16;
         /// Since protocol version 4.
-        ReplayNodes(super::ReplayNodeRequest);
+        ReplayNodes(super::ReplayNodeRequest) = 17;
         /// Also lists each node that has a backlog. Since protocol version 4.
         ExchangeBacklogs {
             node_id: NodeId,
             backlog: ReplayBacklog,
-        } -> BTreeMap<NodeId, ReplayBacklog>;
+        } -> BTreeMap<NodeId, ReplayBacklog> = 18;
         /// Since protocol version 5.
         GetExactPins {
             shard_id: ShardId,
             topic_logs: Vec<LogId>,
             owner_ids: Vec<TopicId>,
-        } -> (Pins, Vec<StoppedPin>, Vec<MergedPin>);
+        } -> (Pins, Vec<StoppedPin>, Vec<MergedPin>) = 19;
         /// Any intact replica that has `min_map_version` answers it, with its catalog index. Since
         /// protocol version 5.
-        ResolveUnconfirmed { min_map_version: u64, keys: Vec<TopicKey> } -> (u64, Vec<Lookup>);
+        ResolveUnconfirmed { min_map_version: u64, keys: Vec<TopicKey> } -> (u64, Vec<Lookup>) = 20;
         /// The node is about to exit, and has reported all its uses of forks. Since protocol version 5.
-        ConfirmCleanStop { node_id: NodeId } -> ();
+        ConfirmCleanStop { node_id: NodeId } -> () = 21;
     }
 }
 
 define_requests! {
     /// The requests that one confirmed read of the catalog answers.
     pub enum CatalogQuery {
-        FindBranch { name: String } -> Option<Arc<Branch>>;
-        FindDroppedBranches { branch_ids: Vec<TopicId> } -> Vec<TopicId>;
-        DescribeBranch { scope: ForkScope, name: String } -> Option<BranchSummary>;
-        ListBranches { scope: ForkScope, after_name: String, limit: u32 } -> BranchPage;
+        FindBranch { name: String } -> Option<Arc<Branch>> = 0;
+        FindDroppedBranches { branch_ids: Vec<TopicId> } -> Vec<TopicId> = 1;
+        DescribeBranch { scope: ForkScope, name: String } -> Option<BranchSummary> = 2;
+        ListBranches { scope: ForkScope, after_name: String, limit: u32 } -> BranchPage = 3;
         /// Reads one group or all, for the branch's forks. The offsets are not capped.
-        GetCopiedOffsets { branch_id: TopicId, group_id: Option<String> } -> GroupOffsets;
-        GetMapVersion -> u64;
-        GetUserVersion { name: String } -> Option<u64>;
-        GetQuotaUsage { owner: String } -> QuotaUsage;
-        ListAuditEvents { after_sequence: u64, limit: u32 } -> Vec<AuditEvent>;
+        GetCopiedOffsets { branch_id: TopicId, group_id: Option<String> } -> GroupOffsets = 4;
+        GetMapVersion -> u64 = 5;
+        GetUserVersion { name: String } -> Option<u64> = 6;
+        GetQuotaUsage { owner: String } -> QuotaUsage = 7;
+        ListAuditEvents { after_sequence: u64, limit: u32 } -> Vec<AuditEvent> = 8;
         /// Also reads the catalog index. Since protocol version 4.
         CheckNameNotReused {
             origin: RequestOrigin,
             name: String,
-        } -> (Result<(), CatalogError>, u64);
+        } -> (Result<(), CatalogError>, u64) = 9;
         /// One page of the partitions that the survivor of a forced recovery checks, and the ID of
         /// the page's last fork. Since protocol version 5.
         ListInexactSources {
             shard_id: ShardId,
             after_id: TopicId,
-        } -> (Vec<LogSource>, Option<TopicId>);
+        } -> (Vec<LogSource>, Option<TopicId>) = 10;
         /// This and the next exist since protocol version 5.
-        GetStartedPromotion { fork_id: TopicId } -> Option<StartedPromotion>;
+        GetStartedPromotion { fork_id: TopicId } -> Option<StartedPromotion> = 11;
         /// Those of the live and the dropped forks named `fork_name`.
-        ListStartedPromotions { fork_name: String } -> Vec<StartedPromotion>;
+        ListStartedPromotions { fork_name: String } -> Vec<StartedPromotion> = 12;
         /// Whether the live or dropped log `log_id` is known to have another name than `name`. Since
         /// protocol version 5.
-        HasOtherName { log_id: TopicId, name: String } -> bool;
+        HasOtherName { log_id: TopicId, name: String } -> bool = 13;
         /// See `Catalog::list_revoked_promotions`. Since protocol version 5.
         ListRevokedPromotions {
             sender_name: String,
             after_index: u64,
-        } -> Vec<(u64, StartedPromotion)>;
+        } -> Vec<(u64, StartedPromotion)> = 14;
         /// The committed start of each partition. Since protocol version 5.
-        GetStartOffsets { topic_id: TopicId } -> Vec<i64>;
+        GetStartOffsets { topic_id: TopicId } -> Vec<i64> = 15;
         /// Whether one of the forks is stopped, but not yet in all shards. Since protocol version 5.
-        HasUnfinishedStop { fork_ids: Vec<TopicId> } -> bool;
+        HasUnfinishedStop { fork_ids: Vec<TopicId> } -> bool = 16;
         /// See `Catalog::check_admin_login`. Also reads the catalog index. Since protocol version 5.
-        CheckAdminLogin { origin: Option<RequestOrigin> } -> ((u64, bool), u64);
+        CheckAdminLogin { origin: Option<RequestOrigin> } -> ((u64, bool), u64) = 17;
     }
 }
 

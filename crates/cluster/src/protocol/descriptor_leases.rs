@@ -6,6 +6,7 @@ use std::time::Duration;
 use forklog_core::catalog::{ForkScope, Topic};
 use forklog_core::fork::ForkDescriptor;
 use forklog_core::{NodeId, TopicId};
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::resolution::{QuotaViolations, TopicKey};
@@ -32,19 +33,19 @@ pub struct DescriptorQuery {
     pub requests_lease: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[wire_format]
 pub enum DescriptorAnswer {
-    Topic(Arc<Topic>),
+    Topic(Arc<Topic>) = 0,
     Fork {
         /// `None` if the query's `cached_version` is current.
         descriptor: Option<Arc<ForkDescriptor>>,
         catalog_index: u64,
         /// The duration of the descriptor lease, or 0 for none.
         lease_ms: u32,
-    },
+    } = 1,
     Missing {
         has_expired: bool,
-    },
+    } = 2,
 }
 
 #[derive(Serialize, Deserialize)]

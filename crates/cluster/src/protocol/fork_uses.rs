@@ -2,19 +2,21 @@
 
 use forklog_core::catalog::ForkScope;
 use forklog_core::{NodeId, TopicId};
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::resolution::TopicKey;
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum UsedForks {
-    One(TopicKey),
+    One(TopicKey) = 0,
     /// Those of the principal with this name, or of its branch.
-    OwnedBy(String),
+    OwnedBy(String) = 1,
     /// The parent of this fork, which a promotion appends to. Since protocol version 5.
-    ParentOf(TopicKey),
+    ParentOf(TopicKey) = 2,
     /// It replaces uses that exceed the size of a report. Since protocol version 5.
-    All,
+    All = 3,
 }
 
 /// It renews only the forks within `scope`.

@@ -24,27 +24,27 @@ define_requests! {
             /// Of the node's cluster map. Both are 0 without one.
             cluster_uid: u64,
             map_version: u64,
-        } -> Option<Arc<ClusterMap>>;
-        GetLoad -> LoadReport;
-        GetReplicaSummaries -> Vec<(Group, ReplicaSummary)>;
+        } -> Option<Arc<ClusterMap>> = 0;
+        GetLoad -> LoadReport = 1;
+        GetReplicaSummaries -> Vec<(Group, ReplicaSummary)> = 2;
         /// Reads the state from which a forced recovery continues.
-        GetForcedEndOffsets { shard_id: ShardId } -> Vec<(LogId, i64)>;
-        ForceSoleVoter { group: Group, version: u64, term: u64 } -> ();
-        GetFormationState -> FormationState;
-        StartFormation { boot_id: u64 } -> ();
+        GetForcedEndOffsets { shard_id: ShardId } -> Vec<(LogId, i64)> = 3;
+        ForceSoleVoter { group: Group, version: u64, term: u64 } -> () = 4;
+        GetFormationState -> FormationState = 5;
+        StartFormation { boot_id: u64 } -> () = 6;
         /// Since protocol version 4.
-        ListDivergedGroups -> Vec<Group>;
+        ListDivergedGroups -> Vec<Group> = 7;
         /// Tells the sender's new address without the controller, and returns the receiver's addresses
         /// of the storage nodes. Only a guest sends it, to a process that has sent its identity.
-        AnnounceAddress { peer_address: String } -> Vec<String>;
+        AnnounceAddress { peer_address: String } -> Vec<String> = 8;
         /// Since protocol version 5.
-        GetReplicaHealth -> ReplicaHealth;
+        GetReplicaHealth -> ReplicaHealth = 9;
         /// Since protocol version 5.
-        GetControllerCommitIndex -> u64;
+        GetControllerCommitIndex -> u64 = 10;
         /// Like `ForceSoleVoter` for the controller. Since protocol version 5.
-        ForceController { version: u64, term: u64, replacement: SuffixReplacement } -> ();
+        ForceController { version: u64, term: u64, replacement: SuffixReplacement } -> () = 11;
         /// Since protocol version 5.
-        GetSeenCounters -> SeenCounters;
+        GetSeenCounters -> SeenCounters = 12;
     }
 }
 

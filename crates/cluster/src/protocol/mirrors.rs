@@ -19,11 +19,11 @@ define_requests! {
     pub enum MirrorRequest {
         /// Changes the subscriptions, and returns what has changed in their logs. It waits for
         /// nothing. `None` is for a shard that the node does not lead, or whose subscription it lacks.
-        SyncMirrors { sync_id: u64, shards: Vec<SubscriptionChanges> } -> Vec<Option<ShardDelta>>;
+        SyncMirrors { sync_id: u64, shards: Vec<SubscriptionChanges> } -> Vec<Option<ShardDelta>> = 0;
         /// Returns `true` once a watched log has changed since the last sync, or `false` after a timeout.
-        AwaitChange -> bool;
+        AwaitChange -> bool = 1;
         /// Takes a quorum round in each shard.
-        ConfirmLeadership { shard_ids: Vec<ShardId> } -> Vec<Option<HistoryId>>;
+        ConfirmLeadership { shard_ids: Vec<ShardId> } -> Vec<Option<HistoryId>> = 2;
         /// Returns the batches that start in `offsets` and are not deleted, as a segment stores them.
         /// With `history_id`, only that leader answers.
         ReadRecords {
@@ -32,12 +32,12 @@ define_requests! {
             offsets: Range<i64>,
             byte_count: u32,
             history_id: Option<HistoryId>,
-        } -> Bytes;
-        ReadChunkIndex { address: ChunkAddress } -> Bytes;
-        ReadChunkSummaries { address: ChunkAddress } -> StoredSummaries;
+        } -> Bytes = 3;
+        ReadChunkIndex { address: ChunkAddress } -> Bytes = 4;
+        ReadChunkSummaries { address: ChunkAddress } -> StoredSummaries = 5;
         /// Returns some of the contiguous uploaded chunks from the one that holds `offset`. In a
         /// manifest, these are all of its remaining chunks.
-        ListUploadedChunks { shard_id: ShardId, log_id: LogId, offset: i64 } -> Vec<Chunk>;
+        ListUploadedChunks { shard_id: ShardId, log_id: LogId, offset: i64 } -> Vec<Chunk> = 6;
     }
 }
 

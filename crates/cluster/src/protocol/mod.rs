@@ -1,7 +1,7 @@
 //! The requests that nodes send each other. Each request type names its response type.
 //!
-//! To add one, append it to its service's `define_requests!`, and answer it with [`respond`] in that
-//! service's `handle_request`. Send it only at a protocol version that has it.
+//! To add one, give it an unused number in its service's `define_requests!`, and answer it with
+//! [`respond`] in that service's dispatch. Send it only once the cluster supports its `Feature`.
 
 mod controller;
 mod descriptor_leases;

@@ -22,24 +22,24 @@ use crate::view::NodeReport;
 
 define_requests! {
     pub enum Request {
-        Report { report: NodeReport, wall_time_ms: i64 };
+        Report { report: NodeReport, wall_time_ms: i64 } = 0;
         /// Also returns the node's wall time in milliseconds.
-        GetReport -> (NodeReport, i64);
+        GetReport -> (NodeReport, i64) = 1;
         /// Waits until the node has `version` of the map, or fails after a timeout.
-        AwaitMap { version: u64 } -> ();
-        GetMap -> Arc<ClusterMap>;
-        Controller(ControllerRequest);
-        Shard(ShardRequest);
-        Membership(MembershipRequest);
-        GetTraffic { after_ms: i64 } -> Vec<Arc<NodeSample>>;
+        AwaitMap { version: u64 } -> () = 2;
+        GetMap -> Arc<ClusterMap> = 3;
+        Controller(ControllerRequest) = 4;
+        Shard(ShardRequest) = 5;
+        Membership(MembershipRequest) = 6;
+        GetTraffic { after_ms: i64 } -> Vec<Arc<NodeSample>> = 7;
         /// Carries an encoded request to `receiver`, and its response back. Since protocol version 4.
-        Relay { sender: NodeId, receiver: NodeId, channel: Channel, request: Bytes };
+        Relay { sender: NodeId, receiver: NodeId, channel: Channel, request: Bytes } = 8;
         /// Since protocol version 4.
-        ChangeLostPositions { changes: PositionChanges } -> ();
+        ChangeLostPositions { changes: PositionChanges } -> () = 9;
         /// Ends descriptor leases. Since protocol version 4.
-        RevokeLeases { holder: super::LeaseHolder, fork_ids: Vec<TopicId> } -> ();
+        RevokeLeases { holder: super::LeaseHolder, fork_ids: Vec<TopicId> } -> () = 10;
         /// Like `Promote`. Since protocol version 4.
-        PromoteWithFencing { query: PromotionQuery, fencing: Fencing } -> Vec<PartitionAnswer>;
+        PromoteWithFencing { query: PromotionQuery, fencing: Fencing } -> Vec<PartitionAnswer> = 11;
         /// One client connection's appends, from a replay node. It is refused if a later message of
         /// its stream has arrived. Since protocol version 4.
         ForwardAppends {
@@ -47,12 +47,12 @@ define_requests! {
             sequence: u64,
             sender: super::AppendSender,
             appends: Vec<super::ForwardedAppend>,
-        } -> Vec<crate::Result<Vec<super::ForwardedResult>>>;
+        } -> Vec<crate::Result<Vec<super::ForwardedResult>>> = 12;
         /// Commits new start offsets in shards that the node leads. Since protocol version 4.
         ForwardDeleteRecords {
             guard: Option<RequestGuard>,
             starts: BTreeMap<ShardId, Vec<(LogId, i64)>>,
-        } -> ();
+        } -> () = 13;
         /// A Kafka group request of a replay node's client. It returns the response's body, and the
         /// entries of `connection_logs` that changed. Since protocol version 4.
         ForwardGroupRequest {
@@ -60,27 +60,27 @@ define_requests! {
             api_key: i16,
             version: i16,
             body: Bytes,
-        } -> (Bytes, BTreeMap<u64, TopicId>);
-        Mirror(MirrorRequest);
+        } -> (Bytes, BTreeMap<u64, TopicId>) = 14;
+        Mirror(MirrorRequest) = 15;
         /// Like [`GetMap`], but only a storage node answers it, and only to a replay node with its own
         /// `requires_authentication`. Since protocol version 4.
-        GetMapForReplayNode { requires_authentication: bool } -> Arc<ClusterMap>;
+        GetMapForReplayNode { requires_authentication: bool } -> Arc<ClusterMap> = 16;
         /// Since protocol version 5.
-        GetMapState -> MapState;
+        GetMapState -> MapState = 17;
         /// Changes the copies of readers' positions. With `needs_all`, it returns all that the node
         /// has. Since protocol version 5.
         ExchangeOpenPositions {
             changes: Vec<(PositionKey, Option<PositionCopy>)>,
             needs_all: bool,
-        } -> Vec<(PositionKey, PositionCopy)>;
+        } -> Vec<(PositionKey, PositionCopy)> = 18;
         /// The exact positions behind the node's own copies, or `None` for one that has ended. Since
         /// protocol version 5.
-        GetReaderStates { keys: Vec<PositionKey> } -> Vec<Option<ReaderState>>;
+        GetReaderStates { keys: Vec<PositionKey> } -> Vec<Option<ReaderState>> = 19;
         /// `attempts` has an element for each append of `message`. Since protocol version 5.
         ForwardAppendsWithAttempts {
             message: ForwardAppends,
             attempts: Vec<Option<AppendAttempt>>,
-        } -> Vec<crate::Result<Vec<super::ForwardedResult>>>;
+        } -> Vec<crate::Result<Vec<super::ForwardedResult>>> = 20;
     }
 }
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use forklog_api::{ConflictCheck, MAX_LISTED_CONFLICTS, PartitionPromotion};
 use forklog_core::shard::LogSource;
 use forklog_core::{ShardId, TopicId};
+use forklog_encoding::wire_format;
 use forklog_kafka::partitioner::{select_crc32_partition, select_partition};
 use serde::{Deserialize, Serialize};
 
@@ -63,15 +64,16 @@ pub struct KeyScope {
 }
 
 /// Keeps a delayed query from promoting after its request was refused.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy)]
 pub enum Fencing {
     /// The attempt started at this catalog index.
-    Check { start_index: u64 },
+    Check { start_index: u64 } = 0,
     /// Before the tasks run, the attempts that started up to this catalog index are fenced.
-    Raise { catalog_index: u64 },
+    Raise { catalog_index: u64 } = 1,
     /// For the check of an attempt that may have been sent at this time. A partition whose pending
     /// records include a later one answers NOT_CONTROLLER. Since protocol version 5.
-    RefuseLaterRecords { send_time_ms: i64 },
+    RefuseLaterRecords { send_time_ms: i64 } = 2,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -14,11 +14,11 @@ use crate::traffic_class::TrafficClass;
 define_requests! {
     /// Each is sent inside a [`PartitionRequest`].
     pub enum RecordRequest {
-        ScanPartition { scan: Scan } -> RecordPage;
+        ScanPartition { scan: Scan } -> RecordPage = 0;
         /// Waits until the partition may have a record at `offset`, for `wait_ms` at most.
-        AwaitRecord { offset: i64, wait_ms: u32 } -> ();
+        AwaitRecord { offset: i64, wait_ms: u32 } -> () = 1;
         /// Also sends the page's `is_stopped`. Since protocol version 4.
-        ScanContinuous { scan: Scan } -> (RecordPage, bool);
+        ScanContinuous { scan: Scan } -> (RecordPage, bool) = 2;
     }
 }
 

@@ -20,7 +20,7 @@ use crate::traffic_class::TrafficClass;
 
 define_requests! {
     pub enum ReplayNodeRequest {
-        RegisterReplayNode { cluster_uid: u64, node_id: NodeId, addresses: ReplayAddresses } -> ();
+        RegisterReplayNode { cluster_uid: u64, node_id: NodeId, addresses: ReplayAddresses } -> () = 0;
         /// Says that the node can serve. After a final refusal, the process must end. Returns the
         /// version of a map that routes clients to it, and that no earlier failure of the node will change.
         ReplayHeartbeat {
@@ -33,9 +33,9 @@ define_requests! {
             report: ReplayReport,
             /// Since the last heartbeat.
             load: ReadLoad,
-        } -> Option<u64>;
+        } -> Option<u64> = 1;
         /// Reads each node's latest report.
-        ListReplayReports -> BTreeMap<NodeId, ReplayReport>;
+        ListReplayReports -> BTreeMap<NodeId, ReplayReport> = 2;
     }
 }
 

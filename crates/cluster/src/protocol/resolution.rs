@@ -5,15 +5,17 @@ use std::sync::Arc;
 use forklog_core::TopicId;
 use forklog_core::catalog::{Catalog, ForkEntry, Topic};
 use forklog_core::fork::ForkDescriptor;
+use forklog_encoding::wire_format;
 use forklog_kafka::protocol::ResponseError;
 use serde::{Deserialize, Serialize};
 
 use crate::error::RequestError;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TopicKey {
-    Name(String),
-    Id(TopicId),
+    Name(String) = 0,
+    Id(TopicId) = 1,
 }
 
 impl TopicKey {
@@ -38,17 +40,17 @@ impl TopicKey {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[wire_format]
 pub enum Lookup {
-    Topic(Arc<Topic>),
+    Topic(Arc<Topic>) = 0,
     /// For `covered_ms`, use of the fork needs no renewal. `None` is no limit.
     Fork {
         descriptor: Arc<ForkDescriptor>,
         covered_ms: Option<u64>,
-    },
+    } = 1,
     Missing {
         has_expired: bool,
-    },
+    } = 2,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,9 +10,9 @@ use forklog_core::shard::{
     ObjectRange, SessionId, StopTable,
 };
 use forklog_core::{LogId, ShardId, TopicId};
+use forklog_encoding::wire_format;
 use forklog_groups::{GroupKey, PartitionId};
 use forklog_storage::{SegmentId, SegmentManifest, TransferClass};
-use serde::{Deserialize, Serialize};
 
 use super::objects::ObjectStatus;
 use super::promotion::{PartitionAnswer, PromotionQuery};
@@ -28,22 +28,22 @@ define_requests! {
             principal_key: u64,
             history_ms: Option<i64>,
             shards: BTreeMap<ShardId, Vec<PartitionQuery>>,
-        } -> Vec<(u32, Prefix)>;
-        AllocateProducerId { shard_id: ShardId, class: TrafficClass } -> i64;
-        CloseTopic { shard_id: ShardId, topic_id: TopicId } -> ();
+        } -> Vec<(u32, Prefix)> = 0;
+        AllocateProducerId { shard_id: ShardId, class: TrafficClass } -> i64 = 1;
+        CloseTopic { shard_id: ShardId, topic_id: TopicId } -> () = 2;
         /// With `fork_id`, it leaves out the tails of other live forks.
-        GetHoldings { shard_id: ShardId, fork_id: Option<TopicId> } -> ShardHoldings;
-        GetGroupOffsets { shard_id: ShardId, key: GroupKey } -> CommittedOffsets;
+        GetHoldings { shard_id: ShardId, fork_id: Option<TopicId> } -> ShardHoldings = 3;
+        GetGroupOffsets { shard_id: ShardId, key: GroupKey } -> CommittedOffsets = 4;
         /// Reads the offsets of `topic_ids` in the groups of `namespace` that match `patterns`.
         ListGroupOffsets {
             shard_id: ShardId,
             namespace: String,
             topic_ids: Vec<TopicId>,
             patterns: Vec<String>,
-        } -> GroupOffsets;
-        GetShardSnapshot { shard_id: ShardId } -> Bytes;
+        } -> GroupOffsets = 5;
+        GetShardSnapshot { shard_id: ShardId } -> Bytes = 6;
         /// A segment whose chunks were all deleted has no manifest.
-        DescribeSegment { segment_id: SegmentId, class: TransferClass } -> Option<SegmentManifest>;
+        DescribeSegment { segment_id: SegmentId, class: TransferClass } -> Option<SegmentManifest> = 7;
         ReadSegment {
             segment_id: SegmentId,
             position: u64,
@@ -51,56 +51,56 @@ define_requests! {
             /// The bytes that count against `move_rate_mb`.
             paced_length: u32,
             class: TransferClass,
-        } -> Bytes;
+        } -> Bytes = 8;
         /// Counts the live segments from `first_index`.
-        CountSegments { shard_id: ShardId, first_index: u64 } -> usize;
-        Records(Box<PartitionRequest<RecordRequest>>);
-        Promote { query: PromotionQuery } -> Vec<PartitionAnswer>;
+        CountSegments { shard_id: ShardId, first_index: u64 } -> usize = 9;
+        Records(Box<PartitionRequest<RecordRequest>>) = 10;
+        Promote { query: PromotionQuery } -> Vec<PartitionAnswer> = 11;
         /// Appends `batch` for a client that is not a Kafka producer.
         DirectAppend {
             address: PartitionAddress,
             batch: Bytes,
             condition: AppendCondition,
-        } -> AppendResult;
+        } -> AppendResult = 12;
         /// Since protocol version 4.
-        StopForks { shard_id: ShardId, topic_id: TopicId, stop_ids: Vec<TopicId> } -> ();
+        StopForks { shard_id: ShardId, topic_id: TopicId, stop_ids: Vec<TopicId> } -> () = 13;
         /// Since protocol version 4.
-        GetStops { shard_id: ShardId } -> StopTable;
+        GetStops { shard_id: ShardId } -> StopTable = 14;
         /// This and the next three exist since protocol version 4.
-        GetObjectStatus -> ObjectStatus;
+        GetObjectStatus -> ObjectStatus = 15;
         /// Takes the object store's prefix from any other copy of the cluster.
-        ClaimPrefix -> ();
+        ClaimPrefix -> () = 16;
         /// Writes one object of `epoch` from the receiver's segments, and has it committed.
-        UploadChunks { shard_id: ShardId, epoch: u32, chunks: Vec<(LogId, Chunk)> } -> ();
-        CommitUpload { shard_id: ShardId, chunks: Vec<(LogId, Chunk, ObjectRange)> } -> ();
+        UploadChunks { shard_id: ShardId, epoch: u32, chunks: Vec<(LogId, Chunk)> } -> () = 17;
+        CommitUpload { shard_id: ShardId, chunks: Vec<(LogId, Chunk, ObjectRange)> } -> () = 18;
         /// Reads the object `owner`. `None` means that it is missing or corrupt. This and the next
         /// four exist since protocol version 5.
-        ReadPrefixClaim -> Option<PrefixClaim>;
+        ReadPrefixClaim -> Option<PrefixClaim> = 19;
         /// A missing object has the length 0.
-        ReadObjectLengths { shard_id: ShardId, object_ids: Vec<ObjectId> } -> Vec<u64>;
+        ReadObjectLengths { shard_id: ShardId, object_ids: Vec<ObjectId> } -> Vec<u64> = 20;
         /// The receiver's `object_deletion_delay_ms`.
-        GetDeletionDelay -> u64;
+        GetDeletionDelay -> u64 = 21;
         /// Whether the receiver has just found the objects of all its local copies of the shard's
         /// chunks. Otherwise it starts to look for them, and to replace lost ones.
-        CheckLocalCopies { shard_id: ShardId } -> bool;
-        ListObjectProblems -> Vec<String>;
+        CheckLocalCopies { shard_id: ShardId } -> bool = 22;
+        ListObjectProblems -> Vec<String> = 23;
         /// What each of `sources` reads in its ancestors' logs. Since protocol version 5.
-        ListInheritedExtents { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<Vec<Extent>>;
+        ListInheritedExtents { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<Vec<Extent>> = 24;
         /// The forks of `sources` that inherit records which are missing from the state that a forced
         /// recovery would continue from. Since protocol version 5.
-        FindLostForks { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<TopicId>;
+        FindLostForks { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<TopicId> = 25;
         /// Replaces `Promote` and `PromoteWithFencing`. Since protocol version 5.
         PromoteWithKeyScope {
             query: PromotionQuery,
             fencing: Option<super::Fencing>,
             key_scope: super::KeyScope,
-        } -> Vec<PartitionAnswer>;
+        } -> Vec<PartitionAnswer> = 26;
         /// Stops the attempts that started up to `catalog_index`, also of a dropped fork. Since
         /// protocol version 5.
-        FencePromotions { shard_id: ShardId, catalog_index: u64, fork_log_ids: Vec<LogId> } -> ();
+        FencePromotions { shard_id: ShardId, catalog_index: u64, fork_log_ids: Vec<LogId> } -> () = 27;
         /// Deletes an object that never exists, to test the receiver's permission. Since protocol
         /// version 5.
-        ProbeDeletion { shard_id: ShardId } -> ();
+        ProbeDeletion { shard_id: ShardId } -> () = 28;
         /// The producer's latest batches, if `header` is that of a batch which starts a later epoch.
         /// Since protocol version 5.
         ListEarlierBatches {
@@ -109,9 +109,9 @@ define_requests! {
             log_id: LogId,
             header: Bytes,
             session_id: SessionId,
-        } -> Vec<EarlierBatch>;
+        } -> Vec<EarlierBatch> = 29;
         /// Since protocol version 5.
-        DirectAppendWithAttempt { append: DirectAppend, attempt: AppendAttempt } -> AppendResult;
+        DirectAppendWithAttempt { append: DirectAppend, attempt: AppendAttempt } -> AppendResult = 30;
     }
 }
 
@@ -132,20 +132,21 @@ pub type CommittedOffsets = Vec<(PartitionId, i64)>;
 /// By group ID.
 pub type GroupOffsets = BTreeMap<String, CommittedOffsets>;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy)]
 pub enum PointRequest {
-    End,
-    Offset(i64),
-    Timestamp(i64),
+    End = 0,
+    Offset(i64) = 1,
+    Timestamp(i64) = 2,
     /// All records, now and later.
-    Continuous,
+    Continuous = 3,
     /// All records, with any timestamps resolved.
-    ResolvedEnd,
+    ResolvedEnd = 4,
     /// The fork's own prefix, with any timestamps resolved.
-    ResolvedForkPoint,
+    ResolvedForkPoint = 5,
     /// Records that are certain to precede the fork point at this time. It reads none. Since
     /// protocol version 5.
-    BeforeTimestamp(i64),
+    BeforeTimestamp(i64) = 6,
 }
 
 pub type PartitionQuery = (LogSource, PointRequest);

@@ -41,20 +41,21 @@ pub fn decode_response<R: PeerRequest>(response: &[u8]) -> Result<R::Response> {
     })?
 }
 
-/// Defines the enum of a service's requests. Its order is the wire format, so only append to it.
+/// Defines the enum of a service's requests. Each ends with its variant number, and its fields can
+/// have a `#[tag(NUMBER)]`. See [`forklog_encoding::wire_format`].
 ///
-/// - `Name { fields } -> Response;` also defines the struct `Name`, as a [`PeerRequest`].
-/// - `Name { fields };` defines a message without a response.
-/// - `Name(Type);` nests other requests.
+/// - `Name { fields } -> Response = 1;` also defines the struct `Name`, as a [`PeerRequest`].
+/// - `Name { fields } = 2;` defines a message without a response.
+/// - `Name(Type) = 3;` nests other requests.
 macro_rules! define_requests {
     ($(#[$enum_meta:meta])* pub enum $service:ident {$(
         $(#[$meta:meta])*
-        $name:ident $(($nested:ty))? $({$($fields:tt)*})? $(-> $response:ty)?;
+        $name:ident $(($nested:ty))? $({$($fields:tt)*})? $(-> $response:ty)? = $number:tt;
     )*}) => {
         $(#[$enum_meta])*
-        #[derive(serde::Serialize, serde::Deserialize)]
+        #[forklog_encoding::wire_format]
         pub enum $service {
-            $($(#[$meta])* $name(define_requests!(@payload $name $($nested)?)),)*
+            $($(#[$meta])* $name(define_requests!(@payload $name $($nested)?)) = $number,)*
         }
         $(
             define_requests!(@struct [$(#[$meta])*] $name $(($nested))? $({$($fields)*})?);
@@ -76,15 +77,15 @@ macro_rules! define_requests {
     (@struct $attributes:tt $name:ident ($nested:ty)) => {};
     (@struct [$($attributes:tt)*] $name:ident) => {
         $($attributes)*
-        #[derive(serde::Serialize, serde::Deserialize)]
+        #[forklog_encoding::wire_format]
         pub struct $name;
     };
     (@struct [$($attributes:tt)*] $name:ident {
-        $($(#[$meta:meta])* $field:ident: $type:ty),* $(,)?
+        $($(#[$($meta:tt)*])* $field:ident: $type:ty),* $(,)?
     }) => {
         $($attributes)*
-        #[derive(serde::Serialize, serde::Deserialize)]
-        pub struct $name { $($(#[$meta])* pub $field: $type),* }
+        #[forklog_encoding::wire_format]
+        pub struct $name { $($(#[$($meta)*])* pub $field: $type),* }
     };
 }
 pub(super) use define_requests;

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use forklog_api::{AuditEvent, BRANCH_USER_PREFIX};
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
 use super::checkpoint::Key;
-use crate::{compute_digest, encode};
+use crate::{Feature, compute_digest, encode};
 
 /// A checkpoint writes each page that changed.
 const PAGE_SIZE: usize = 8 << 10;
@@ -16,16 +17,15 @@ const MAX_PAGE_COUNT: u64 = 1024;
 /// One owner needs 32 periods to fill a stream.
 const SHARE_BYTES: usize = 256 << 10;
 const SHARE_PERIOD_MS: i64 = 3_600_000;
-/// Below this protocol version, all owners' events are in one stream.
-const AUDIT_SHARE_VERSION: u32 = 5;
 
 /// Each is limited separately, so that a burst of forks cannot push out a change of a user.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum AuditStream {
-    ForksAndBranches,
-    Administration,
+    ForksAndBranches = 0,
+    Administration = 1,
     /// The events of forks and branches beyond their owner's share.
-    Bursts,
+    Bursts = 2,
 }
 
 /// The bytes that each owner has added to [`AuditStream::ForksAndBranches`] in one period.
@@ -53,7 +53,7 @@ impl AuditPage {
         let mut rest = &self.events[..];
         std::iter::from_fn(move || {
             let event;
-            (event, rest) = postcard::take_from_bytes(rest).ok()?;
+            (event, rest) = forklog_encoding::decode_prefix(rest).ok()?;
             Some(event)
         })
     }
@@ -69,7 +69,7 @@ impl Catalog {
 
     /// Returns false if the share of `owner` is used up at `time_ms`.
     fn charge_audit_share(&mut self, owner: &str, time_ms: i64, byte_count: usize) -> bool {
-        if self.map.protocol_version < AUDIT_SHARE_VERSION {
+        if !self.map.supports(Feature::AuditShares) {
             return true;
         }
         let (shares, period) = (&mut self.audit_shares, time_ms / SHARE_PERIOD_MS);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use forklog_encoding::wire_format;
 
 use super::Catalog;
 use super::audit::AuditPageKey;
@@ -13,35 +13,36 @@ use crate::changes::ChangeList;
 use crate::fork::ForkDescriptor;
 use crate::{Change, TopicId, decode, encode};
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Key {
-    Counters,
-    Map,
-    StartOffsets(TopicId),
-    EpochFloor(u32),
+    Counters = 0,
+    Map = 1,
+    StartOffsets(TopicId) = 2,
+    EpochFloor(u32) = 3,
     /// Apart from the descriptor, so that a renewal does not write that again.
-    Lease(TopicId),
-    Baseline(BaselineKey),
-    Branch(TopicId),
+    Lease(TopicId) = 4,
+    Baseline(BaselineKey) = 5,
+    Branch(TopicId) = 6,
     /// The descriptor without its baselines, and their IDs.
-    Fork(TopicId),
-    TailUsage(TopicId),
-    AuditPage(AuditPageKey),
-    ReservedNames,
+    Fork(TopicId) = 7,
+    TailUsage(TopicId) = 8,
+    AuditPage(AuditPageKey) = 9,
+    ReservedNames = 10,
     /// By catalog index.
-    AppliedRequest(u64),
+    AppliedRequest(u64) = 11,
     /// By the digest of its subject.
-    RequestHistory(u64),
-    Stops,
-    AuditShares,
+    RequestHistory(u64) = 12,
+    Stops = 13,
+    AuditShares = 14,
     /// By fork. Since protocol version 5.
-    Promotion(TopicId),
+    Promotion(TopicId) = 15,
     /// Since protocol version 5.
-    Tombstone(TopicId),
+    Tombstone(TopicId) = 16,
     /// Since protocol version 5.
-    IdSkipTerm,
+    IdSkipTerm = 17,
     /// By fork. Since protocol version 5.
-    FirstAncestor(TopicId),
+    FirstAncestor(TopicId) = 18,
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -96,7 +97,7 @@ impl Catalog {
     }
 
     pub fn restore(entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self> {
-        // A key starts with its variant's index, so leases, baselines and branches come before forks.
+        // A key starts with its variant number, so leases, baselines and branches come before forks.
         let (mut catalog, mut leases) = (Self::default(), BTreeMap::new());
         for (key, value) in entries {
             match decode(&key)? {

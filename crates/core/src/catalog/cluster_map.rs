@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use forklog_api::{NodeRole, REPLAY_PROTOCOL_VERSION};
+use forklog_api::NodeRole;
+use forklog_encoding::wire_format;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{StoreBinding, TopicConfig};
-use crate::membership::{LINEAGE_VERSION, MapLineage, NodeState, Topology, TopologyError};
+use crate::membership::{MapLineage, NodeState, Topology, TopologyError};
 use crate::replay::ReplaySet;
 use crate::shard::{IDEMPOTENCY_KEY_LIFETIME_MS, MIN_IDEMPOTENCY_KEY_LIFETIME_MS};
-use crate::{NodeId, Placement, TopicId};
+use crate::{Feature, NodeId, Placement, TopicId};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug)]
 pub struct Topic {
     pub name: String,
     pub placement: Placement,
@@ -41,7 +43,8 @@ impl Topic {
 
 /// `remote` makes the derived functions inherent. They cover the fields of release 0.1, and the traits'
 /// implementations add the later ones.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, Default)]
 #[serde(remote = "Self")]
 pub struct ClusterMap {
     /// The catalog index of the last change.
@@ -74,10 +77,12 @@ impl Serialize for ClusterMap {
         struct BaseFields<'map>(#[serde(with = "ClusterMap")] &'map ClusterMap);
 
         let (base, Self { replay, object_store, lineage, .. }) = (BaseFields(self), self);
-        match self.protocol_version {
-            LINEAGE_VERSION.. => (base, replay, object_store, lineage).serialize(serializer),
-            REPLAY_PROTOCOL_VERSION => (base, replay, object_store).serialize(serializer),
-            _ => (base,).serialize(serializer),
+        if self.supports(Feature::MapLineage) {
+            (base, replay, object_store, lineage).serialize(serializer)
+        } else if self.supports(Feature::ReplayNodes) {
+            (base, replay, object_store).serialize(serializer)
+        } else {
+            (base,).serialize(serializer)
         }
     }
 }
@@ -103,11 +108,11 @@ impl<'de> Visitor<'de> for MapVisitor {
 
         let create_error = |length| de::Error::invalid_length(length, &self);
         let BaseFields(mut map) = parts.next_element()?.ok_or_else(|| create_error(0))?;
-        if map.protocol_version >= REPLAY_PROTOCOL_VERSION {
+        if map.supports(Feature::ReplayNodes) {
             map.replay = parts.next_element()?.ok_or_else(|| create_error(1))?;
             map.object_store = parts.next_element()?.ok_or_else(|| create_error(2))?;
         }
-        if map.protocol_version >= LINEAGE_VERSION {
+        if map.supports(Feature::MapLineage) {
             map.lineage = parts.next_element()?.ok_or_else(|| create_error(3))?;
         }
         Ok(map)
@@ -115,6 +120,11 @@ impl<'de> Visitor<'de> for MapVisitor {
 }
 
 impl ClusterMap {
+    /// Whether every member speaks the protocol version of `feature`.
+    pub fn supports(&self, feature: Feature) -> bool {
+        self.protocol_version >= feature.get_version()
+    }
+
     /// Whether `other` differs only in its version, its nodes or its object store.
     pub fn has_same_topics_and_users(&self, other: &Self) -> bool {
         let encode_fields = |map: &Self| {

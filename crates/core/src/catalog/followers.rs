@@ -4,11 +4,8 @@
 use forklog_api::{CONFIG_ADMIN_NAME, Role};
 
 use super::{Catalog, ForkScope, UserReference};
-use crate::TopicId;
 use crate::fork::{FollowedSource, ForkDescriptor};
-
-/// Below this protocol version, a drop changes no other fork.
-const FOLLOWER_UPDATE_VERSION: u32 = 5;
+use crate::{Feature, TopicId};
 
 impl Catalog {
     fn can_read_fork(&self, reader: &UserReference, fork: &ForkDescriptor) -> bool {
@@ -41,7 +38,7 @@ impl Catalog {
     pub(super) fn update_followers(&mut self, dropped: &ForkDescriptor) {
         let followers = self.followers.range((dropped.id, 0)..=(dropped.id, TopicId::MAX));
         let follower_ids = Vec::from_iter(followers.map(|(_, follower_id)| *follower_id));
-        if follower_ids.is_empty() || self.map.protocol_version < FOLLOWER_UPDATE_VERSION {
+        if follower_ids.is_empty() || !self.map.supports(Feature::FollowerUpdates) {
             return;
         }
         let ancestor_id = self.find_followed_ancestor(dropped);

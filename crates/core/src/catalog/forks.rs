@@ -11,7 +11,7 @@ use super::{
     Catalog, CatalogError, CatalogResult, ForkScope, NewFork, Subject, TailUsage, UserReference,
 };
 use crate::fork::{FollowedSource, ForkDescriptor, PrefixTable};
-use crate::{Placement, TopicId};
+use crate::{Feature, Placement, TopicId};
 
 /// The most that one tick adds to the clock, so that a pause of the cluster uses up no lease.
 pub const MAX_TICK_MS: u64 = 500;
@@ -19,8 +19,6 @@ pub const MAX_TICK_MS: u64 = 500;
 const CLOCK_SLACK_MS: u64 = 2 * MAX_TICK_MS;
 const MAX_EXPIRATIONS_PER_TICK: usize = 2000;
 const MAX_RECENTLY_EXPIRED_NAMES: usize = 4096;
-/// The protocol version since which [`ForkEntry::stored_first_ancestor_id`] is set.
-const FIRST_ANCESTOR_VERSION: u32 = 5;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Lease {
@@ -291,7 +289,7 @@ impl Catalog {
         let fork_id = descriptor.id;
         self.dirty_keys.extend([Key::Fork(fork_id), Key::Lease(fork_id)]);
         self.insert_fork(descriptor, Lease::start(lease_ms, self.counters.clock_ms));
-        if self.map.protocol_version >= FIRST_ANCESTOR_VERSION
+        if self.map.supports(Feature::FirstAncestors)
             && self.forks[&fork_id].find_first_ancestor_id().is_none()
             && let Some(parent) = self.forks.get(&fork.parent_id)
             && let Some(ancestor_id) = parent.find_first_ancestor_id()

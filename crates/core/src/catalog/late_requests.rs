@@ -8,11 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::checkpoint::Key;
 use super::request_history::{CatalogTime, Event, HistoryEntry, RequestOrigin, Subject};
 use super::{Catalog, CatalogCommand, CatalogError, CatalogResult};
-use crate::TopicId;
 use crate::membership::TopologyCommand;
-
-/// The protocol version since which a request that is older than the history is refused.
-const EVICTION_CHECK_VERSION: u32 = 5;
+use crate::{Feature, TopicId};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RequestGuard {
@@ -177,7 +174,7 @@ impl Catalog {
         effect: Effect,
         subject: &Subject,
     ) -> bool {
-        if self.map.protocol_version < EVICTION_CHECK_VERSION
+        if !self.map.supports(Feature::EvictionChecks)
             || !self.request_history.may_have_evicted_since(origin.min_send_time.index)
         {
             return false;

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use forklog_api::{AuditEvent, NodeRole, REPLAY_PROTOCOL_VERSION, Secret};
+use forklog_api::{AuditEvent, NodeRole, Secret};
 
 use super::{Branch, BranchEntry, Catalog, CatalogError, ClusterMap, Key};
-use crate::membership::{LINEAGE_VERSION, TERM_AND_VERSION_STEP, TopologyCommand, TopologyError};
+use crate::Feature;
+use crate::membership::{TERM_AND_VERSION_STEP, TopologyCommand, TopologyError};
 use crate::replay::{ReplayCommand, ReplaySet};
 
 /// Far more than the entries by which one replica can lag, each of which takes one ID at most.
@@ -17,8 +18,7 @@ impl Catalog {
     /// Whether the leader of `term` must commit [`TopologyCommand::SkipAbandonedIds`] before any
     /// other command. A restore and a forced recovery each add a step to the controller's term.
     pub fn can_reuse_abandoned_ids(&self, term: u64) -> bool {
-        self.map.protocol_version >= LINEAGE_VERSION
-            && term >= self.id_skip_term + TERM_AND_VERSION_STEP
+        self.map.supports(Feature::MapLineage) && term >= self.id_skip_term + TERM_AND_VERSION_STEP
     }
 
     pub(super) fn change_topology(&mut self, command: TopologyCommand) -> Result<(), CatalogError> {
@@ -65,7 +65,7 @@ impl Catalog {
         &mut self,
         command: ReplayCommand,
     ) -> Result<(), CatalogError> {
-        if self.map.protocol_version < REPLAY_PROTOCOL_VERSION {
+        if !self.map.supports(Feature::ReplayNodes) {
             return Err(CatalogError::Conflict);
         }
         if let ReplayCommand::RegisterNode { node_id, .. } = command {
@@ -135,7 +135,7 @@ impl Catalog {
         self.counters.index += skipped_count;
         self.counters.last_id += skipped_count;
         // A lost entry can itself have skipped IDs, and a fork's ID must exceed its ancestors'.
-        if map.protocol_version >= LINEAGE_VERSION {
+        if map.supports(Feature::MapLineage) {
             for topic in map.iter_topics().chain(&map.deleted_topics) {
                 let min_id = topic.placement.root_id + ABANDONED_ID_COUNT;
                 self.counters.last_id = self.counters.last_id.max(min_id);

@@ -29,7 +29,7 @@ mod users;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use forklog_encoding::wire_format;
 
 use self::baselines::Baselines;
 pub use self::branches::{Branch, BranchEntry, CopiedOffsets, MAX_FORKS_PER_BRANCH, NewBranch};
@@ -55,7 +55,8 @@ use crate::{LogId, Placement, TopicId};
 const EPOCH_BUCKET_COUNT: u32 = 4096;
 const MAX_RESERVED_NAME_COUNT: usize = 4096;
 
-#[derive(Default, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Default)]
 struct Counters {
     /// The Raft index of the last command, plus `skipped_entry_count`.
     index: u64,

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, CatalogError};
@@ -44,16 +45,17 @@ pub struct StoreBinding {
     pub owner_disks: BTreeMap<NodeId, u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug)]
 pub enum StoreCommand {
     /// Every storage node reaches the store. It is refused if the cluster has one already.
-    Bind(StoreBinding),
+    Bind(StoreBinding) = 0,
     /// It is refused unless the generation rises.
-    Claim(PrefixClaim),
+    Claim(PrefixClaim) = 1,
     AddOwnerDisk {
         node_id: NodeId,
         incarnation: u64,
-    },
+    } = 2,
 }
 
 impl Catalog {

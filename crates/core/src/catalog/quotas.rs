@@ -7,11 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
 use super::{Catalog, CatalogError, ClusterMap};
-use crate::TopicId;
 use crate::fork::ForkDescriptor;
-
-/// Below this protocol version, usage is counted by name, and a drop refunds all tails.
-const QUOTA_ACCOUNT_VERSION: u32 = 5;
+use crate::{Feature, TopicId};
 
 /// A fork's own appends, as the leaders that accepted them have reported.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +33,7 @@ impl ClusterMap {
     /// The name whose quotas the fork or branch `id` of `owner` counts against. A user is not charged
     /// for those of an earlier user of its name.
     pub fn get_quota_account<'a>(&self, owner: &'a str, id: TopicId) -> Cow<'a, str> {
-        let is_inherited = self.protocol_version >= QUOTA_ACCOUNT_VERSION
+        let is_inherited = self.supports(Feature::QuotaAccounts)
             && self.users.get(owner).is_some_and(|user| id < user.id);
         if is_inherited { format_predecessor_account(owner).into() } else { owner.into() }
     }
@@ -106,7 +103,7 @@ impl Catalog {
             fork.tail_usage.add_usage(added);
             self.charge_owner(fork_id, added);
             self.dirty_keys.insert(Key::TailUsage(fork_id));
-        } else if self.map.protocol_version >= QUOTA_ACCOUNT_VERSION
+        } else if self.map.supports(Feature::QuotaAccounts)
             && added != TailUsage::default()
             && let Some(reader_id) = self.find_tail_reader(fork_id)
         {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use forklog_api::AdminErrorKind;
+use forklog_encoding::wire_format;
 use forklog_env::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -47,27 +48,28 @@ impl RequestOrigin {
 }
 
 /// What a request acts on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug)]
 pub enum Subject {
     /// The name of a topic or fork.
-    LogName(String),
-    BranchName(String),
-    UserName(String),
+    LogName(String) = 0,
+    BranchName(String) = 1,
+    UserName(String) = 2,
     /// The configs of a topic, the lease of a fork or branch, or the settings of a user.
-    Settings(TopicId),
-    Shares(TopicId),
-    Password(TopicId),
-    Promotions(TopicId),
-    StartOffset(LogId),
-    NodeState(NodeId),
+    Settings(TopicId) = 3,
+    Shares(TopicId) = 4,
+    Password(TopicId) = 5,
+    Promotions(TopicId) = 6,
+    StartOffset(LogId) = 7,
+    NodeState(NodeId) = 8,
     /// The digest of a request with an ID.
-    Request(u64),
+    Request(u64) = 9,
     /// The failed logins of the configured administrator, whose hash only the nodes have. In place of
     /// a connection ID, the event has the digest of the refusing node's hash, or 0 once a node with
     /// another hash has taken note of it. Since protocol version 5.
-    AdminLogin,
+    AdminLogin = 10,
     /// See [`Subject::to_refused_creation`]. Since protocol version 5.
-    RefusedCreation(u64),
+    RefusedCreation(u64) = 11,
 }
 
 impl Subject {

@@ -8,10 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Catalog;
 use super::checkpoint::Key;
-use crate::{TopicId, compute_digest};
+use crate::{Feature, TopicId, compute_digest};
 
-/// The protocol version since which drops leave tombstones, and ID allocation avoids equal epochs.
-const TOMBSTONE_VERSION: u32 = 5;
 const MAX_TOMBSTONE_COUNT: usize = 65_536;
 
 #[derive(Serialize, Deserialize)]
@@ -40,7 +38,7 @@ impl Tombstones {
 
 impl Catalog {
     pub(super) fn record_tombstone(&mut self, log_id: TopicId, name: &str) {
-        if self.map.protocol_version < TOMBSTONE_VERSION {
+        if !self.map.supports(Feature::Tombstones) {
             return;
         }
         let (drop_index, name_digest) = (self.counters.index, compute_digest(&name));
@@ -70,7 +68,7 @@ impl Catalog {
 
     /// Whether an earlier log that is live or has a tombstone has the same epoch as `log_id`.
     pub(super) fn is_epoch_in_use(&self, log_id: TopicId) -> bool {
-        self.map.protocol_version >= TOMBSTONE_VERSION
+        self.map.supports(Feature::Tombstones)
             && LogEpoch::iter_colliding_ids(log_id).any(|id| self.find_name_digest(id).is_some())
     }
 }

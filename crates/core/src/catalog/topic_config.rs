@@ -3,6 +3,7 @@
 use std::fmt;
 
 use forklog_api::NodeConfig;
+use forklog_encoding::{read_element, wire_format};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -16,13 +17,24 @@ const PROMOTION_FLAG: u8 = 1;
 const EXTENSION_FLAG: u8 = 2;
 
 /// `None` is the default. -1 is no limit.
+///
+/// `remote` makes the derived functions inherent. They cover the tagged fields, and the traits'
+/// implementations add the skipped ones.
+#[wire_format]
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[serde(remote = "Self")]
 pub struct TopicConfig {
+    #[serde(skip)]
     pub retention_ms: Option<i64>,
+    #[serde(skip)]
     pub retention_bytes: Option<i64>,
+    #[serde(skip)]
     pub requires_idempotence: Option<bool>,
+    #[serde(skip)]
     pub accepts_promotions: bool,
+    #[serde(skip)]
     pub max_batch_bytes: Option<u32>,
+    #[serde(skip)]
     pub local_retention_ms: Option<i64>,
 }
 
@@ -55,6 +67,9 @@ impl TopicConfig {
 
 impl Serialize for TopicConfig {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct TaggedFields<'config>(#[serde(with = "TopicConfig")] &'config TopicConfig);
+
         let flags = u8::from(self.accepts_promotions) * PROMOTION_FLAG
             + u8::from(self.has_later_fields()) * EXTENSION_FLAG;
         let Self { retention_ms, retention_bytes, requires_idempotence, max_batch_bytes, .. } =
@@ -62,15 +77,15 @@ impl Serialize for TopicConfig {
         let base: BaseFields =
             (retention_ms, retention_bytes, requires_idempotence, flags, max_batch_bytes);
         match self.has_later_fields() {
-            true => (base, self.get_later_fields()).serialize(serializer),
-            false => (base,).serialize(serializer),
+            true => (TaggedFields(self), base, self.get_later_fields()).serialize(serializer),
+            false => (TaggedFields(self), base).serialize(serializer),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for TopicConfig {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, ConfigVisitor)
+        deserializer.deserialize_tuple(3, ConfigVisitor)
     }
 }
 
@@ -84,21 +99,24 @@ impl<'de> Visitor<'de> for ConfigVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<TopicConfig, A::Error> {
-        let create_error = |length| de::Error::invalid_length(length, &self);
-        let (retention_ms, retention_bytes, requires_idempotence, flags, max_batch_bytes) =
-            parts.next_element::<BaseFields>()?.ok_or_else(|| create_error(0))?;
-        let (local_retention_ms,) = match flags & !PROMOTION_FLAG {
+        #[derive(Deserialize)]
+        struct TaggedFields(#[serde(with = "TopicConfig")] TopicConfig);
+
+        let TaggedFields(mut config) = read_element(&mut parts)?;
+        let flags;
+        (
+            config.retention_ms,
+            config.retention_bytes,
+            config.requires_idempotence,
+            flags,
+            config.max_batch_bytes,
+        ) = read_element::<BaseFields, A>(&mut parts)?;
+        config.accepts_promotions = flags & PROMOTION_FLAG != 0;
+        (config.local_retention_ms,) = match flags & !PROMOTION_FLAG {
             0 => LaterFields::default(),
-            EXTENSION_FLAG => parts.next_element()?.ok_or_else(|| create_error(1))?,
+            EXTENSION_FLAG => read_element(&mut parts)?,
             _ => return Err(de::Error::custom(format!("unknown topic config flags {flags}"))),
         };
-        Ok(TopicConfig {
-            retention_ms,
-            retention_bytes,
-            requires_idempotence,
-            accepts_promotions: flags & PROMOTION_FLAG != 0,
-            max_batch_bytes,
-            local_retention_ms,
-        })
+        Ok(config)
     }
 }

@@ -4,18 +4,17 @@
 use std::sync::Arc;
 
 use forklog_api::{Secret, UserSettings};
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
 use super::{Catalog, CatalogError, CatalogResult};
-use crate::TopicId;
 use crate::fork::ForkDescriptor;
+use crate::{Feature, TopicId};
 
 /// Every node receives all users after each change of the map.
 const MAX_USER_COUNT: usize = 10_000;
 pub const MAX_SHARES_PER_FORK: usize = 64;
-/// From this protocol version, a change of a fork's shares removes those of dropped users.
-const SHARE_REMOVAL_VERSION: u32 = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct User {
@@ -55,13 +54,14 @@ impl UserReference {
 }
 
 /// The forks that a principal can see, read, write, fork and drop.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ForkScope {
-    All,
+    All = 0,
     /// Those that the user owns, or that are shared with it.
-    User(UserReference),
+    User(UserReference) = 1,
     /// Those of the branch with this ID.
-    Branch(TopicId),
+    Branch(TopicId) = 2,
 }
 
 impl ForkScope {
@@ -144,7 +144,7 @@ impl Catalog {
     ) -> CatalogResult {
         let mut descriptor =
             self.forks.get(&fork_id).ok_or(CatalogError::NotFound)?.descriptor.as_ref().clone();
-        if self.map.protocol_version >= SHARE_REMOVAL_VERSION {
+        if self.map.supports(Feature::ShareRemoval) {
             descriptor.shared_with.retain(|user| self.has_user(user));
         }
         descriptor.shared_with.retain(|user| !added.contains(&user.name));

@@ -5,8 +5,6 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-/// The protocol version from which a cluster map has a [`MapLineage`].
-pub const LINEAGE_VERSION: u32 = 5;
 const MAX_LEADER_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

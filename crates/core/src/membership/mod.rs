@@ -15,10 +15,11 @@ mod topology;
 use std::fmt::{self, Display};
 
 pub use forklog_api::NodeState;
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 pub use self::configuration::{Configuration, TERM_AND_VERSION_STEP, Target};
-pub use self::lineage::{LINEAGE_VERSION, MapLineage};
+pub use self::lineage::MapLineage;
 pub use self::placement::{assign_replicas, get_controller_size};
 pub use self::planner::{
     Health, MAX_INCOMING_REPLICAS, NodeObservation, Observation, ShardObservation, create_plan,
@@ -31,10 +32,11 @@ pub const REPLICATION_FACTOR: usize = 3;
 const MAX_SHARDS_PER_NODE: u32 = 8;
 const MAX_SHARD_COUNT: u32 = 65_535;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Group {
-    Controller,
-    Shard(ShardId),
+    Controller = 0,
+    Shard(ShardId) = 1,
 }
 
 impl Group {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use forklog_api::NodeRole;
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::configuration::have_same_nodes;
@@ -24,24 +25,25 @@ pub struct Topology {
     pub shards_per_node: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TopologyCommand {
     /// Adds a node, or updates it. With `is_new`, an ID that has another address is refused.
-    RegisterNode { node_id: NodeId, peer_address: String, rack: Option<String>, is_new: bool },
+    RegisterNode { node_id: NodeId, peer_address: String, rack: Option<String>, is_new: bool } = 0,
     /// An operator's request. [`NodeState::Removed`] declares the node's replicas lost.
-    SetNodeState { node_id: NodeId, state: NodeState },
+    SetNodeState { node_id: NodeId, state: NodeState } = 1,
     /// Configurations that their groups have committed.
-    RecordConfigurations(Vec<(Group, Configuration)>),
+    RecordConfigurations(Vec<(Group, Configuration)>) = 2,
     /// The planner's result. It is refused unless the cluster map still has `map_version`.
-    ApplyPlan { map_version: u64, plan: Plan },
+    ApplyPlan { map_version: u64, plan: Plan } = 3,
     /// Adds the controller's leader to the map's lineage. Since protocol version 5.
-    RecordLeader { boot_id: u64 },
+    RecordLeader { boot_id: u64 } = 4,
     /// Skips the log IDs that an abandoned history can have used, if the controller's `term` shows
     /// one. Since protocol version 5.
-    SkipAbandonedIds { term: u64, random_value: u64 },
+    SkipAbandonedIds { term: u64, random_value: u64 } = 5,
     /// Skips the log IDs up to `last_id`, which a forced recovery has found in a shard. Since
     /// protocol version 5.
-    SkipUsedIds { last_id: u64 },
+    SkipUsedIds { last_id: u64 } = 6,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,26 +55,27 @@ pub struct Plan {
     pub active_shard_count: Option<u32>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TopologyError {
     #[error("the cluster has no node {0}")]
-    UnknownNode(NodeId),
+    UnknownNode(NodeId) = 0,
     #[error("node {0} was removed, and a node_id is never reused")]
-    RemovedNode(NodeId),
+    RemovedNode(NodeId) = 1,
     #[error("node_id {node_id} belongs to the node at {peer_address}; choose an unused node_id")]
-    NodeIdInUse { node_id: NodeId, peer_address: String },
+    NodeIdInUse { node_id: NodeId, peer_address: String } = 2,
     #[error(
         "without node {node_id}, {remaining_count} active nodes would remain for \
          {replica_count} replicas; add a node first"
     )]
-    TooFewNodes { node_id: NodeId, remaining_count: usize, replica_count: usize },
+    TooFewNodes { node_id: NodeId, remaining_count: usize, replica_count: usize } = 3,
     #[error("node_id {node_id} belongs to a node with role={role}; choose an unused node_id")]
-    OtherRole { node_id: NodeId, role: NodeRole },
+    OtherRole { node_id: NodeId, role: NodeRole } = 4,
     #[error(
         "node {0} is the last active replay node; add another first, or remove it to return the \
          agents to the storage nodes"
     )]
-    LastReplayNode(NodeId),
+    LastReplayNode(NodeId) = 5,
 }
 
 impl Topology {

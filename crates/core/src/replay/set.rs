@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::ReplayRouter;
@@ -45,20 +46,21 @@ pub struct ReplaySet {
     pub hot_partitions: BTreeMap<LogId, u32>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReplayCommand {
     /// Adds a node, or updates it. It is refused while a node of that ID is available at another
     /// peer address.
     RegisterNode {
         node_id: NodeId,
         addresses: ReplayAddresses,
-    },
-    SetAvailability(Vec<(NodeId, bool)>),
+    } = 0,
+    SetAvailability(Vec<(NodeId, bool)>) = 1,
     /// Removes the node if it is still [`NodeState::Removing`].
     FinishRemoval {
         node_id: NodeId,
-    },
-    SetHotPartitions(BTreeMap<LogId, u32>),
+    } = 2,
+    SetHotPartitions(BTreeMap<LogId, u32>) = 3,
 }
 
 impl ReplaySet {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
+use forklog_encoding::wire_format;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::idempotency::{IdempotencyKeys, KeyDigest};
@@ -21,28 +21,28 @@ const MAX_DIRTY_LOG_COUNT: usize = 512;
 /// Copying a list of this many changes, to grow it, takes about as long.
 const MAX_CHANGE_COUNT: usize = 16_384;
 
-/// A key starts with its variant's index, so a log is restored before its chunks and producers.
-#[derive(Serialize, Deserialize)]
+/// A key starts with its variant number, so a log is restored before its chunks and producers.
+#[wire_format]
 pub(super) enum Key<'a> {
-    Counters,
-    Log(LogId),
-    Chunk(LogId, i64),
-    SequenceOnlyProducer(LogId, i64),
-    DroppedOwner(TopicId),
-    ClosedTopic(TopicId),
-    Group(&'a [u8]),
+    Counters = 0,
+    Log(LogId) = 1,
+    Chunk(LogId, i64) = 2,
+    SequenceOnlyProducer(LogId, i64) = 3,
+    DroppedOwner(TopicId) = 4,
+    ClosedTopic(TopicId) = 5,
+    Group(&'a [u8]) = 6,
     /// The flag selects the table of fork work.
-    Idempotency(bool, KeyDigest),
-    MergePage(LogId, usize),
-    Promotions(LogId),
-    Producer(LogId, i64),
-    Stops(TopicId),
-    PromotionFence(LogId),
-    UploadFence,
-    Object(ObjectId),
-    FirstEpoch,
+    Idempotency(bool, KeyDigest) = 7,
+    MergePage(LogId, usize) = 8,
+    Promotions(LogId) = 9,
+    Producer(LogId, i64) = 10,
+    Stops(TopicId) = 11,
+    PromotionFence(LogId) = 12,
+    UploadFence = 13,
+    Object(ObjectId) = 14,
+    FirstEpoch = 15,
     /// The flag selects the table of fork work. Since protocol version 5.
-    Refusal(bool, u64),
+    Refusal(bool, u64) = 16,
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -127,7 +127,7 @@ impl Shard {
         let mut merge_pages = BTreeMap::new();
         let missing_log = |log_id| io::Error::other(format!("the checkpoint lacks {log_id:?}"));
         for (key, value) in entries {
-            match postcard::from_bytes(&key).map_err(io::Error::other)? {
+            match forklog_encoding::decode(&key).map_err(io::Error::other)? {
                 Key::Counters => shard.counters = decode(&value)?,
                 Key::Log(log_id) => logs.extend([(log_id, (decode(&value)?, vec![], vec![]))]),
                 Key::Chunk(log_id, _) => {

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use forklog_encoding::wire_format;
 use forklog_groups::GroupCommand;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::{
@@ -17,7 +18,8 @@ use crate::{LogId, TopicId};
 pub type PinnedRanges = Vec<Range<i64>>;
 
 /// What the first append to a tail needs, so that apply never consults the catalog.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug)]
 pub struct TailOrigin {
     /// The fork's resolved prefix. Its end is the tail's first offset.
     pub inherited: Range<i64>,
@@ -28,21 +30,23 @@ pub struct TailOrigin {
 }
 
 /// The sequences that a log accepts from a producer for which it has no state.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum FirstSequence {
     /// An earlier batch of the producer can still arrive.
     #[default]
-    Zero,
+    Zero = 0,
     /// Any, if the producer's state can have expired.
-    AnyIfExpired,
+    AnyIfExpired = 1,
     /// The producer's earlier batches can be in a dropped log of the same name.
-    Any,
+    Any = 2,
     /// None, also from a known producer: a limit refuses the batch unless it is the retry of a stored
     /// one. The entry holds only the batch's header. Since protocol version 5.
-    RetryOnly,
+    RetryOnly = 3,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug)]
 pub struct AppendItem {
     pub log_id: LogId,
     /// `None` for a topic.
@@ -77,95 +81,96 @@ impl AppendItem {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[wire_format]
 pub enum ShardCommand {
     /// The items' batches follow the command. See [`encode_with_batches`].
     Append {
         append_time_ms: i64,
         items: SmallVec<[AppendItem; 2]>,
-    },
+    } = 0,
     AllocateProducerId {
         time_ms: i64,
-    },
+    } = 1,
     Group {
         time_ms: i64,
         command: GroupCommand,
-    },
+    } = 2,
     /// Refuses all later appends to the topic and reads of it. Its forks can still read.
     CloseTopic {
         topic_id: TopicId,
-    },
+    } = 3,
     /// For each topic log: advances its start to one that the catalog has committed and, if the
     /// pins below that offset are given, deletes the chunks there that they do not touch.
     TrimLogs {
         logs: Vec<(LogId, i64, Option<PinnedRanges>)>,
-    },
+    } = 4,
     /// Deletes all that topics and forks hold, except the listed ranges of their partitions. The
     /// catalog had dropped them by `catalog_index`.
     DropOwners {
         catalog_index: u64,
         owners: Vec<(TopicId, Vec<(u32, PinnedRanges)>)>,
-    },
+    } = 5,
     ExpireProducers {
         topic_ids: Vec<TopicId>,
         before_ms: i64,
-    },
+    } = 6,
     /// Keeps the batch that follows the command for a later promotion.
     StageBatch {
         attempt_id: u64,
-    },
+    } = 7,
     /// Appends the batches that follow the command to a fork's parent, all or none.
-    Promote(Box<PromotionCommand>),
+    Promote(Box<PromotionCommand>) = 8,
     /// Appends the batch that follows the command, if `condition` holds.
     AppendAt {
         append_time_ms: i64,
         item: AppendItem,
         condition: AppendCondition,
-    },
+    } = 9,
     /// Like `Append`, but deduplicates by content. `evidence` has an element for each item, which is
     /// present if its batch has a producer ID.
     Produce {
         append_time_ms: i64,
         items: SmallVec<[AppendItem; 2]>,
         evidence: SmallVec<[Option<BatchEvidence>; 2]>,
-    },
+    } = 10,
     /// Keeps only the last batch of each producer that has been idle since `before_ms`.
     CompactProducers {
         topic_ids: Vec<TopicId>,
         before_ms: i64,
-    },
+    } = 11,
     /// Stops the topic's followers up to the last of the ascending `stop_ids` at its present ends.
     /// Earlier stops that are not listed have no live fork. Since protocol version 4.
     StopForks {
         topic_id: TopicId,
         stop_ids: Vec<TopicId>,
-    },
+    } = 12,
     /// Like `Promote`, for an attempt that started at the catalog index `start_index`. This and the
     /// next exist since protocol version 4.
     PromoteUnlessFenced {
         start_index: u64,
         command: Box<PromotionCommand>,
-    },
+    } = 13,
     /// Refuses the promotions of these tails that started at or before `catalog_index`.
     FencePromotions {
         catalog_index: u64,
         fork_log_ids: Vec<LogId>,
-    },
+    } = 14,
     /// Since protocol version 4.
-    Object(ObjectCommand),
+    Object(ObjectCommand) = 15,
     /// Like `Produce`, and remembers an epoch's first record whichever batch is forgotten first, and
     /// the batches that a rewind has displaced. Since protocol version 5.
     ProduceKeepingFirstRecord {
         append_time_ms: i64,
         items: SmallVec<[AppendItem; 2]>,
         evidence: SmallVec<[Option<BatchEvidence>; 2]>,
-    },
+    } = 16,
     /// Precedes an `AppendAt` or a `ProduceKeepingFirstRecord` in its entry. Their refusals are then
     /// recorded, and refuse earlier attempts. See [`encode_with_origin`]. Since protocol version 5.
-    Origin(EntryOrigin),
+    Origin(EntryOrigin) = 17,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct AppendCondition {
     /// The offset at which the log must end.
     pub expected_offset: Option<i64>,
@@ -201,10 +206,10 @@ fn encode_entry(header: &impl Serialize, batches: &[Bytes]) -> Bytes {
 /// Returns an entry's origin, its command and its batches.
 pub(super) fn decode_entry(
     entry: &[u8],
-) -> postcard::Result<(Option<EntryOrigin>, ShardCommand, &[u8])> {
-    match postcard::take_from_bytes(entry)? {
+) -> Result<(Option<EntryOrigin>, ShardCommand, &[u8]), forklog_encoding::DecodeError> {
+    match forklog_encoding::decode_prefix(entry)? {
         (ShardCommand::Origin(origin), rest) => {
-            let (command, batches) = postcard::take_from_bytes(rest)?;
+            let (command, batches) = forklog_encoding::decode_prefix(rest)?;
             Ok((Some(origin), command, batches))
         }
         (command, batches) => Ok((None, command, batches)),
@@ -232,7 +237,8 @@ pub fn find_topic_batches(entry: &[u8]) -> Vec<Range<usize>> {
     items.iter().filter_map(find_range).collect()
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Appended {
     pub base_offset: i64,
     pub start_offset: i64,
@@ -252,59 +258,60 @@ pub struct Appended {
     pub may_follow_unanswered_batch: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AppendError {
     #[error("the topic or fork was dropped")]
-    Dropped,
+    Dropped = 0,
     #[error("the fork must be validated again; retry")]
-    StaleCatalog,
+    StaleCatalog = 1,
     #[error("the producer epoch is older than {current_epoch}")]
-    StaleEpoch { current_epoch: i16 },
+    StaleEpoch { current_epoch: i16 } = 2,
     #[error("a batch of the producer's earlier epoch was appended meanwhile; retry")]
-    UncomparedEpoch,
+    UncomparedEpoch = 3,
     #[error("expected the sequence {expected_sequence}")]
-    OutOfOrderSequence { expected_sequence: i32 },
+    OutOfOrderSequence { expected_sequence: i32 } = 4,
     #[error("the sequence is older than the producer's latest batches")]
-    DuplicateSequence,
+    DuplicateSequence = 5,
     #[error(
         "the continuous fork's records alternate with its parent's {MAX_RUN_COUNT} times in this partition, which is the limit"
     )]
-    TooManyRuns,
+    TooManyRuns = 6,
     #[error("another promotion of the fork has already appended these records")]
-    AlreadyPromoted,
+    AlreadyPromoted = 7,
     #[error("a checkpoint discarded the batches that the promotion had sent ahead; retry")]
-    StagedBatchesDiscarded,
+    StagedBatchesDiscarded = 8,
     #[error(
         "this partition of the fork was promoted {MAX_PROMOTION_COUNT} times, which is the limit"
     )]
-    TooManyPromotions,
+    TooManyPromotions = 9,
     #[error("expected_offset is {expected_offset}, but the partition ends at {end_offset}")]
-    UnexpectedOffset { expected_offset: i64, end_offset: i64 },
+    UnexpectedOffset { expected_offset: i64, end_offset: i64 } = 10,
     #[error("the idempotency key was used for other records or another expected_offset")]
-    IdempotencyKeyReused,
+    IdempotencyKeyReused = 11,
     #[error(
         "the caller has too many recent idempotency keys in this shard; retry, or use expected_offset"
     )]
-    TooManyIdempotencyKeys,
+    TooManyIdempotencyKeys = 12,
     #[error("the topic has gained partitions, and the records' keys now select another; retry")]
-    KeyFenced,
+    KeyFenced = 13,
     #[error("the cluster's protocol version rose after the batch was proposed; retry")]
-    MissingDigest,
+    MissingDigest = 14,
     #[error(
         "the batch starts producer epoch {epoch} with records that an earlier epoch has stored"
     )]
-    ResentInNewEpoch { epoch: i16 },
+    ResentInNewEpoch { epoch: i16 } = 15,
     #[error("another promotion of the fork was refused meanwhile")]
-    PromotionFenced,
+    PromotionFenced = 16,
     #[error("the batch is no retry of a stored one")]
-    NotStored,
+    NotStored = 17,
     #[error("the batch repeats stored records whose sequence the producer has taken back")]
-    Resequenced,
+    Resequenced = 18,
     #[error(
         "the append may be outdated: since this connection's last response, another attempt of it \
          was refused; send it again to confirm"
     )]
-    PossiblyOutdated,
+    PossiblyOutdated = 19,
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::AppendError;
@@ -48,21 +49,23 @@ impl IdempotencyKey {
 
 /// Why an attempt is sent to this partition. Attempts that see different partition counts can
 /// select different partitions, and only one of them may append.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug)]
 pub enum KeyRouting {
     /// The request names the partition.
-    Named,
+    Named = 0,
     /// The records' keys select it among `partition_count` partitions.
-    Selected { partition_count: u32 },
+    Selected { partition_count: u32 } = 1,
     /// They selected it under a lower count. The attempt appends nothing here, and fences all
     /// attempts with a count below `partition_count`.
-    Superseded { partition_count: u32 },
+    Superseded { partition_count: u32 } = 2,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy)]
 pub(super) enum KeyState {
-    Appended { base_offset: i64 },
-    Fenced { min_partition_count: u32 },
+    Appended { base_offset: i64 } = 0,
+    Fenced { min_partition_count: u32 } = 1,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
+use forklog_encoding::{deserialize_trailing, wire_format};
 use forklog_kafka::records::StoredBatch;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::Deserializer;
 use smallvec::SmallVec;
 
 use super::cache::OpenChunk;
@@ -41,7 +42,7 @@ enum StoredState {
 type PackedFields = (SmallVec<[Chunk; MAX_PACKED_CHUNK_COUNT]>, Vec<Producer>, i64, i64);
 
 /// The checkpoint value of a log. Its chunks and producers have their own keys.
-#[derive(Serialize, Deserialize)]
+#[wire_format]
 pub(super) struct LogHeader {
     start_offset: i64,
     base_offset: i64,
@@ -55,14 +56,14 @@ pub(super) struct LogHeader {
 }
 
 fn decode_trimmed_time<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error> {
-    Ok(Deserialize::deserialize(deserializer).unwrap_or(0))
+    Ok(deserialize_trailing(deserializer)?.unwrap_or(0))
 }
 
 /// Without the field, any record can be postdated.
 fn decode_postdated_offsets<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<Box<PostdatedOffsets>>, D::Error> {
-    Ok(Deserialize::deserialize(deserializer).unwrap_or_else(|_| Some(Box::default())))
+    Ok(deserialize_trailing(deserializer)?.unwrap_or_else(|| Some(Box::default())))
 }
 
 pub struct Log {
@@ -175,7 +176,7 @@ impl Log {
             StoredState::Unpacked(state) => Cow::Borrowed(state),
             StoredState::Packed(bytes) => {
                 let (chunks, producers, max_expired_id, max_trimmed_time_ms): PackedFields =
-                    postcard::from_bytes(bytes).expect("`pack_if_small` wrote these fields");
+                    forklog_encoding::decode(bytes).expect("`pack_if_small` wrote these fields");
                 let state = LogState::new(chunks, producers, max_expired_id);
                 Cow::Owned(LogState { max_trimmed_time_ms, ..state })
             }

@@ -28,9 +28,9 @@ mod view;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use forklog_encoding::wire_format;
 use forklog_groups::GroupStore;
 use forklog_kafka::records::StoredBatch;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use self::append::create_batch;
@@ -90,7 +90,8 @@ impl Owner {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Default)]
 struct Counters {
     /// Tails that were dropped up to this catalog index may have been deleted.
     min_catalog_index: u64,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::num::NonZeroU32;
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
@@ -46,20 +47,21 @@ pub struct ObjectRange {
     pub header_length: NonZeroU32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ObjectState {
     /// Nothing refers to it, and its grace period has not started.
-    Unused,
+    Unused = 0,
     /// Nothing has referred to it since `time_ms`.
     Queued {
         time_ms: i64,
-    },
+    } = 1,
     /// It holds `chunk_count` resident chunks. With `is_in_manifest`, a manifest may list others.
     Referenced {
         chunk_count: u32,
         is_in_manifest: bool,
-    },
-    Manifest,
+    } = 2,
+    Manifest = 3,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ mod append_times;
 
 use std::ops::Range;
 
+use forklog_encoding::wire_format;
 use forklog_kafka::records::StoredBatch;
 use serde::{Deserialize, Serialize};
 
@@ -28,13 +29,14 @@ pub struct LogSource {
     pub prefix: Prefix,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     #[error("the topic or fork was dropped")]
-    Dropped,
+    Dropped = 0,
     /// This replica is behind the request's view, or the view is behind a deletion.
     #[error("the records are not on this replica now; retry")]
-    Unavailable,
+    Unavailable = 1,
 }
 
 /// Its offsets are those that the reader sees.

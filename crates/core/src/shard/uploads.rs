@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use forklog_encoding::wire_format;
 
 use super::checkpoint::{Key, write_chunk};
 use super::objects::{ObjectId, ObjectRange, ObjectState, ObjectTable};
@@ -17,21 +17,22 @@ const RESIDENT_MANIFEST_FACTOR: usize = 4;
 /// A manifest with this many bytes of chunks takes no more.
 const FULL_MANIFEST_BYTES: u64 = 2 << 30;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug)]
 pub enum ObjectCommand {
     /// Starts a new epoch, which forbids the commit of every upload that has begun.
-    FenceUploads { time_ms: i64 },
+    FenceUploads { time_ms: i64 } = 0,
     /// Gives each chunk that is still as listed its range in one new object.
-    CommitUpload { chunks: Vec<(LogId, Chunk, ObjectRange)> },
+    CommitUpload { chunks: Vec<(LogId, Chunk, ObjectRange)> } = 1,
     /// Replaces contiguous uploaded chunks, if all are still as listed, with the manifest at `range`.
-    FoldChunks { log_id: LogId, chunks: Vec<Chunk>, range: ObjectRange },
+    FoldChunks { log_id: LogId, chunks: Vec<Chunk>, range: ObjectRange } = 2,
     /// Starts the grace period of unused objects, and of fenced ones that a sweep found in neither
     /// the table nor a manifest. It also corrects a later start, which a wrong clock has given.
-    QueueObjects { time_ms: i64, object_ids: Vec<ObjectId> },
+    QueueObjects { time_ms: i64, object_ids: Vec<ObjectId> } = 3,
     /// Removes objects from the queue: the store has deleted them, or a manifest lists them.
-    ForgetObjects { object_ids: Vec<ObjectId> },
+    ForgetObjects { object_ids: Vec<ObjectId> } = 4,
     /// Like `FenceUploads`, and records the epoch if it is the shard's first. Since protocol version 5.
-    StartUploads { time_ms: i64 },
+    StartUploads { time_ms: i64 } = 5,
 }
 
 /// For each log that may have a chunk to upload, the offset below which it has none. It is derived

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use forklog_encoding::wire_format;
 use kafka_protocol::ResponseError;
 use serde::{Deserialize, Serialize};
 
@@ -9,10 +10,11 @@ use crate::{KafkaResult, PartitionId, TopicReference};
 
 pub type Partitions = BTreeSet<PartitionId>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Assignor {
-    Uniform,
-    Range,
+    Uniform = 0,
+    Range = 1,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -103,9 +103,9 @@ fn handshake_selects_the_highest_common_version_or_names_both_ranges() {
             anyhow::Ok(answer)
         };
         assert_eq!(exchange_handshake(1, 2).await?, [0, 0, 2]);
-        assert_eq!(exchange_handshake(3, 90).await?, [0, 0, 5]);
+        assert_eq!(exchange_handshake(3, 90).await?, [0, 0, 6]);
         let refusal = String::from_utf8_lossy(&exchange_handshake(80, 90).await?).into_owned();
-        assert!(refusal.contains("versions 2 to 5 and 80 to 90 have none in common"), "{refusal}");
+        assert!(refusal.contains("versions 2 to 6 and 80 to 90 have none in common"), "{refusal}");
         Ok(())
     });
 }

@@ -217,7 +217,7 @@ fn data_of_release_0_1_moves_to_an_object_store() {
 
 /// Returns `content` with the next format version, and the error that must refuse it.
 fn raise_format_version(content: &[u8]) -> Result<(Bytes, String)> {
-    let version: u32 = if content.starts_with(b"FLOGSTAT") { 3 } else { 1 };
+    let version: u32 = if content.starts_with(b"FLOGSTAT") { 4 } else { 1 };
     let header = [&content[..8], &(version + 1).to_le_bytes()].concat();
     let checksum = crc_fast::crc32_iscsi(&header).to_le_bytes();
     let message = format!(
@@ -254,7 +254,9 @@ fn newer_version_of_any_file_is_refused_before_anything_is_written() {
 
 #[test]
 fn release_0_1_can_open_a_directory_only_while_its_protocol_version_is_limited() {
-    for (max_protocol_version, expected_version) in [(Some(3), 1), (Some(4), 2), (None, 3)] {
+    for (max_protocol_version, expected_version) in
+        [(Some(3), 1), (Some(4), 2), (Some(5), 3), (None, 4)]
+    {
         let mut settings = ClusterSettings::default();
         settings.node_config.max_protocol_version = max_protocol_version;
         run_scenario_with(&settings, async |scenario| {

@@ -1,0 +1,45 @@
+//! Feature gates: what a cluster may do only once all its nodes speak a protocol version.
+
+macro_rules! define_features {
+    ($($(#[$meta:meta])* $name:ident since $version:literal,)*) => {
+        /// Check one with [`ClusterMap::supports`](crate::catalog::ClusterMap::supports).
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Feature {
+            $($(#[$meta])* $name,)*
+        }
+
+        impl Feature {
+            /// The protocol version that introduced it.
+            pub const fn get_version(self) -> u32 {
+                match self {
+                    $(Self::$name => $version,)*
+                }
+            }
+        }
+    };
+}
+
+// Gates up to version 5 only decide how stored maps are decoded and stored entries are applied.
+define_features! {
+    /// The map has replay nodes and an object store.
+    ReplayNodes since 4,
+    /// Each owner's audit events have their own stream.
+    AuditShares since 5,
+    /// A request that is older than the request history is refused.
+    EvictionChecks since 5,
+    /// A fork stores its first ancestor.
+    FirstAncestors since 5,
+    /// A drop updates the forks that follow the dropped one.
+    FollowerUpdates since 5,
+    /// The map has a [`MapLineage`](crate::membership::MapLineage).
+    MapLineage since 5,
+    /// Usage is counted by account, and a drop does not refund tails that are still read.
+    QuotaAccounts since 5,
+    /// A change of a fork's shares removes those of dropped users.
+    ShareRemoval since 5,
+    /// Drops leave tombstones, and ID allocation avoids equal epochs.
+    Tombstones since 5,
+
+    /// Values can have tagged fields.
+    TaggedFields since 6,
+}
