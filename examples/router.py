@@ -3,7 +3,7 @@
 It reads its connection properties from standard input as JSON, so it runs on production or on a
 branch without a change:
 
-    forklog branch create storm --topics shipments,routes --copy-groups router --json |
+    forklog branch create --topics shipments,routes --copy-groups router --json |
         jq .kafka_config | python examples/router.py
 """
 

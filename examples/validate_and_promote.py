@@ -4,7 +4,7 @@ Each proposal is written on a continuous branch, where an unchanged copy of the 
 validates it against the bookings that keep arriving. The bad one is dropped and the good one is
 promoted.
 
-forklog topic create bookings --partitions 4 --config fork.promote.enable=true
+forklog topic create bookings --partitions 4 --config fork.promote.enable=true --if-not-exists
 python examples/validate_and_promote.py
 """
 

@@ -1,9 +1,10 @@
-"""Runs the examples in the Markdown pages, each page on a new cluster.
+"""Runs the examples in the Markdown pages, each page twice on a new cluster.
 
 Examples that need more machines, root or minutes only have their `forklog` commands parsed.
 """
 
 import contextlib
+import functools
 import json
 import os
 import re
@@ -12,7 +13,7 @@ import shutil
 import signal
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -32,6 +33,7 @@ class Terminal:
 
     directory: Path
     cluster: Cluster
+    run_count: int = 1
 
     def run_program(self, command: list[str], text: str) -> str:
         node = self.cluster.nodes[1]
@@ -75,8 +77,9 @@ class Terminal:
         )
 
     def create_shipments(self) -> None:
-        self.run_shell("forklog topic create shipments --partitions 12")
-        self.append_shipments()
+        if self.run_count == 1:
+            self.run_shell("forklog topic create shipments --partitions 12")
+            self.append_shipments()
 
 
 @pytest.fixture
@@ -92,9 +95,21 @@ def terminal(directory: Path) -> Iterator[Terminal]:
         yield Terminal(directory, cluster)
 
 
+def run_twice(test: Callable[[Terminal], None]) -> Callable[[Terminal], None]:
+    """The second run finds the topics, forks and retired names that the first has left."""
+
+    @functools.wraps(test)
+    def run_test(terminal: Terminal) -> None:
+        for run_count in (1, 2):
+            terminal.run_count = run_count
+            test(terminal)
+
+    return run_test
+
+
 def test_every_forklog_command_is_accepted_by_the_parser() -> None:
     scripts = [block.text.replace("\\\n", " ") for block in list_blocks() if block.language == "sh"]
-    commands = re.findall(r"(?:^|\| |until )forklog ([^#<>|;&\n]+)", "\n".join(scripts), re.M)
+    commands = re.findall(r"(?:^|\| |until |\$\()forklog ([^#<>|;&)\n]+)", "\n".join(scripts), re.M)
     assert len(commands) > 50
     for command in commands:
         # `...`, `FLAGS` and `N` are placeholders. The parser checks what precedes `--help`.
@@ -108,60 +123,75 @@ def test_every_json_block_is_an_object() -> None:
     assert {type(value) for value in values} == {dict}
 
 
+@run_twice
 def test_readme(terminal: Terminal) -> None:
     quick_start = find_block("README.md", "topic create")
     assert " # " in quick_start
-    for line in quick_start.splitlines():
-        command, _, expected = line.partition(" # ")
-        output = terminal.run_shell(command)
+    outputs = terminal.run_shell(quick_start.replace("\n", "\necho ===\n")).split("===\n")
+    for line, output in zip(quick_start.splitlines(), outputs[:-1], strict=True):
+        expected = line.partition(" # ")[2]
         assert not expected or output.splitlines() == expected.split(", ")
     program = find_block("README.md", "confluent_kafka")
     assert terminal.run_python(program).splitlines() == re.findall(r"print\(.* # (.*)", program)
 
 
+@run_twice
 def test_topic_commands(terminal: Terminal) -> None:
     creation, others = find_block("docs/reference/cli.md", "topic create").split("\n", 1)
     terminal.run_shell(creation)
     terminal.append_shipments()
-    assert "1200" in terminal.run_shell(others)
+    output = terminal.run_shell(others)
+    # A recreated topic can start above that offset.
+    assert "1200" in output or terminal.run_count == 2
     assert "shipments" not in terminal.run_shell("forklog topic list")
 
 
+@run_twice
 def test_record_and_group_commands(terminal: Terminal) -> None:
     terminal.create_shipments()
     (terminal.directory / "events.jsonl").write_text('{"event": 1}\n')
-    terminal.run_shell(find_block("docs/reference/cli.md", "fork create what-if"))
+    script = find_block("docs/reference/cli.md", "fork create --parent")
+    fork = terminal.run_shell(script + "echo $FORK").splitlines()[-1]
     terminal.run_shell(find_block("docs/reference/cli.md", "--key-separator"))
     outputs = []
     for line in find_block("docs/reference/cli.md", "--from end").splitlines():
         command = line.partition("#")[0].replace("--until-end", "")
-        outputs.append(terminal.run_shell(f"{command} --until-end").splitlines())
-    assert list(map(len, outputs)) == [2603, 0, 10, 2603]
-    terminal.run_shell("forklog topic create sensors")
+        outputs.append(terminal.run_shell(f"FORK={fork}; {command} --until-end").splitlines())
+    expected_counts = {1: [2603, 0, 10, 2603], 2: [2606, 0, 10, 2606]}
+    assert list(map(len, outputs)) == expected_counts[terminal.run_count]
+    terminal.run_shell("forklog topic create sensors --if-not-exists")
     assert "billing" in terminal.run_shell(find_block("docs/reference/cli.md", "group describe"))
     for line in find_block("docs/reference/cli.md", "cluster status").splitlines():
         assert "cluster status" not in line or "healthy" in terminal.run_shell(line)
     assert "24" in terminal.run_shell(find_block("docs/operations/operations.md", "add-partitions"))
 
 
+@run_twice
 def test_forks(terminal: Terminal) -> None:
     terminal.create_shipments()
-    terminal.run_shell(find_block("docs/guide/forks.md", "fork tree"))
-    assert "variant" in terminal.run_shell(find_block("docs/guide/forks.md", "fork usage"))
-    terminal.run_shell("forklog topic create bookings --partitions 1")
+    script = find_block("docs/guide/forks.md", "fork tree") + find_block(
+        "docs/guide/forks.md", "fork usage"
+    )
+    assert re.search(r"^Fork +shipments(-[0-9a-f]{16}){2}$", terminal.run_shell(script), re.M)
+    terminal.run_shell("forklog topic create bookings --if-not-exists")
     terminal.run_shell(find_block("docs/guide/continuous-forks.md", "fork promote"))
-    assert terminal.run_shell("forklog consume bookings --until-end") == '{"truck": "truck-1"}\n'
+    output = terminal.run_shell("forklog consume bookings --until-end")
+    assert output == '{"truck": "truck-1"}\n' * terminal.run_count
 
 
+@run_twice
 def test_branches(terminal: Terminal) -> None:
-    terminal.run_shell("for name in shipments routes; do forklog topic create $name; done")
+    terminal.run_shell(
+        "for t in shipments routes; do forklog topic create $t --if-not-exists; done"
+    )
     # Typing the commands gives the router this time.
-    wait = "forklog consume storm:routes --count 1 >/dev/null\n"
+    wait = "forklog consume $BRANCH:routes --count 1 >/dev/null\n"
     script = find_block("docs/guide/branches.md", "branch create")
     output = terminal.run_shell(script.replace("forklog fork diff", wait + "forklog fork diff"))
     assert "route of port closed" in output
 
 
+@run_twice
 def test_http_and_mcp(terminal: Terminal) -> None:
     terminal.create_shipments()
     assert "rerouted" in terminal.run_python(find_block("docs/guide/mcp.md", "call_tool"))
@@ -174,6 +204,7 @@ def test_http_and_mcp(terminal: Terminal) -> None:
     )
 
 
+@run_twice
 def test_python_package(terminal: Terminal) -> None:
     assert "Best plan" in terminal.run_shell(
         find_block("docs/guide/python.md", "freight_what_if.py")
@@ -184,11 +215,18 @@ def test_python_package(terminal: Terminal) -> None:
     )
 
     terminal.run_shell("forklog topic alter shipments --config fork.promote.enable=true")
-    terminal.run_shell("forklog topic create routes")
+    terminal.run_shell("forklog topic create routes --if-not-exists")
     prelude = "import forklog\nclient = forklog.Client(client_id='planner')\nrun_router = print\n"
     terminal.run_python(prelude + find_block("docs/guide/python.md", "promote_records"))
     assert "rerouted" in terminal.run_shell("forklog consume shipments --until-end").splitlines()
     assert "sasl" in terminal.run_python(prelude + find_block("docs/guide/python.md", "run_router"))
+
+
+@run_twice
+def test_validation_example(terminal: Terminal) -> None:
+    source = (ROOT / "examples/validate_and_promote.py").read_text("utf-8")
+    output = terminal.run_shell("\n".join(re.findall(r"^(?:forklog|python) .*", source, re.M)))
+    assert "Dropped 'all on truck-1'" in output and "Promoted 'split'" in output
 
 
 def test_security_and_configuration(directory: Path) -> None:
@@ -207,6 +245,7 @@ def test_security_and_configuration(directory: Path) -> None:
 
         for path in (cluster.ca_file, cluster.admin_token_file):
             shutil.copy(str(path), tls_directory)
-        terminal.run_shell(find_block("docs/operations/security.md", "user create router"))
+        for _ in range(2):
+            terminal.run_shell(find_block("docs/operations/security.md", "user create router"))
         names = {user["name"] for user in cluster.run_command("user", "list")}
         assert names >= {"router", "planner"}

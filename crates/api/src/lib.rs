@@ -4,6 +4,7 @@
 mod address;
 mod admin;
 mod cluster_file;
+mod generated_names;
 mod json_only;
 mod json_size;
 mod node_config;
@@ -14,6 +15,7 @@ mod topic_config;
 pub use address::*;
 pub use admin::*;
 pub use cluster_file::*;
+pub use generated_names::*;
 pub use json_size::*;
 pub use node_config::*;
 pub use record::*;

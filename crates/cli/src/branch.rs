@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use forklog_api::{BranchOptions, BranchSummary, Secret, Time, execute_admin, parse_fork_offsets};
+use forklog_api::{
+    BranchOptions, BranchSummary, GENERATED_BRANCH_PREFIX, Secret, Time, execute_admin,
+    format_generated_name, parse_fork_offsets,
+};
 use forklog_client::{Client, generate_password};
 
 use crate::output::{Output, format_fields, format_list, format_optional, format_table};
@@ -25,6 +28,7 @@ enum BranchCommand {
     /// Fork several topics at once, and print the credential that sees them under their own names
     #[command(after_help = "\
 Examples:
+  forklog branch create --topics shipments,routes --json > branch.json
   forklog branch create storm --topics shipments,sensors,routes --copy-groups '*'
   forklog branch create yesterday --topics shipments --at -24h --lease 10m
   forklog branch create worse-storm --parent storm")]
@@ -52,7 +56,9 @@ Examples:
 
 #[derive(clap::Args)]
 struct CreateArguments {
-    name: String,
+    /// Without it, a unique name is generated
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    name: Option<String>,
     /// The topics or forks [default with a parent: all of its topics]
     #[arg(long, alias = "topic", value_name = "NAME,...", value_delimiter = ',')]
     topics: Vec<String>,
@@ -92,8 +98,9 @@ impl From<CreateArguments> for BranchOptions {
         for (topic, topic_offsets) in arguments.offsets {
             offsets.entry(topic).or_default().extend(topic_offsets);
         }
+        let generate_name = || format_generated_name(GENERATED_BRANCH_PREFIX, rand::random());
         Self {
-            name: arguments.name,
+            name: arguments.name.unwrap_or_else(generate_name),
             topics: arguments.topics,
             parent: arguments.parent,
             offsets,

@@ -141,7 +141,14 @@ pub async fn run_topic(
         }
         TopicCommand::AddPartitions { name, partition_count } => {
             let result = client.create_partitions(&name, partition_count).await;
-            result.context(format!("cannot add partitions to {name}"))?;
+            // Kafka's API refuses the present count too.
+            let code = result.as_ref().err().and_then(|error| error.get_code());
+            if code != Some(ResponseError::InvalidPartitions)
+                || execute_admin!(client, DescribeTopic { name: name.clone() })?.partition_count
+                    != partition_count as u32
+            {
+                result.context(format!("cannot add partitions to {name}"))?;
+            }
             let result = json!({"name": name, "partition_count": partition_count});
             output
                 .print_result(&result, || format!("Topic {name} has {partition_count} partitions."))

@@ -3,9 +3,10 @@
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use forklog_api::{
-    Credential, Grants, Quotas, Role, Secret, UserDescription, UserSettings, execute_admin,
+    AdminErrorKind, Credential, Grants, Quotas, Role, Secret, UserDescription, UserSettings,
+    execute_admin,
 };
-use forklog_client::{Client, generate_password};
+use forklog_client::{Client, ClientError, generate_password};
 use serde_json::json;
 
 use crate::output::{Output, format_fields, format_list, format_optional, format_table};
@@ -30,6 +31,9 @@ Examples:
         name: String,
         #[arg(long, value_parser = create_role_parser())]
         role: Role,
+        /// Succeed, change nothing and print no credential if the user exists
+        #[arg(long)]
+        if_not_exists: bool,
         #[command(flatten)]
         changes: SettingChanges,
         #[command(flatten)]
@@ -142,14 +146,24 @@ pub async fn run_user(
     output: &mut Output,
 ) -> anyhow::Result<()> {
     match arguments.command {
-        UserCommand::Create { name, role, changes, password } => {
-            let mut settings =
-                UserSettings { name, role, grants: Grants::default(), quotas: Quotas::default() };
+        UserCommand::Create { name, role, if_not_exists, changes, password } => {
+            let mut settings = UserSettings {
+                name: name.clone(),
+                role,
+                grants: Grants::default(),
+                quotas: Quotas::default(),
+            };
             changes.apply_to(&mut settings)?;
-            let credential = execute_admin!(
-                client,
-                CreateUser { settings, password: password.get_password()? }
-            )?;
+            let password = password.get_password()?;
+            let credential = match execute_admin!(client, CreateUser { settings, password }) {
+                Err(ClientError::Admin(error))
+                    if if_not_exists && error.kind == AdminErrorKind::AlreadyExists =>
+                {
+                    let result = json!({"user_name": name, "is_created": false});
+                    return output.print_result(&result, || format!("User {name} already exists."));
+                }
+                result => result?,
+            };
             output.print_result(&credential, || {
                 format!(
                     "Created user {}.\n{}",

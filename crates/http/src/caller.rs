@@ -133,6 +133,13 @@ impl Caller {
         self.node.execute_admin(&self.principal.for_request(&request, request_id), request).await
     }
 
+    /// Returns a name for a new fork or branch. All attempts of a request with an ID get the same.
+    pub fn generate_name(&self, prefix: &str) -> String {
+        let request_id = self.request_id.as_ref().map(HeaderValue::as_bytes);
+        let digest = self.principal.for_attempt_of(request_id).attempt.get_digest();
+        forklog_api::format_generated_name(prefix, digest.unwrap_or_else(rand::random))
+    }
+
     /// Fails if the token has been revoked since the request began.
     pub async fn reauthenticate(&mut self) -> Result<(), AdminError> {
         let name = self.principal.name.clone();

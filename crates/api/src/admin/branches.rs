@@ -15,6 +15,8 @@ pub const BRANCH_USER_PREFIX: &str = "branch/";
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BranchOptions {
+    /// The default is `branch` with a unique suffix.
+    #[serde(default, deserialize_with = "crate::deserialize_given_name")]
     pub name: String,
     /// Topics or forks. With a parent, they are topics of that branch, and empty means all of them.
     #[serde(default)]

@@ -10,6 +10,8 @@ use crate::{ForkSummary, Time, format_fork_offsets, topic_config as config};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ForkRequest {
+    /// The default is the parent's name with a unique suffix.
+    #[serde(default, deserialize_with = "crate::deserialize_given_name")]
     #[schema(pattern = "^[A-Za-z0-9._-]{1,249}$")]
     pub name: String,
     /// The topic or fork to branch from.

@@ -36,6 +36,7 @@ enum ForkCommand {
     /// Create a fork of a topic or of another fork
     #[command(after_help = "\
 Examples:
+  FORK=$(forklog fork create --parent shipments)
   forklog fork create what-if --parent shipments
   forklog fork create replay --parent shipments --at -2h --partitions 0-9 --history 6h
   forklog fork create variant --parent what-if --offsets 0:1200,7:88 --lease 10m
@@ -116,7 +117,8 @@ Example:
 
 #[derive(clap::Args)]
 struct CreateArguments {
-    name: String,
+    /// Without it, a unique name is generated, and is all that the command prints
+    name: Option<String>,
     /// The topic or fork to branch from
     #[arg(long, value_name = "NAME")]
     parent: String,
@@ -211,8 +213,10 @@ async fn create_fork(
     arguments: CreateArguments,
     output: &mut Output,
 ) -> anyhow::Result<()> {
+    let is_name_generated = arguments.name.is_none();
+    let generate_name = || api::format_generated_name(&arguments.parent, rand::random());
     let request = api::ForkRequest {
-        name: arguments.name,
+        name: arguments.name.unwrap_or_else(generate_name),
         parent: arguments.parent,
         offsets: arguments.offsets,
         timestamp: arguments.timestamp,
@@ -227,7 +231,10 @@ async fn create_fork(
         (&request, Vec::from_iter(request.to_configs()));
     client.create_topic(name, -1, &configs).await.context(format!("cannot create fork {name}"))?;
     let result = json!({"name": name, "parent_name": parent});
-    output.print_result(&result, || format!("Created fork {name} of {parent}."))
+    output.print_result(&result, || match is_name_generated {
+        true => name.clone(),
+        false => format!("Created fork {name} of {parent}."),
+    })
 }
 
 async fn list_forks(

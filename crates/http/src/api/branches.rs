@@ -2,7 +2,9 @@
 
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use forklog_api::{BranchOptions, BranchSummary, CreatedBranch, execute_admin};
+use forklog_api::{
+    BranchOptions, BranchSummary, CreatedBranch, GENERATED_BRANCH_PREFIX, execute_admin,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -34,8 +36,11 @@ pub(super) struct BranchList {
     responses((status = CREATED, body = CreatedBranch, description = "The branch and its credential")))]
 pub(super) async fn create_branch(
     Extension(caller): Extension<Caller>,
-    JsonBody(options): JsonBody<BranchOptions>,
+    JsonBody(mut options): JsonBody<BranchOptions>,
 ) -> ApiResult<(StatusCode, Json<CreatedBranch>)> {
+    if options.name.is_empty() {
+        options.name = caller.generate_name(GENERATED_BRANCH_PREFIX);
+    }
     Ok((StatusCode::CREATED, Json(execute_admin!(caller, CreateBranch(options))?)))
 }
 

@@ -102,8 +102,11 @@ pub(super) struct Fork {
 ))]
 pub(super) async fn create_fork(
     Extension(caller): Extension<Caller>,
-    JsonBody(request): JsonBody<ForkRequest>,
+    JsonBody(mut request): JsonBody<ForkRequest>,
 ) -> ApiResult<(StatusCode, Json<CreatedFork>)> {
+    if request.name.is_empty() {
+        request.name = caller.generate_name(&request.parent);
+    }
     let fork = execute_admin!(caller, CreateFork(request))?;
     Ok((if fork.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(fork)))
 }

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use forklog_api::{
-    Blob, BranchOptions, ConflictCheck, ForkRequest, Header, NewRecord, PartitionSelection,
-    Partitioner, RecordFilter, TIME_DESCRIPTION, Time,
+    Blob, BranchOptions, ConflictCheck, ForkRequest, GENERATED_BRANCH_PREFIX, Header, NewRecord,
+    PartitionSelection, Partitioner, RecordFilter, TIME_DESCRIPTION, Time, format_generated_name,
 };
 use rmcp::schemars::{self, JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::Deserialize;
@@ -89,8 +89,9 @@ pub(super) struct ForkName {
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct CreateFork {
-    /// A new name, of letters, digits, '.', '_' and '-'.
-    name: String,
+    /// Omit it to get a unique name in the result. Otherwise a name that was never used, of
+    /// letters, digits, '.', '_' and '-'.
+    name: Option<String>,
     /// The topic or fork to branch from.
     parent: String,
     /// Fork at this time, so that the fork has only earlier records. The default is now.
@@ -113,6 +114,7 @@ pub(super) struct CreateFork {
 impl From<CreateFork> for ForkRequest {
     fn from(fork: CreateFork) -> Self {
         let CreateFork { name, parent, at, offsets, partitions, history_ms, lease_ms, mode } = fork;
+        let name = name.unwrap_or_else(|| format_generated_name(&parent, rand::random()));
         let (timestamp, configs) = (at, None);
         Self { name, parent, offsets, timestamp, partitions, history_ms, lease_ms, mode, configs }
     }
@@ -255,8 +257,9 @@ pub(super) struct PromoteFork {
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct CreateBranch {
-    /// A new name, of letters, digits, '.', '_' and '-'.
-    name: String,
+    /// Omit it to get a unique name in the result. Otherwise a name that was never used, of
+    /// letters, digits, '.', '_' and '-'.
+    name: Option<String>,
     /// The topics to fork.
     topics: Vec<String>,
     /// Branch at this time. The default is now.
@@ -274,6 +277,8 @@ pub(super) struct CreateBranch {
 
 impl From<CreateBranch> for BranchOptions {
     fn from(CreateBranch { name, topics, at, lease_ms, mode, copy_groups }: CreateBranch) -> Self {
+        let name =
+            name.unwrap_or_else(|| format_generated_name(GENERATED_BRANCH_PREFIX, rand::random()));
         Self { name, topics, timestamp: at, lease_ms, mode, copy_groups, ..Self::default() }
     }
 }

@@ -86,8 +86,9 @@ impl McpServer {
     }
 
     /// Create a private, writable fork of a topic or of another fork. It takes milliseconds and
-    /// copies nothing. Repeating the same call returns the same fork.
-    #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
+    /// copies nothing. Use the name in the result for the other tools. Repeating a call with a name
+    /// returns the same fork; without one it creates another, and the unused fork expires.
+    #[tool(annotations(destructive_hint = false))]
     async fn create_fork(
         &self,
         Parameters(fork): Parameters<parameters::CreateFork>,
