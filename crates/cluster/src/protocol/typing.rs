@@ -30,6 +30,23 @@ pub fn respond_now<R: PeerRequest>(
     encode(&handler(request))
 }
 
+/// Matches `$request`, and evaluates to its encoded response. `Variant => handler` calls
+/// `handler($context, request).await`. Ordinary match arms can follow the table.
+#[macro_export]
+macro_rules! dispatch_request {
+    ($context:expr, $request:expr, $service:ident { $($variant:ident => $handler:path,)* } $($arms:tt)*) => {
+        match $request {
+            $($service::$variant(request) => {
+                $crate::protocol::respond(request, |request| $handler($context, request)).await
+            })*
+            $($arms)*
+        }
+    };
+}
+
+/// The result of a handler of `R`.
+pub type ResponseTo<R> = Result<<R as PeerRequest>::Response>;
+
 /// An error has the same encoding for every request.
 pub fn encode_error(error: RequestError) -> Bytes {
     encode(&Result::<()>::Err(error))

@@ -1,6 +1,7 @@
 //! The controller's state machine: the cluster's shards, and one namespace of topics and forks with
 //! their leases. Its order decides every race between creation, retention, expiry and drops.
 
+mod apply;
 mod audit;
 mod baselines;
 mod branches;
@@ -127,144 +128,6 @@ fn get_epoch_bucket(name: &str) -> u32 {
 }
 
 impl Catalog {
-    pub fn apply(&mut self, index: u64, command: CatalogCommand) -> CatalogResult {
-        self.counters.index = index + self.counters.skipped_entry_count;
-        match command {
-            CatalogCommand::Bootstrap { cluster_uid, topology } => {
-                if self.map.topology.shards.is_empty() {
-                    let map = self.get_map_mut();
-                    (map.cluster_uid, map.topology) = (cluster_uid, topology);
-                }
-            }
-            CatalogCommand::Topology(command) => self.change_topology(command)?,
-            CatalogCommand::Replay(command) => self.apply_replay_command(command)?,
-            CatalogCommand::ObjectStore(command) => self.apply_store_command(command)?,
-            CatalogCommand::RewindShard { shard_id, end_offsets } => {
-                return Ok(self.rewind_shard(shard_id, &end_offsets.into_iter().collect()));
-            }
-            CatalogCommand::RewindCheckedShard(rewind) => {
-                return self.rewind_checked_shard(*rewind);
-            }
-            CatalogCommand::RecoverController { seen_index, map, time_ms } => {
-                self.recover_controller(seen_index, map, time_ms)
-            }
-            CatalogCommand::SkipLostEntries { seen_index, map } => {
-                self.skip_lost_entries(seen_index, map)
-            }
-            CatalogCommand::CreateTopic {
-                name,
-                partition_count,
-                config,
-                highest_term,
-                created_at_ms,
-            } => {
-                return self.create_topic(
-                    name,
-                    partition_count,
-                    config,
-                    highest_term,
-                    created_at_ms,
-                );
-            }
-            CatalogCommand::AlterTopic { topic_id, expected, config } => {
-                let topic = self.map.get_topic_by_id(topic_id).ok_or(CatalogError::NotFound)?;
-                if topic.config != expected {
-                    return Err(CatalogError::Conflict);
-                }
-                let topic = Topic { config, ..Topic::clone(topic) };
-                self.get_map_mut().insert_topic(topic);
-            }
-            CatalogCommand::AddPartitions { topic_id, partition_count, time_ms } => {
-                return self.add_partitions(topic_id, partition_count, time_ms);
-            }
-            CatalogCommand::RaiseProtocolVersion { version } => {
-                if version > self.map.protocol_version {
-                    self.get_map_mut().protocol_version = version;
-                    self.recount_quota_usages();
-                }
-            }
-            CatalogCommand::Drop { name, expected_id } => {
-                return self.drop_name(&name, expected_id);
-            }
-            CatalogCommand::FinishTopicDeletion { topic_id } => {
-                self.finish_topic_deletion(topic_id)
-            }
-            CatalogCommand::AdvanceStarts { map_version, starts } => {
-                if map_version.is_some_and(|version| version != self.map.version) {
-                    return Err(CatalogError::Conflict);
-                }
-                self.advance_starts(starts);
-            }
-            CatalogCommand::ExpireRecords { configs, starts } => {
-                let is_changed = |(topic_id, config): &(TopicId, TopicConfig)| {
-                    self.map.get_topic_by_id(*topic_id).is_none_or(|topic| topic.config != *config)
-                };
-                if configs.iter().any(is_changed) {
-                    return Err(CatalogError::Conflict);
-                }
-                self.advance_starts(starts);
-            }
-            CatalogCommand::CreateFork(fork) => return self.create_fork(*fork),
-            CatalogCommand::RenewForks { fork_ids, lease_ms } => {
-                fork_ids.into_iter().for_each(|fork_id| self.renew_fork(fork_id, lease_ms));
-            }
-            CatalogCommand::Tick { elapsed_ms, time_ms } => {
-                self.advance_clock(elapsed_ms, u64::MAX, time_ms);
-            }
-            CatalogCommand::AdvanceClock { elapsed_ms, reported_ms, time_ms } => {
-                for name in self.advance_clock(elapsed_ms, reported_ms, time_ms) {
-                    self.record_name(&RequestGuard::default(), &name);
-                }
-            }
-            CatalogCommand::StopForks => self.stop_forks(),
-            CatalogCommand::FinishStop { stop_id } => self.finish_stop(stop_id),
-            CatalogCommand::ShareFork { fork_id, added_users, removed_users } => {
-                return self.share_fork(fork_id, &added_users, &removed_users);
-            }
-            CatalogCommand::AcceptFork { fork_id, user_id } => {
-                return self.accept_fork(fork_id, user_id);
-            }
-            CatalogCommand::ChargeTails(usages) => {
-                usages.into_iter().for_each(|(fork_id, usage)| self.charge_tails(fork_id, usage));
-            }
-            CatalogCommand::CreateBranch(branch) => return self.create_branch(*branch),
-            CatalogCommand::CreatePrivateTopic { fork, partition_count } => {
-                return self.create_private_topic(*fork, partition_count);
-            }
-            CatalogCommand::DropBranch { branch_id } => return self.drop_branch(branch_id),
-            CatalogCommand::CreateUser { settings, password_hash } => {
-                return self.create_user(settings, password_hash);
-            }
-            CatalogCommand::AlterUser { settings, expected_version } => {
-                return self.alter_user(settings, expected_version);
-            }
-            CatalogCommand::SetPassword { name, password_hash } => {
-                return self.set_password(&name, password_hash);
-            }
-            CatalogCommand::DropUser { name } => return self.drop_user(&name),
-            CatalogCommand::NoChange => {}
-            CatalogCommand::StartPromotion { .. } => return Ok(self.counters.index),
-            CatalogCommand::RecordPromotionStart(start) => return self.start_promotion(*start),
-            CatalogCommand::FinishPromotionSearch { fork_id, record_count } => {
-                self.finish_promotion_search(fork_id, record_count)
-            }
-            CatalogCommand::WithForkPointBounds { bounds, mut command } => {
-                self.raise_bounded_starts(&mut command, &bounds);
-                return self.apply(index, *command);
-            }
-            CatalogCommand::Guarded { guard, command } => {
-                return self.apply_guarded(index, guard, *command);
-            }
-            CatalogCommand::CloseRequest { guard, subject, outcome } => {
-                return self.close_request(guard, subject, outcome);
-            }
-            CatalogCommand::Audited { event, request_digest, command } => {
-                return self.apply_audited(index, *command, event, request_digest);
-            }
-        }
-        Ok(0)
-    }
-
     pub fn get_index(&self) -> u64 {
         self.counters.index
     }
@@ -424,6 +287,48 @@ impl Catalog {
             self.reserved_names.retain(|_, index| Some(*index) != oldest_index);
         }
         self.dirty_keys.insert(Key::ReservedNames);
+    }
+
+    fn alter_topic(
+        &mut self,
+        topic_id: TopicId,
+        expected: TopicConfig,
+        config: TopicConfig,
+    ) -> Result<(), CatalogError> {
+        let topic = self.map.get_topic_by_id(topic_id).ok_or(CatalogError::NotFound)?;
+        if topic.config != expected {
+            return Err(CatalogError::Conflict);
+        }
+        let topic = Topic { config, ..Topic::clone(topic) };
+        self.get_map_mut().insert_topic(topic);
+        Ok(())
+    }
+
+    fn delete_records(
+        &mut self,
+        map_version: Option<u64>,
+        starts: Vec<(LogId, i64)>,
+    ) -> Result<(), CatalogError> {
+        if map_version.is_some_and(|version| version != self.map.version) {
+            return Err(CatalogError::Conflict);
+        }
+        self.advance_starts(starts);
+        Ok(())
+    }
+
+    fn expire_records(
+        &mut self,
+        configs: &[(TopicId, TopicConfig)],
+        starts: Vec<(LogId, i64)>,
+    ) -> Result<(), CatalogError> {
+        let is_changed = |(topic_id, config): &(TopicId, TopicConfig)| {
+            self.map.get_topic_by_id(*topic_id).is_none_or(|topic| topic.config != *config)
+        };
+        if configs.iter().any(is_changed) {
+            return Err(CatalogError::Conflict);
+        }
+        self.advance_starts(starts);
+        Ok(())
     }
 
     fn advance_starts(&mut self, starts: Vec<(LogId, i64)>) {

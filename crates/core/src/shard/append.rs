@@ -208,7 +208,9 @@ impl Shard {
                 on_change,
             )
         };
-        ShardOutput::Appended(items.iter().enumerate().map(append_item).collect())
+        let results = items.iter().enumerate().map(append_item).collect();
+        assert!(batches.is_empty(), "each batch of an entry has an item");
+        ShardOutput::Appended(results)
     }
 
     pub(super) fn append_batch(

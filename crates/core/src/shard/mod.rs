@@ -2,6 +2,7 @@
 //! is. It holds partitions of many topics, the tails of their forks, and consumer groups.
 
 mod append;
+mod apply;
 mod cache;
 mod checkpoint;
 mod chunks;
@@ -27,13 +28,9 @@ mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use forklog_encoding::wire_format;
 use forklog_groups::GroupStore;
-use forklog_kafka::records::StoredBatch;
-use smallvec::SmallVec;
 
-use self::append::create_batch;
 use self::cache::SegmentCache;
 pub use self::cache::{CachedBatch, SealedChunks};
 pub use self::chunks::Chunk;
@@ -53,9 +50,7 @@ use self::merge_list::MergeLists;
 pub use self::merge_list::{MAX_RUN_COUNT, OwnRun};
 pub use self::mirror::{ChunkChanges, LogCursor, LogDelta};
 pub use self::objects::{ObjectId, ObjectRange, ObjectState, ObjectTable, UploadFence};
-use self::producer::ProducerTable;
 pub use self::producer::{BatchEvidence, EarlierBatch, SessionId, is_sequence_after};
-use self::producer_ids::allocate_plain_id;
 pub use self::producer_ids::{get_allocation_time_ms, is_foreign_producer_id, tag_producer_id};
 pub use self::promotion::{
     MAX_PROMOTION_COUNT, Promotion, PromotionCommand, list_appended_batches,
@@ -85,8 +80,8 @@ impl Owner {
     fn insert_log(&mut self, partition: u32, log: Log) {
         // Most forks have few tails in a shard, and spare capacity would double their memory.
         self.logs.reserve_exact(1);
-        let index = self.logs.partition_point(|(other, _)| *other < partition);
-        self.logs.insert(index, (partition, log));
+        let index = self.logs.binary_search_by_key(&partition, |(partition, _)| *partition);
+        self.logs.insert(index.expect_err("a log is created once"), (partition, log));
     }
 }
 
@@ -144,112 +139,6 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// Applies a committed entry, and calls `on_change` with each appended batch, and without one
-    /// for each log that has acknowledged a retry, whose start may move, or whose merge list has grown.
-    pub fn apply(
-        &mut self,
-        term: u64,
-        entry: &Bytes,
-        mut on_change: impl FnMut((LogId, Option<&StoredBatch>)),
-    ) -> ShardOutput {
-        let (origin, command, rest) =
-            command::decode_entry(entry).expect("a committed entry is a command");
-        let keeps_first_record = matches!(command, ShardCommand::ProduceKeepingFirstRecord { .. });
-        match command {
-            ShardCommand::Append { append_time_ms, items } => {
-                let (evidence, batches) = ((&[][..], false), (term, entry.slice_ref(rest)));
-                return self.append_items(
-                    (&items, None),
-                    evidence,
-                    batches,
-                    append_time_ms,
-                    &mut on_change,
-                );
-            }
-            ShardCommand::Produce { append_time_ms, items, evidence }
-            | ShardCommand::ProduceKeepingFirstRecord { append_time_ms, items, evidence } => {
-                let batches = (term, entry.slice_ref(rest));
-                return self.append_items(
-                    (&items, origin),
-                    (&evidence, keeps_first_record),
-                    batches,
-                    append_time_ms,
-                    &mut on_change,
-                );
-            }
-            ShardCommand::AppendAt { append_time_ms, item, condition } => {
-                self.has_topic_activity |= item.tail_origin.is_none();
-                let batch = create_batch(term, entry.slice_ref(rest));
-                let result = self.append_if(
-                    (&item, origin),
-                    condition,
-                    batch,
-                    append_time_ms,
-                    &mut on_change,
-                );
-                return ShardOutput::Appended([result].into_iter().collect());
-            }
-            ShardCommand::Origin(_) => unreachable!("an entry has at most one origin"),
-            ShardCommand::StageBatch { attempt_id } => {
-                self.stage_batch(attempt_id, entry.slice_ref(rest));
-                return ShardOutput::Appended(SmallVec::new());
-            }
-            ShardCommand::FencePromotions { catalog_index, fork_log_ids } => {
-                self.fence_promotions(catalog_index, fork_log_ids)
-            }
-            ShardCommand::PromoteUnlessFenced { start_index, command }
-                if self.promotion_fences.get(&command.fork_log_id) >= Some(&start_index) =>
-            {
-                return ShardOutput::Appended(
-                    [Err(AppendError::PromotionFenced)].into_iter().collect(),
-                );
-            }
-            ShardCommand::Promote(command) | ShardCommand::PromoteUnlessFenced { command, .. } => {
-                let result = self.promote(&command, term, entry.slice_ref(rest), &mut on_change);
-                return ShardOutput::Appended([result].into_iter().collect());
-            }
-            ShardCommand::AllocateProducerId { time_ms } => {
-                let next_sequence = &mut self.counters.next_producer_sequence;
-                let producer_id = allocate_plain_id(next_sequence, self.shard_id, time_ms);
-                return ShardOutput::ProducerId(producer_id);
-            }
-            ShardCommand::Group { time_ms, command } => self.groups.apply(command, time_ms),
-            ShardCommand::Object(command) => self.apply_object_command(command),
-            ShardCommand::CloseTopic { topic_id } => {
-                self.close_topic(topic_id);
-                return ShardOutput::TopicClosed;
-            }
-            ShardCommand::TrimLogs { logs } => {
-                logs.iter().for_each(|(log_id, ..)| on_change((*log_id, None)));
-                return self.trim_logs(logs);
-            }
-            ShardCommand::StopForks { topic_id: owner_id, stop_ids } => {
-                for &(partition, _) in self.get_logs(owner_id) {
-                    on_change((LogId { owner_id, partition }, None));
-                }
-                self.stop_forks(owner_id, &stop_ids);
-            }
-            ShardCommand::DropOwners { catalog_index, owners } => {
-                return self.drop_owners(catalog_index, owners);
-            }
-            ShardCommand::ExpireProducers { topic_ids, before_ms } => {
-                return self.reduce_producers(
-                    &topic_ids,
-                    before_ms,
-                    ProducerTable::expire_producers,
-                );
-            }
-            ShardCommand::CompactProducers { topic_ids, before_ms } => {
-                return self.reduce_producers(
-                    &topic_ids,
-                    before_ms,
-                    ProducerTable::compact_producers,
-                );
-            }
-        }
-        ShardOutput::None
-    }
-
     fn is_dropped(&self, owner_id: TopicId) -> bool {
         self.closed_topics.contains(&owner_id)
             || self.owners.get(&owner_id).is_some_and(|owner| owner.is_dropped)

@@ -1,0 +1,117 @@
+//! The requests that only a storage node answers.
+
+use bytes::Bytes;
+use forklog_access::handle_direct_append;
+use forklog_admission::ForkWork;
+use forklog_cluster::protocol::{
+    DirectAppendWithAttempt, ForwardAppendsWithAttempts, ForwardDeleteRecords, PromoteWithFencing,
+    Request, ShardRequest, respond, respond_now,
+};
+use forklog_core::NodeId;
+use forklog_env::Pool;
+use forklog_replication::RequestPermit;
+use forklog_shards::answer_promotion_query;
+
+use crate::services::{Services, StorageServices};
+
+impl Services {
+    /// A storage node paces its clients' requests where they arrive. A replay node sees no production,
+    /// so their queries are paced here. Appends, reads and group requests have their own admission.
+    async fn admit_replay_node_query(&self, peer: NodeId, request: &ShardRequest) {
+        let (principal_key, work) = match request {
+            // The second change is the fork's drop, which asks no shard.
+            ShardRequest::QueryPoints(query) => {
+                (query.principal_key, &[ForkWork::CatalogChange; 2][..])
+            }
+            ShardRequest::GetHoldings(_)
+            | ShardRequest::GetGroupOffsets(_)
+            | ShardRequest::ListGroupOffsets(_)
+            | ShardRequest::AllocateProducerId(_)
+            | ShardRequest::GetStops(_) => (u64::from(peer), &[ForkWork::Request][..]),
+            _ => return,
+        };
+        if self.cluster.map.load().replay.nodes.contains_key(&peer) {
+            let admission = self.admission.clone();
+            let admit_query = async move {
+                for &work in work {
+                    admission.pacer.admit_work(principal_key, work).await;
+                }
+            };
+            self.cluster.environment.spawn_with_handle(Pool::Fork, admit_query).await;
+        }
+    }
+
+    pub(super) async fn handle_storage_request(
+        &self,
+        storage: &StorageServices,
+        peer: NodeId,
+        request: Request,
+        permit: RequestPermit,
+    ) -> Bytes {
+        match request {
+            Request::PromoteWithFencing(request) => {
+                respond(request, |PromoteWithFencing { mut query, fencing }| {
+                    query.fencing = Some(fencing);
+                    answer_promotion_query(&storage.shards, query)
+                })
+                .await
+            }
+            Request::Shard(ShardRequest::DirectAppend(request)) => {
+                respond(request, |request| handle_direct_append(&self.access, request, None)).await
+            }
+            Request::Shard(ShardRequest::DirectAppendWithAttempt(request)) => {
+                respond(request, |DirectAppendWithAttempt { append, attempt }| {
+                    handle_direct_append(&self.access, append, Some(attempt))
+                })
+                .await
+            }
+            Request::Shard(request) => {
+                self.admit_replay_node_query(peer, &request).await;
+                storage.shards.handle_request(request).await
+            }
+            Request::Mirror(request) => {
+                storage.shards.clone().handle_mirror_request(peer, request).await
+            }
+            Request::Controller(request) => storage.controller.handle_request(request).await,
+            Request::Membership(request) => storage.membership.handle_request(peer, request).await,
+            Request::ForwardAppends(request) => {
+                let (receiver, appender) = (&storage.append_receiver, &self.access.appender);
+                respond(request, |message| receiver.append_message(appender, message)).await
+            }
+            Request::ForwardAppendsWithAttempts(request) => {
+                respond(request, |ForwardAppendsWithAttempts { mut message, attempts }| {
+                    for (append, attempt) in message.appends.iter_mut().zip(attempts) {
+                        append.attempt = attempt;
+                    }
+                    storage.append_receiver.append_message(&self.access.appender, message)
+                })
+                .await
+            }
+            Request::ForwardGroupRequest(request) => {
+                respond(request, |request| self.broker.answer_forwarded_request(request, permit))
+                    .await
+            }
+            Request::GetMapForReplayNode(request) => respond_now(request, |request| {
+                self.cluster.check_replay_authentication(request.requires_authentication)?;
+                Ok(self.cluster.map.load_full())
+            }),
+            Request::ForwardDeleteRecords(request) => {
+                respond(request, |ForwardDeleteRecords { guard, starts }| {
+                    self.access.appender.delete_records(guard, starts)
+                })
+                .await
+            }
+            Request::Report(_)
+            | Request::Relay(_)
+            | Request::GetReport(_)
+            | Request::AwaitMap(_)
+            | Request::GetMap(_)
+            | Request::GetMapState(_)
+            | Request::GetTraffic(_)
+            | Request::RevokeLeases(_)
+            | Request::ExchangeOpenPositions(_)
+            | Request::GetReaderStates(_)
+            | Request::ChangeLostPositions(_) => unreachable!("every node answers it"),
+        }
+    }
+}

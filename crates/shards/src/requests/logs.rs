@@ -1,0 +1,57 @@
+//! Requests about the logs of topics and forks.
+
+use forklog_cluster::protocol::{
+    CloseTopic, FindLostForks, GetHoldings, GetStops, ListInheritedExtents, ResponseTo, StopForks,
+};
+use forklog_core::shard::ShardCommand;
+use forklog_replication::Priority;
+
+use crate::service::ShardService;
+use crate::{fork_stops, holdings};
+
+pub(super) async fn close_topic(
+    service: &ShardService,
+    CloseTopic { shard_id, topic_id }: CloseTopic,
+) -> ResponseTo<CloseTopic> {
+    let command = ShardCommand::CloseTopic { topic_id };
+    service.commit_to_shard(Priority::High, shard_id, &command).await.map(drop)
+}
+
+pub(super) async fn stop_forks(
+    service: &ShardService,
+    StopForks { shard_id, topic_id, stop_ids }: StopForks,
+) -> ResponseTo<StopForks> {
+    fork_stops::stop_forks(service, shard_id, topic_id, stop_ids).await
+}
+
+pub(super) async fn get_stops(service: &ShardService, request: GetStops) -> ResponseTo<GetStops> {
+    fork_stops::get_stops(service, request.shard_id).await
+}
+
+pub(super) async fn get_holdings(
+    service: &ShardService,
+    GetHoldings { shard_id, fork_id }: GetHoldings,
+) -> ResponseTo<GetHoldings> {
+    holdings::get_holdings(service, shard_id, fork_id).await
+}
+
+pub(super) async fn list_inherited_extents(
+    service: &ShardService,
+    ListInheritedExtents { shard_id, sources }: ListInheritedExtents,
+) -> ResponseTo<ListInheritedExtents> {
+    let read = service.host.read_confirmed(Priority::Low, shard_id, move |machine, _| {
+        sources.iter().map(|source| machine.shard.list_inherited_extents(source)).collect()
+    });
+    Ok(read.await?)
+}
+
+pub(super) async fn find_lost_forks(
+    service: &ShardService,
+    FindLostForks { shard_id, mut sources }: FindLostForks,
+) -> ResponseTo<FindLostForks> {
+    let read = service.host.read_forced_state(shard_id, move |machine| {
+        sources.retain(|source| machine.shard.lacks_inherited_records(source));
+        sources.iter().map(|source| source.log_id.owner_id).collect()
+    });
+    Ok(read.await?)
+}

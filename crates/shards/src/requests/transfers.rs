@@ -1,0 +1,64 @@
+//! Copies of checkpoints and segments for other replicas.
+
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use forklog_cluster::protocol::{
+    CountSegments, DescribeSegment, GetShardSnapshot, ReadSegment, ResponseTo,
+};
+use forklog_cluster::{RequestError, Result};
+use forklog_storage::{MAX_TRANSFER_LENGTH, SegmentManifest, TransferClass};
+
+use crate::moves::Direction;
+use crate::reclamation::{get_live_chunks, get_live_ordinals, list_live_segments};
+use crate::segment_identity::check_segment_identity;
+use crate::service::ShardService;
+
+pub(super) async fn read_snapshot(
+    service: &ShardService,
+    GetShardSnapshot { shard_id }: GetShardSnapshot,
+) -> ResponseTo<GetShardSnapshot> {
+    let snapshot = service.host.read_snapshot(shard_id).await;
+    snapshot.ok_or_else(|| RequestError::timed_out("no checkpoint is readable"))
+}
+
+pub(super) async fn count_segments(
+    service: &ShardService,
+    CountSegments { shard_id, first_index }: CountSegments,
+) -> ResponseTo<CountSegments> {
+    Ok(list_live_segments(service, shard_id, first_index).await?.len())
+}
+
+pub(super) async fn read_segment(service: &ShardService, request: ReadSegment) -> Result<Bytes> {
+    let ReadSegment { segment_id, position, length, paced_length, class } = request;
+    let moves = &service.files.moves;
+    moves.admit_transfer(Direction::Outbound, paced_length.min(MAX_TRANSFER_LENGTH)).await;
+    if class == TransferClass::Repair {
+        let rate_limit = service.host.get_statistics().copy_rate_limit.load(Ordering::Relaxed);
+        moves.yield_to_congestion(length.min(MAX_TRANSFER_LENGTH), rate_limit).await;
+    }
+    let result = service.segments.read_segment_range(class, segment_id, position, length).await;
+    result.map_err(|error| service.report_segment_error(segment_id, error))
+}
+
+pub(super) async fn describe_segment(
+    service: &ShardService,
+    DescribeSegment { segment_id, class }: DescribeSegment,
+) -> Result<Option<SegmentManifest>> {
+    let chunks = get_live_chunks(service, segment_id).await?;
+    let chunks = chunks
+        .ok_or_else(|| RequestError::timed_out("this replica has not written the segment yet"))?;
+    if chunks.get_ordinals().is_empty() {
+        return Ok(None);
+    }
+    let describe = async {
+        check_segment_identity(&service.segments, class, segment_id, &chunks).await?;
+        service.segments.describe_segment(class, segment_id, chunks.get_ordinals().to_vec()).await
+    };
+    let result = describe.await;
+    // Its last chunk can have been deleted meanwhile.
+    if result.is_err() && get_live_ordinals(service, segment_id).await? == Some(Vec::new()) {
+        return Ok(None);
+    }
+    result.map(Some).map_err(|error| service.report_segment_error(segment_id, error))
+}
