@@ -24,3 +24,9 @@ A sweep that cannot read a manifest queues nothing. Its interval grows with the 
 requests a second at full scale. The price is that folded history is deleted 3 hours later on average, which is 2% of 7 days. These figures are computed.
 
 `TrimLogs` has no time, so an object is first only unused, and a later entry starts its grace period.
+
+## Single requests
+
+An S3 server without DeleteObjects never freed an object. Each object now gets its own DELETE, 16 at a time for a shard, and the shard forgets
+those that precede a failure. Trying DeleteObjects first was rejected, not measured: it needs a guess at which errors mean "not implemented".
+The proxy of the MinIO tests refuses DeleteObjects, with which `test_evicted_history_is_read_pinned_and_deleted` fails on release 0.3.0.

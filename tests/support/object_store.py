@@ -178,6 +178,9 @@ class ProxyHandler(QuietHandler):
 
     def forward_request(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.path.endswith("?delete"):
+            # As on the S3 servers that lack DeleteObjects.
+            return self.send_text(501, ERROR_BODY.format("NotImplemented"))
         fault = self.server.choose_fault(self.command)
         time.sleep(self.server.delay_s)
         if fault == Fault.THROTTLING:

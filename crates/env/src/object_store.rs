@@ -25,7 +25,7 @@ pub trait ObjectStore: Send + Sync {
     async fn read_object(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
     async fn read_length(&self, key: &str) -> io::Result<u64>;
     /// A key without an object is no error.
-    async fn delete_objects(&self, keys: Vec<String>) -> io::Result<()>;
+    async fn delete_object(&self, key: &str) -> io::Result<()>;
     /// Yields the last component of each key under `directory`, in any order.
     fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>>;
     /// Returns the names of the directories that are directly under `directory`.

@@ -58,7 +58,7 @@ async fn check_url(
     let content = run_step("read an object", store.read_object(&key, Some(1..8))).await;
     let names = store.list_names(PROBE_DIRECTORY).try_collect::<Vec<_>>();
     let names = run_step("list objects", names).await;
-    run_step("delete an object", store.delete_objects(vec![key.clone()])).await?;
+    run_step("delete an object", store.delete_object(&key)).await?;
     if content? != PROBE_CONTENT[1..8] || !names?.iter().any(|name| key.ends_with(name)) {
         return Err("the store did not return an object that it had just accepted".into());
     }

@@ -173,9 +173,9 @@ impl StoreClient {
         }
     }
 
-    pub async fn delete_objects(&self, shard_id: ShardId, ids: &[ObjectId]) -> io::Result<()> {
-        let keys = ids.iter().map(|&object_id| self.get_key(shard_id, object_id)).collect();
-        self.send_request(RequestKind::Delete, self.store.delete_objects(keys)).await
+    pub async fn delete_object(&self, shard_id: ShardId, object_id: ObjectId) -> io::Result<()> {
+        let key = self.get_key(shard_id, object_id);
+        self.send_request(RequestKind::Delete, self.store.delete_object(&key)).await
     }
 
     /// Returns the shards that have a directory.

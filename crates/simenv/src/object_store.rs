@@ -238,9 +238,9 @@ impl ObjectStore for Client {
         Ok(self.get_content(key)?.len() as u64)
     }
 
-    async fn delete_objects(&self, keys: Vec<String>) -> io::Result<()> {
+    async fn delete_object(&self, key: &str) -> io::Result<()> {
         let faults = self.send_request().await?;
-        keys.iter().try_for_each(|key| self.change_object(&faults, key, None))
+        self.change_object(&faults, key, None)
     }
 
     fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>> {

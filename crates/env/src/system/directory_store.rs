@@ -64,8 +64,8 @@ impl ObjectStore for DirectoryStore {
         self.run_request(key, |store, key| store.read_length(key)).await
     }
 
-    async fn delete_objects(&self, keys: Vec<String>) -> io::Result<()> {
-        self.run_request("", |store, _| store.delete_objects(keys)).await
+    async fn delete_object(&self, key: &str) -> io::Result<()> {
+        self.run_request(key, |store, key| store.delete_object(key)).await
     }
 
     fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>> {

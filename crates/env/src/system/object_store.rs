@@ -20,7 +20,7 @@ use tokio::runtime::Handle;
 
 use super::directory_store::DirectoryStore;
 use super::runtime::start_pool;
-use super::staged_files::{delete_staged_files, list_names_with_staged};
+use super::staged_files::{delete_staged_file, list_names_with_staged};
 use crate::{ObjectStore, ObjectStores};
 
 /// The crate's default of 10 retries in 3 minutes would hold a fetch. Callers retry too.
@@ -44,6 +44,8 @@ fn open_bucket(bucket: &str) -> io::Result<AmazonS3> {
         ..RetryConfig::default()
     };
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    // Not every S3 server implements DeleteObjects.
+    let builder = builder.with_disable_bulk_delete(true);
     let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
     let is_plaintext = match keys.iter().find_map(|key| builder.get_config_value(key)) {
         Some(endpoint) if endpoint.starts_with("http://") => true,
@@ -127,19 +129,14 @@ impl ObjectStore for SystemObjectStore {
         Ok(self.0.head(&key.into()).await.map_err(convert_error)?.size)
     }
 
-    async fn delete_objects(&self, keys: Vec<String>) -> io::Result<()> {
+    async fn delete_object(&self, key: &str) -> io::Result<()> {
         if let Some(root) = &self.1 {
-            delete_staged_files(root.clone(), keys.clone()).await?;
+            delete_staged_file(root, key).await?;
         }
-        let mut results =
-            self.0.delete_stream(stream::iter(keys).map(|key| Ok(key.into())).boxed());
-        while let Some(result) = results.next().await {
-            match result {
-                Ok(_) | Err(Error::NotFound { .. }) => {}
-                Err(error) => return Err(convert_error(error)),
-            }
+        match self.0.delete(&key.into()).await {
+            Err(Error::NotFound { .. }) => Ok(()),
+            result => result.map_err(convert_error),
         }
-        Ok(())
     }
 
     fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>> {

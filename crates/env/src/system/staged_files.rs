@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tokio::task::spawn_blocking;
 
@@ -23,10 +23,10 @@ pub(super) async fn list_names_with_staged(directory: PathBuf) -> io::Result<BTr
     spawn_blocking(list).await?
 }
 
-pub(super) async fn delete_staged_files(root: PathBuf, keys: Vec<String>) -> io::Result<()> {
-    let delete_file = move |key: String| match fs::remove_file(root.join(key + STAGED_SUFFIX)) {
+pub(super) async fn delete_staged_file(root: &Path, key: &str) -> io::Result<()> {
+    let path = root.join(format!("{key}{STAGED_SUFFIX}"));
+    match spawn_blocking(|| fs::remove_file(path)).await? {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
-    };
-    spawn_blocking(|| keys.into_iter().try_for_each(delete_file)).await?
+    }
 }

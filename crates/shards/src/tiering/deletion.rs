@@ -8,13 +8,14 @@ use forklog_core::shard::{ObjectCommand, ObjectId, ObjectState, ObjectTable, Sha
 use forklog_core::{NodeId, ShardId};
 use forklog_storage::SegmentError;
 use futures::future::join_all;
+use futures::{StreamExt, TryFutureExt, stream};
 use tokio::time::timeout;
 
 use super::state::Tiering;
 
-/// One request of S3 deletes up to 1,000.
 const OBJECTS_PER_ENTRY: usize = 512;
-/// Deletions wait for this fraction of the grace period more, so that each request has many.
+const CONCURRENT_DELETIONS: usize = 16;
+/// Deletions wait for this fraction of the grace period more, so that each entry has many.
 const BATCHING_DIVISOR: i64 = 64;
 const MAX_CLOCK_ERROR_MS: i64 = 60_000;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -64,14 +65,27 @@ async fn query_peer_delay(tiering: &Tiering, shard_id: ShardId) -> Result<Option
     longest.map(Some).ok_or_else(|| RequestError::timed_out("no other replica answers"))
 }
 
-async fn delete_objects(tiering: &Tiering, shard_id: ShardId, ids: &[ObjectId]) -> Result<()> {
+/// Adds each deleted object to `deleted_ids`, also if a later one fails.
+async fn delete_objects(
+    tiering: &Tiering,
+    shard_id: ShardId,
+    ids: &[ObjectId],
+    deleted_ids: &mut Vec<ObjectId>,
+) -> Result<()> {
     tiering.objects.ownership.check_no_suspended_copy().await?;
     tiering.objects.ownership.refresh_marker().await;
     tiering.check_ownership()?;
-    tiering.objects.client.delete_objects(shard_id, ids).await.map_err(|error| {
-        *tiering.failed_deletion_shard_id.lock() = Some(shard_id);
-        SegmentError::Io(error).into()
-    })
+    let delete_object =
+        |id| tiering.objects.client.delete_object(shard_id, id).map_ok(move |()| id);
+    let mut results =
+        stream::iter(ids.iter().copied()).map(delete_object).buffer_unordered(CONCURRENT_DELETIONS);
+    while let Some(result) = results.next().await {
+        deleted_ids.push(result.map_err(|error| {
+            *tiering.failed_deletion_shard_id.lock() = Some(shard_id);
+            SegmentError::Io(error)
+        })?);
+    }
+    Ok(())
 }
 
 /// A restored cluster lacks the shards that were added after its backup. The operator's claim gives
@@ -104,7 +118,7 @@ pub(super) async fn delete_unknown_shards(
         wait_for_map(cluster, version).await?;
         if is_unknown(shard_id) {
             for object_ids in object_ids.chunks(OBJECTS_PER_ENTRY) {
-                delete_objects(tiering, shard_id, object_ids).await?;
+                delete_objects(tiering, shard_id, object_ids, &mut Vec::new()).await?;
             }
         }
     }
@@ -137,8 +151,13 @@ pub(super) async fn delete_unused_objects(tiering: &Tiering, shard_id: ShardId) 
                 delay_ms = peer_delay_ms;
                 continue;
             }
-            delete_objects(tiering, shard_id, &object_ids).await?;
-            tiering.commit_command(shard_id, ObjectCommand::ForgetObjects { object_ids }).await?;
+            let mut deleted_ids = Vec::new();
+            let result = delete_objects(tiering, shard_id, &object_ids, &mut deleted_ids).await;
+            if !deleted_ids.is_empty() {
+                let command = ObjectCommand::ForgetObjects { object_ids: deleted_ids };
+                tiering.commit_command(shard_id, command).await?;
+            }
+            result?;
         }
         if is_complete {
             return Ok(());

@@ -25,7 +25,7 @@ impl Tiering {
     /// A store without the permission to delete also refuses that for a missing object.
     pub async fn probe_deletion(&self, shard_id: ShardId) -> Result<()> {
         self.check_ownership()?;
-        let deletion = self.objects.client.delete_objects(shard_id, &[PROBE_OBJECT_ID]);
+        let deletion = self.objects.client.delete_object(shard_id, PROBE_OBJECT_ID);
         Ok(deletion.await.map_err(SegmentError::Io)?)
     }
 
