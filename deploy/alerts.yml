@@ -169,3 +169,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses more than 80% of its file descriptors."
           action: "Raise LimitNOFILE."
+      - alert: ForklogCertificateExpires
+        # Lower the threshold for certificates that are renewed less than 14 days before their expiry.
+        expr: forklog_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} has less than 14 days left."
+          action: "Replace its TLS files. It needs no restart."
+      - alert: ForklogCertificateReloadFails
+        expr: forklog_tls_reload_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS files of {{ $labels.instance }} are invalid, so it may not start again."
+          action: "Correct them. Its log names the cause."

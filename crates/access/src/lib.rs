@@ -29,5 +29,6 @@ pub use self::name_syntax::{check_name, check_patterns, check_reference};
 pub use self::names::{HIDDEN_NAME, NameResolver};
 pub use self::principal::{Principal, RequestAttempt};
 pub use self::security::{
-    ConnectionSlot, Listener, Login, PrincipalSlot, Security, SecuritySettings, load_tls,
+    ConnectionSlot, Listener, Login, PrincipalSlot, Security, SecuritySettings, TlsReloader,
+    load_tls,
 };

@@ -12,7 +12,7 @@ use crate::late_requests::RequestGuards;
 use crate::map_confirmation::MapConfirmer;
 use crate::metrics::TrafficMetrics;
 use crate::names::NameResolver;
-use crate::security::{Security, SecuritySettings};
+use crate::security::{Security, SecuritySettings, register_tls_metrics};
 
 /// A function that needs only one of these components takes that one.
 pub struct LogAccess {
@@ -61,6 +61,7 @@ impl LogAccess {
 
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.security.metrics.register_metrics(registry);
+        register_tls_metrics(registry, self.security.tls.as_ref());
         self.metrics.register_metrics(registry);
     }
 }

@@ -14,12 +14,15 @@ use forklog_env::system::{ThreadCounts, create_client_environment, create_node_e
 use forklog_env::{Environment, Pool};
 use forklog_http::SharedNode;
 use forklog_launcher::listen_for_termination;
+use forklog_server::{NodeTls, TlsReloader};
 use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::allocator::ALLOCATOR_CONTROL;
 use crate::connection::BOOTSTRAP_SERVER_VARIABLE;
 use crate::output::Output;
 use crate::process::{LOG_VARIABLE, block_on, fit_connections_to_descriptor_limit};
+use crate::tls_reloading::reload_tls_files;
 
 const BACKGROUND_THREAD_COUNT: usize = 2;
 /// The time for handing over leadership. Exiting without that loses no data.
@@ -82,8 +85,8 @@ pub struct ServerArguments {
 
 pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
     let mut config = resolve_config(&arguments)?;
+    let tls = forklog_server::load_tls(&config)?;
     if arguments.check {
-        forklog_server::load_tls(&config)?;
         block_on(async {
             let result = forklog_server::check_store(&create_client_environment(), &config).await;
             result.map_err(|message| anyhow!(message))
@@ -103,8 +106,13 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
     // The main thread only waits for signals, so a node with stuck pools still ends on SIGTERM.
     block_on(async {
         let termination = listen_for_termination()?;
+        // The handler outlives `hangups`, so SIGHUP does not end a node without TLS either.
+        let hangups = signal(SignalKind::hangup())?;
+        if let Some(tls) = tls.clone() {
+            tokio::spawn(reload_tls_files(TlsReloader::new(tls, config.clone()), hangups));
+        }
         let node = SharedNode::default();
-        let task = run_node(environment.clone(), config, node.clone());
+        let task = run_node(environment.clone(), config, tls, node.clone());
         let mut task = environment.spawn_with_handle(Pool::Background, task);
         tokio::select! {
             result = &mut task => return match result? {
@@ -148,16 +156,21 @@ enum NodeEnd {
 async fn run_node(
     environment: Environment,
     config: NodeConfig,
+    tls: Option<NodeTls>,
     node: SharedNode,
 ) -> anyhow::Result<NodeEnd> {
-    let tls = forklog_server::load_tls(&config)?;
     let listener = TcpListener::bind(&config.http_address)
         .await
         .with_context(|| format!("cannot listen on http_address {}", config.http_address))?;
-    let http_task =
-        forklog_http::serve_http(environment.clone(), config.clone(), listener, tls, node.clone());
+    let http_task = forklog_http::serve_http(
+        environment.clone(),
+        config.clone(),
+        listener,
+        tls.clone(),
+        node.clone(),
+    );
     let http_task = environment.spawn_with_handle(Pool::Background, http_task);
-    let handle = forklog_server::start_node(environment, config.clone()).await?;
+    let handle = forklog_server::start_node(environment, config.clone(), tls).await?;
     let handle = node.get_or_init(|| handle);
     tracing::info!(
         node_id = config.node_id,

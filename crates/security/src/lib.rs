@@ -10,4 +10,7 @@ mod tls;
 
 pub use certificates::{CertificateAuthority, CertifiedKey};
 pub use password::{PasswordHash, generate_password};
-pub use tls::{ClientTls, NodeTls, create_crypto_provider};
+pub use tls::{
+    CertificateExpiry, ClientTls, ExpiryState, NodeCertificate, NodeTls, TlsFiles,
+    create_crypto_provider, is_chain_trusted,
+};

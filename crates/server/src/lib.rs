@@ -13,13 +13,15 @@ mod tasks;
 mod wiring;
 
 pub use forklog_access::{
-    BacklogMonitor, Listener, OriginTracker, Principal, PrincipalSlot, RequestAttempt, load_tls,
+    BacklogMonitor, Listener, OriginTracker, Principal, PrincipalSlot, RequestAttempt, TlsReloader,
+    load_tls,
 };
 pub use forklog_admission::{ForkWork, MAX_UNRESERVED_BYTES, MemoryPermit, MemoryUse};
 pub use forklog_cluster::TrafficClass;
 pub use forklog_core::catalog::{CatalogTime, RequestOrigin};
 pub use forklog_logs::UseGuard;
 pub use forklog_objects::check_store;
+pub use forklog_security::NodeTls;
 
 pub use self::handle::NodeHandle;
 pub use self::startup::start_node;

@@ -9,6 +9,7 @@ use forklog_api::NodeConfig;
 use forklog_cluster::check_directory_owner;
 use forklog_env::{Environment, Listener, Pool, Stream};
 use forklog_membership::wait_for_later_members;
+use forklog_security::NodeTls;
 use forklog_storage::check_format_versions;
 use tokio::time::{Instant, sleep};
 
@@ -19,13 +20,14 @@ use crate::wiring::start_services;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Recovers the node from its data directory and starts all of its tasks. Call it on
-/// [`Pool::Background`].
+/// [`Pool::Background`]. `tls` is the result of [`crate::load_tls`].
 pub async fn start_node(
     environment: Environment,
     config: NodeConfig,
+    tls: Option<NodeTls>,
 ) -> anyhow::Result<NodeHandle> {
     config.validate().map_err(|message| anyhow!(message))?;
-    let security = SecuritySettings::load(&config)?;
+    let security = SecuritySettings::new(&config, tls)?;
     let data_directory = config.data_dir.display();
     environment.disk.create_directory(&config.data_dir).await.context("cannot create data_dir")?;
     let directory_lock =

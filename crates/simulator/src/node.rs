@@ -135,7 +135,8 @@ impl Node {
             environment.disk.create_directory(&self.config.data_dir).await?;
             environment.disk.open(&path, OpenMode { create: true, direct: false }).await?;
         }
-        forklog_server::start_node(environment.clone(), self.config.clone()).await
+        let tls = forklog_server::load_tls(&self.config)?;
+        forklog_server::start_node(environment.clone(), self.config.clone(), tls).await
     }
 
     pub fn get_server(&self) -> Result<(Environment, NodeHandle)> {

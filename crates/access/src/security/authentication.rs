@@ -276,7 +276,8 @@ impl Security {
             ("sasl.username", &user_name),
             ("sasl.password", &password),
         ];
-        let authorities = self.authorities_pem.as_deref().map(|pem| ("ssl.ca.pem", pem));
+        let certificate = self.tls.as_ref().map(|tls| tls.get_certificate());
+        let authorities = certificate.as_ref().map(|node| ("ssl.ca.pem", &*node.authorities_pem));
         let properties = properties.into_iter().chain(authorities);
         let credential = Credential {
             kafka_config: properties

@@ -12,4 +12,5 @@ mod tls;
 pub use self::authentication::Login;
 pub use self::connections::{ConnectionSlot, Listener, PrincipalSlot};
 pub use self::state::{Security, SecuritySettings};
-pub use self::tls::load_tls;
+pub(crate) use self::tls::register_tls_metrics;
+pub use self::tls::{TlsReloader, load_tls};

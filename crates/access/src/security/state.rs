@@ -13,7 +13,6 @@ use tokio::sync::Semaphore;
 
 use super::connection_table::{ConnectionTable, ConnectionWatcher};
 use super::metrics::SecurityMetrics;
-use super::tls::{load_tls, read_authorities};
 use crate::accounts::Accounts;
 use crate::late_requests::RevokedPromotions;
 
@@ -31,21 +30,20 @@ impl PasswordVerifier {
     }
 }
 
-/// A node's validated TLS files.
+/// A node's validated security settings.
 pub struct SecuritySettings {
     pub tls: Option<NodeTls>,
-    authorities_pem: Option<String>,
 }
 
 impl SecuritySettings {
-    /// Also validates `admin_password_hash`.
-    pub fn load(config: &NodeConfig) -> anyhow::Result<Self> {
+    /// Validates `admin_password_hash`.
+    pub fn new(config: &NodeConfig, tls: Option<NodeTls>) -> anyhow::Result<Self> {
         if let Some(hash) = &config.admin_password_hash {
             hash.0
                 .parse::<PasswordHash>()
                 .map_err(|error| anyhow!("admin_password_hash: {error}"))?;
         }
-        Ok(Self { tls: load_tls(config)?, authorities_pem: read_authorities(config)? })
+        Ok(Self { tls })
     }
 }
 
@@ -53,8 +51,6 @@ impl SecuritySettings {
 pub struct Security {
     pub tls: Option<NodeTls>,
     pub metrics: SecurityMetrics,
-    /// What a client needs to verify the nodes.
-    pub(crate) authorities_pem: Option<String>,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) passwords: PasswordVerifier,
@@ -67,13 +63,12 @@ impl Security {
     pub(crate) fn new(
         cluster: Arc<Cluster>,
         admission: Arc<Admission>,
-        SecuritySettings { tls, authorities_pem }: SecuritySettings,
+        SecuritySettings { tls }: SecuritySettings,
     ) -> (Arc<Self>, ConnectionWatcher) {
         let (connections, watcher) = ConnectionTable::new();
         let security = Self {
             tls,
             metrics: SecurityMetrics::default(),
-            authorities_pem,
             cluster,
             admission,
             passwords: PasswordVerifier::new(),

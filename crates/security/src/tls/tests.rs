@@ -1,8 +1,9 @@
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use forklog_kafka::wire::OutputBuffer;
 use futures::FutureExt;
+use rustls::pki_types::PrivateKeyDer;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -22,7 +23,15 @@ impl TestAuthority {
     }
 
     fn load_node(&self, node: &CertifiedKey) -> anyhow::Result<NodeTls> {
-        NodeTls::new(node.certificate_pem.as_bytes(), node.key_pem.as_bytes(), self.pem.as_bytes())
+        NodeTls::new(self.create_files(node))
+    }
+
+    fn create_files(&self, node: &CertifiedKey) -> TlsFiles {
+        TlsFiles {
+            certificates_pem: node.certificate_pem.clone().into(),
+            key_pem: node.key_pem.clone().into(),
+            authorities_pem: self.pem.clone().into(),
+        }
     }
 
     fn issue_node(&self) -> CertifiedKey {
@@ -36,8 +45,8 @@ impl TestAuthority {
             .unwrap();
         let chain = parse_certificates(identity.certificate_pem.as_bytes()).unwrap();
         let key = PrivateKeyDer::from_pem_slice(identity.key_pem.as_bytes()).unwrap();
-        let builder =
-            builder.with_root_certificates(parse_authorities(self.pem.as_bytes()).unwrap());
+        let authorities = parse_certificates(self.pem.as_bytes()).unwrap();
+        let builder = builder.with_root_certificates(create_root_store(&authorities).unwrap());
         ClientTls::from_config(builder.with_client_auth_cert(chain, key).unwrap())
     }
 }
@@ -54,7 +63,7 @@ async fn accepts_only_a_node_of_the_same_authority_as_a_peer() {
     let node = authority.load_node(&authority.issue_node()).unwrap();
     let application = authority.issuer.issue_certificate(vec!["billing".into()], 1).unwrap();
     for (connector, is_peer) in [
-        (node.peer_connector.clone(), true),
+        (node.get_certificate().peer_connector.clone(), true),
         (ClientTls::new(authority.pem.as_bytes()).unwrap(), false),
         (authority.create_connector(&application), false),
         (authority.create_connector(&TestAuthority::new().issue_node()), false),
@@ -123,4 +132,86 @@ async fn delivers_the_end_of_a_cancelled_write() {
     let read_all = tokio::time::timeout(Duration::from_secs(30), client.read_exact(&mut actual));
     tokio::join!(write_rest, read_all).1.unwrap().unwrap();
     assert!(actual == expected);
+}
+
+async fn can_connect(client: &NodeTls, server: &NodeTls) -> bool {
+    let (client_socket, server_socket) = connect_sockets().await;
+    let (connected, accepted) =
+        tokio::join!(client.connect_peer(client_socket), server.accept_peer(server_socket));
+    connected.is_ok() && accepted.is_ok()
+}
+
+#[tokio::test]
+async fn reload_changes_both_directions_of_every_clone() {
+    let (old_authority, new_authority) = (TestAuthority::new(), TestAuthority::new());
+    let [node, old_peer, new_peer] = [&old_authority, &old_authority, &new_authority]
+        .map(|authority| authority.load_node(&authority.issue_node()).unwrap());
+    let files = new_authority.create_files(&new_authority.issue_node());
+    assert!(node.clone().reload_files(Ok(files.clone()), "127.0.0.1"));
+    assert!(!node.reload_files(Ok(files), "127.0.0.1"));
+    assert!(can_connect(&node, &new_peer).await && can_connect(&new_peer, &node).await);
+    assert!(!can_connect(&node, &old_peer).await && !can_connect(&old_peer, &node).await);
+}
+
+#[test]
+fn invalid_replacement_keeps_the_certificate() {
+    let (authority, other) = (TestAuthority::new(), TestAuthority::new());
+    let original = authority.create_files(&authority.issue_node());
+    let node = NodeTls::new(original.clone()).unwrap();
+    let renewed = authority.create_files(&authority.issue_node());
+    let other_host = authority.issuer.issue_node_certificate(&["log-2".into()], 1).unwrap();
+    let truncated_chain = renewed.certificates_pem[..200].into();
+    let truncated_authorities = format!("{}{}", authority.pem, &other.pem[..200]).into();
+    for (files, expected_error) in [
+        (TlsFiles { key_pem: original.key_pem.clone(), ..renewed.clone() }, "does not match"),
+        (TlsFiles { key_pem: Vec::new(), ..renewed.clone() }, "tls_key_file"),
+        (TlsFiles { certificates_pem: truncated_chain, ..renewed.clone() }, "incomplete"),
+        (TlsFiles { authorities_pem: truncated_authorities, ..renewed.clone() }, "incomplete"),
+        (TlsFiles { authorities_pem: other.pem.into(), ..renewed }, "would refuse"),
+        (authority.create_files(&other_host), "lacks the name 127.0.0.1"),
+    ] {
+        assert!(!node.reload_files(Ok(files), "127.0.0.1"));
+        let error = node.get_reload_error().unwrap();
+        assert!(error.contains(expected_error), "{error}");
+        assert_eq!(node.get_certificate().certificates_pem.as_bytes(), original.certificates_pem);
+    }
+    node.reload_files(Ok(original), "127.0.0.1");
+    assert_eq!(node.get_reload_error(), None);
+}
+
+#[test]
+fn combined_file_with_a_byte_order_mark_exposes_no_key() {
+    let authority = TestAuthority::new();
+    let CertifiedKey { certificate_pem, key_pem } = authority.issue_node();
+    let combine = |first, second| format!("\u{feff}{first}{second}").replace('\n', "\r\n").into();
+    let files = TlsFiles {
+        certificates_pem: combine(&certificate_pem, &key_pem),
+        key_pem: combine(&key_pem, &certificate_pem),
+        authorities_pem: combine(&authority.pem, &key_pem),
+    };
+    let certificate = NodeTls::new(files).unwrap().get_certificate();
+    assert_eq!(certificate.certificates_pem, certificate_pem);
+    assert_eq!(certificate.authorities_pem, authority.pem);
+}
+
+#[test]
+fn expiry_is_announced_for_a_quarter_of_the_lifetime_and_30_days_at_most() {
+    const DAY: Duration = Duration::from_secs(24 * 3600);
+    let authority = TestAuthority::new();
+    // A certificate's lifetime starts a day before it is issued, and the authority's ends in 7,300.
+    for (validity_days, warning_days, setting) in [
+        (3, 1, "tls_certificate_file"),
+        (825, 30, "tls_certificate_file"),
+        (8000, 30, "tls_ca_file"),
+    ] {
+        let node = authority.issuer.issue_node_certificate(&[], validity_days).unwrap();
+        let expiry = authority.load_node(&node).unwrap().get_certificate().expiry;
+        assert_eq!(expiry.setting, setting);
+        let remaining = expiry.end_time.duration_since(SystemTime::now()).unwrap();
+        assert!(remaining.abs_diff(DAY * validity_days.min(7300)) < DAY / 24);
+        let (warning_time, second) = (expiry.end_time - DAY * warning_days, Duration::from_secs(1));
+        assert_eq!(expiry.get_state(warning_time - second), ExpiryState::Valid);
+        assert_eq!(expiry.get_state(warning_time), ExpiryState::Expiring);
+        assert_eq!(expiry.get_state(expiry.end_time + second), ExpiryState::Expired);
+    }
 }

@@ -194,7 +194,8 @@ fn single_node_with_a_corrupt_wal_refuses_to_start_and_changes_no_file() {
 
         // `Node::start_server` would report the refusal as a failure of the scenario.
         for _ in 0..2 {
-            let start = forklog_server::start_node(node.host.start_process(), node.config.clone());
+            let start =
+                forklog_server::start_node(node.host.start_process(), node.config.clone(), None);
             let error = start.await.err().context("the node started")?;
             assert!(format!("{error:#}").contains("no peer has a copy"), "{error:#}");
             sleep(Duration::from_secs(1)).await;
