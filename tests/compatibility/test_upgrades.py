@@ -1,8 +1,7 @@
-"""A cluster of each release is upgraded node by node under load, and loses no record."""
+"""A cluster of the previous release is upgraded node by node under load, and loses no record."""
 
 import contextlib
 import itertools
-import os
 import random
 import signal
 import threading
@@ -13,18 +12,13 @@ import pytest
 
 from support.clients import ConfluentClient, Producer, Record
 from support.cluster import Cluster, get_binary, run_cluster
+from support.releases import get_release_binary
 from support.waiting import wait_until
 
 PARTITION_COUNT = 3
 # Small segments, so that each release writes segments and checkpoints.
 SETTINGS = ["initial_shard_count=3", "segment_size_kb=64"]
 RECORDS_PER_STEP = 600
-
-
-def get_release_binary(variable: str) -> Path:
-    if variable not in os.environ:
-        pytest.skip(f"{variable} is not set; see scripts/test")
-    return Path(os.environ[variable]).resolve()
 
 
 def send_records(producer: Producer, topic: str, stop_event: threading.Event) -> int:
@@ -111,16 +105,10 @@ def upgrade_under_load(
     assert all(node.is_running() for node in cluster.get_all_nodes().values())
 
 
-def test_upgrade_from_release_0_1(tmp_path: Path, latest_version: int) -> None:
-    binary = get_release_binary("FORKLOG_OLD_BINARY")
-    with run_cluster(tmp_path, SETTINGS, binary=binary) as cluster:
-        upgrade_under_load(cluster, {}, latest_version)
-
-
-def test_upgrade_from_release_0_2_with_store_and_replay_node(
+def test_upgrade_from_release_0_3_with_store_and_replay_node(
     tmp_path: Path, latest_version: int
 ) -> None:
-    binary = get_release_binary("FORKLOG_PREVIOUS_BINARY")
+    binary = get_release_binary("0.3")
     store_directory = tmp_path / "store"
     store_directory.mkdir()
     settings = [*SETTINGS, f"object_store_url=file://{store_directory}", "object_manifest_chunks=2"]

@@ -9,8 +9,9 @@ from kafka.protocol.metadata import ApiVersionsRequest
 from kafka.protocol.producer import ProduceRequest
 
 from support.clients import ConfluentClient, ConfluentProducer, make_records, make_values
-from support.cluster import Cluster, run_cluster
+from support.cluster import Cluster, get_binary, run_cluster
 from support.raw import Connection, ErrorCode, RawClient, build_batch, build_produce, is_retriable
+from support.releases import get_release_binary
 from support.waiting import TIMEOUT_S, wait_until
 
 # kafkajs and aiokafka send this Produce version or the next.
@@ -173,7 +174,9 @@ def test_new_epoch_cannot_repeat_the_middle_of_a_stored_batch(
 
 def test_batch_without_digest_is_compared_before_and_after_an_upgrade(tmp_path: Path) -> None:
     with (
-        run_cluster(tmp_path, ["max_protocol_version=3"]) as cluster,
+        run_cluster(
+            tmp_path, ["max_protocol_version=3"], binary=get_release_binary("0.3")
+        ) as cluster,
         contextlib.closing(RawClient(cluster)) as raw,
     ):
         client, logs = ConfluentClient(cluster.bootstrap_servers), ["topic", "fork"]
@@ -203,10 +206,11 @@ def test_batch_without_digest_is_compared_before_and_after_an_upgrade(tmp_path: 
 
         cluster.kill_nodes(cluster.nodes)
         for node in cluster.nodes.values():
-            node.command += ["--set", "max_protocol_version=4"]
+            node.command[0] = str(get_binary())
+            node.command += ["--set", "max_protocol_version=6"]
         cluster.restart_nodes(cluster.nodes)
         wait_until(
-            lambda: cluster.run_command("cluster", "status")["protocol_version"] == 4, "version 4"
+            lambda: cluster.run_command("cluster", "status")["protocol_version"] == 6, "version 6"
         )
 
         assert produce_resend(resent) == (ErrorCode.INVALID_RECORD, -1)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The previous release trims all records of a partition. After the upgrade, a fork that excludes
+"""Release 0.2 trims all records of a partition. After the upgrade, a fork that excludes
 the partition fails the check `keys`, although nothing was appended to its parent.
 
 --control: this release trims the records.
@@ -14,7 +14,7 @@ from known_support import BINARY, create_random_value, run_scenario
 
 def run_test(cluster, is_control):
     if not is_control:
-        cluster.binaries[1] = os.environ["FORKLOG_PREVIOUS_BINARY"]
+        cluster.binaries[1] = os.environ["FORKLOG_OLD_BINARY"]
     cluster.start()
     cluster.create_topic("orders", 2, "fork.promote.enable=true")
     cluster.append_records("orders", 1, [{"key": "old", "value": "v"}])

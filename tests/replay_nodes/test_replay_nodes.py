@@ -361,19 +361,3 @@ def test_replay_node_restarts_itself_after_its_executable_was_removed(tmp_path: 
 
         wait_until(has_restarted, "the replay node to execute /proc/self/exe")
         wait_until(node.is_ready, "the restarted replay node to be ready")
-
-
-def test_replay_node_waits_for_protocol_version_4(tmp_path: Path) -> None:
-    with run_cluster(tmp_path, ["max_protocol_version=3"]) as cluster:
-        node = cluster.replay_nodes[4] = describe_new_node(cluster, 4)
-        log_path = tmp_path / "replay.log"
-        node.process = start_process(node.command, log_path)
-        expected = "needs protocol version 4, but the cluster is at 3"
-        wait_until(lambda: expected in log_path.read_text(), "the warning")
-        assert not node.is_ready()
-
-        cluster.kill_nodes(cluster.storage_nodes)
-        for storage_node in cluster.storage_nodes.values():
-            storage_node.command.append("--set=max_protocol_version=4")
-        cluster.restart_nodes(cluster.storage_nodes)
-        wait_for_brokers(cluster, {4})

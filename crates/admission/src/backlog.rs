@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use forklog_cluster::protocol::{ExchangeBacklogs, RELEASE_0_2_VERSION, ReplayBacklog};
+use forklog_cluster::protocol::{ExchangeBacklogs, ReplayBacklog};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::NodeId;
 use forklog_isolation::{QueueSample, ReplayQueue};
@@ -198,7 +198,7 @@ impl ReplayBacklogs {
             let is_due = backlog.replay_count > 0
                 || !self.by_node.load().is_empty()
                 || sample_index.is_multiple_of(IDLE_SAMPLE_COUNT);
-            if is_due && cluster.map.load().protocol_version >= RELEASE_0_2_VERSION {
+            if is_due && cluster.map.load().version > 0 {
                 let request = ExchangeBacklogs { node_id: cluster.config.node_id, backlog };
                 let call = cluster.call_controller(TrafficClass::Fork, request);
                 let backlogs = timeout(EXCHANGE_TIMEOUT, call).await.ok().and_then(Result::ok);

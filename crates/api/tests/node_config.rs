@@ -72,7 +72,7 @@ fn names_the_setting_that_is_invalid() {
         ("role=cache", "expected `storage` or `replay`"),
         ("role=replay", "role=replay needs seed_addresses"),
         ("role=replay initial_nodes=1@a:1", "initial_nodes must be empty with role=replay"),
-        ("role=replay seed_addresses=a:1 max_protocol_version=3", "needs protocol version 4"),
+        ("max_protocol_version=4", "max_protocol_version"),
     ] {
         let error = apply_assignments(&Vec::from_iter(assignment.split(' '))).unwrap_err();
         assert!(error.contains(expected), "{assignment:?} gave {error:?}");

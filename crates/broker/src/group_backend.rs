@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use forklog_access::{LogAccess, Permission, Principal};
 use forklog_admission::{ForkWork, MemoryUse};
-use forklog_cluster::protocol::{GetCopiedOffsets, RELEASE_0_3_VERSION, TopicKey};
+use forklog_cluster::protocol::{GetCopiedOffsets, TopicKey};
 use forklog_cluster::{RequestError, TrafficClass, find_group_shard};
 use forklog_core::catalog::ForkScope;
 use forklog_core::shard::{Shard, ShardCommand};
@@ -245,10 +245,6 @@ impl GroupBackend for Backend {
         let time_ms = match command {
             GroupCommand::ExpireGroups => view.clock.get_expiry_time_ms().unwrap_or(0),
             _ => view.clock.get_append_time_ms(),
-        };
-        let command = match self.access.cluster.map.load().protocol_version {
-            RELEASE_0_3_VERSION.. => command,
-            _ => command.convert_to_protocol_4(),
         };
         let command = ShardCommand::Group { time_ms, command };
         self.storage.commit_command(self.class, shard_id, term, &command)

@@ -19,7 +19,6 @@ use tokio::time::Instant;
 
 use crate::error::{RequestError, Result};
 use crate::gossip::Gossip;
-use crate::map::bind_to_map;
 use crate::node_files::{load_cluster_uid, load_map};
 use crate::peers::Peers;
 use crate::view::NodeReport;
@@ -79,7 +78,7 @@ impl Cluster {
             cluster_uid: load_cluster_uid(&environment, &config, &map).await?,
             requires_authentication: config.is_authentication_required(),
         });
-        if map.cluster_uid != 0 && !bind_to_map(&process, &map) {
+        if map.cluster_uid != 0 && !process.bind_to_cluster(map.cluster_uid) {
             let message = "its files cluster-uid and cluster-map are of different clusters";
             return Err(io::Error::other(message));
         }

@@ -6,32 +6,23 @@ use std::time::Duration;
 
 use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
-use forklog_replication::{Channel, LocalProcess};
+use forklog_replication::Channel;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::error::Result;
-use crate::protocol::{AwaitMap, GetMap, RELEASE_0_3_VERSION};
+use crate::protocol::{AwaitMap, GetMap};
 use crate::traffic_class::TrafficClass;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Returns false if `process` belongs to another cluster than `map`.
-pub(crate) fn bind_to_map(process: &LocalProcess, map: &ClusterMap) -> bool {
-    let is_bound = process.bind_to_cluster(map.cluster_uid);
-    if is_bound && map.protocol_version >= RELEASE_0_3_VERSION {
-        process.require_identities();
-    }
-    is_bound
-}
 
 /// Adopts `map` if it is newer than this node's, and its cluster has formed.
 pub fn publish_map(cluster: &Cluster, map: Arc<ClusterMap>) {
     if map.cluster_uid == 0 {
         return;
     }
-    if !bind_to_map(&cluster.peers.dialer.process, &map) {
+    if !cluster.peers.dialer.process.bind_to_cluster(map.cluster_uid) {
         return tracing::error!("a peer has the map of another cluster with the same cluster_id");
     }
     let is_successor = |current: &ClusterMap| map.version > current.version;

@@ -11,7 +11,7 @@ use crate::cluster::Cluster;
 use crate::error::Result;
 use crate::map::wait_for_map;
 use crate::map_lease::MAP_LEASE_DURATION;
-use crate::protocol::{AwaitMap, GetMapState, RELEASE_0_3_VERSION};
+use crate::protocol::{AwaitMap, GetMapState};
 use crate::traffic_class::TrafficClass;
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -57,9 +57,6 @@ async fn list_lagging_storage_nodes(
     version: u64,
 ) -> Vec<NodeId> {
     let has_stored_map = |node_id| async move {
-        if map.protocol_version < RELEASE_0_3_VERSION {
-            return has_map(cluster, node_id, version).await;
-        }
         let state = cluster.call(node_id, TrafficClass::Production, GetMapState).await;
         state.is_ok_and(|state| state.stored_version >= version)
     };
@@ -94,7 +91,6 @@ pub async fn wait_for_replay_leases(cluster: &Cluster, version: u64) {
 pub async fn list_nodes_without_map(cluster: &Cluster, version: u64) -> Result<Vec<NodeId>> {
     wait_for_map(cluster, version).await?;
     let map = cluster.map.load_full();
-    let has_leases = map.protocol_version >= RELEASE_0_3_VERSION;
     let has_map = |node_id| has_map(cluster, node_id, version);
     let replay_ids = Vec::from_iter(map.replay.iter_members().map(|(node_id, _)| node_id));
     let check_storage_nodes =
@@ -103,7 +99,7 @@ pub async fn list_nodes_without_map(cluster: &Cluster, version: u64) -> Result<V
         join(check_storage_nodes, list_lagging_nodes(cluster, replay_ids, has_map)).await;
     // One that has not learned of its removal still renews leases on its last map.
     let has_removed_node = map.topology.iter_members().count() < map.topology.nodes.len();
-    if !has_leases || !lagging_ids.is_empty() || has_removed_node {
+    if !lagging_ids.is_empty() || has_removed_node {
         lagging_ids.extend(lagging_replay_ids);
     } else if !lagging_replay_ids.is_empty() {
         // No storage node renews a lease on an earlier map. Two clocks can differ by 10%.

@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::error::{RequestError, Result};
-use crate::protocol::{MapState, RELEASE_0_3_VERSION};
+use crate::protocol::MapState;
 
 /// From before the request to the storage node, on the time since boot.
 pub const MAP_LEASE_DURATION: Duration = Duration::from_secs(2);
@@ -38,7 +38,7 @@ impl Cluster {
 
     pub fn has_map_lease(&self) -> bool {
         !self.config.is_replay_node()
-            || self.map.load().protocol_version < RELEASE_0_3_VERSION
+            || self.map.load().version == 0
             || (self.environment.get_time_since_boot().as_millis() as u64)
                 < self.map_lease_end_ms.load(Relaxed)
     }

@@ -14,8 +14,10 @@ use forklog_storage::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::protocol::{PositionCopy, PositionKey, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
+use crate::protocol::{PositionCopy, PositionKey};
 
+/// The protocol version minus the version of the file `node`.
+const FILE_VERSION_OFFSET: u32 = 2;
 const CLUSTER_UID_FILE_NAME: &str = "cluster-uid";
 const POSITIONS_FILE_NAME: &str = "reader-positions";
 const AUTHENTICATION_FILE_NAME: &str = "authentication-required";
@@ -58,12 +60,7 @@ pub async fn check_directory_owner(
         }
     }
     // An entry of a new version can reach the WAL before the map that announces the version.
-    let file_version = match config.get_max_protocol_version() {
-        version if version >= forklog_core::Feature::TaggedFields.get_version() => 4,
-        RELEASE_0_3_VERSION => 3,
-        RELEASE_0_2_VERSION => 2,
-        _ => 1,
-    };
+    let file_version = config.get_max_protocol_version() - FILE_VERSION_OFFSET;
     retry_while_full(|| raise_checked_file_version(environment, &path, file_version)).await?;
     check_authentication(environment, config).await
 }

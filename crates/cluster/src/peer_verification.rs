@@ -34,17 +34,16 @@ impl Cluster {
 
     async fn check_member(&self, connection: &mut PeerConnection) -> Result<(), String> {
         let PeerConnection { peer, identity, own_identity, .. } = *connection;
-        self.peers.dialer.process.check_release(identity).map_err(|error| error.to_string())?;
-        if let Some(foreign) = identity.filter(|identity| identity.is_foreign_to(&own_identity)) {
-            self.claiming_cluster_uid.store(foreign.cluster_uid, Ordering::Relaxed);
+        if identity.is_foreign_to(&own_identity) {
+            self.claiming_cluster_uid.store(identity.cluster_uid, Ordering::Relaxed);
             return Err(format!(
                 "it belongs to another cluster with the same cluster_id: its cluster UID is \
                  {:016x}, not {:016x}",
-                foreign.cluster_uid, own_identity.cluster_uid
+                identity.cluster_uid, own_identity.cluster_uid
             ));
         }
-        let is_same_cluster = own_identity.cluster_uid != 0
-            && identity.is_none_or(|identity| identity.cluster_uid == own_identity.cluster_uid);
+        let is_same_cluster =
+            own_identity.cluster_uid != 0 && identity.cluster_uid == own_identity.cluster_uid;
         let is_rpc = !matches!(connection.channel, Channel::ShardRaft | Channel::ControllerRaft);
         let may_be_unregistered = is_same_cluster && is_rpc;
         // A replay node registers each new address through the controller, over such a connection.

@@ -121,15 +121,15 @@ impl Peers {
     }
 
     /// Compares the process with `identity`, which names the ID `peer`, with the one at that ID's
-    /// address. Processes of releases without identities cannot be told apart.
+    /// address.
     pub async fn verify_process(
         &self,
         peer: NodeId,
-        identity: Option<ProcessIdentity>,
+        identity: ProcessIdentity,
     ) -> PeerVerification {
         let own_identity = self.dialer.process.get_identity();
-        let boot_id = identity.map(|identity| identity.boot_id);
-        if peer == own_identity.node_id && boot_id != Some(own_identity.boot_id) {
+        let boot_id = identity.boot_id;
+        if peer == own_identity.node_id && boot_id != own_identity.boot_id {
             return PeerVerification::Duplicate("the contacted address".into());
         }
         let Some(known) = self.clients.load().get(&(Channel::ControlRpc, peer)).cloned() else {
@@ -137,15 +137,15 @@ impl Peers {
         };
         let verify = async {
             let mut known_boot_id = known.boot_id.lock().await;
-            if boot_id.is_some() && *known_boot_id == boot_id {
+            if *known_boot_id == Some(boot_id) {
                 return Some(PeerVerification::Verified);
             }
             let listener = self.dialer.probe_address(&known.address).await.ok()?;
-            *known_boot_id = listener.map(|listener| listener.boot_id);
-            if *known_boot_id == boot_id {
+            *known_boot_id = Some(listener.boot_id);
+            if listener.boot_id == boot_id {
                 return Some(PeerVerification::Verified);
             }
-            let ProcessIdentity { node_id, cluster_uid, .. } = listener?;
+            let ProcessIdentity { node_id, cluster_uid, .. } = listener;
             (node_id == peer && cluster_uid != 0 && cluster_uid == own_identity.cluster_uid)
                 .then(|| PeerVerification::Duplicate(known.address.clone()))
         };

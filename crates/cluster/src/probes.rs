@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::cluster::Cluster;
 use crate::error::Result;
-use crate::protocol::{GetReport, RELEASE_0_2_VERSION};
+use crate::protocol::GetReport;
 use crate::view_updates::handle_report;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,7 +26,7 @@ const ANSWERED_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn select_relays(cluster: &Cluster, peer: NodeId) -> Vec<NodeId> {
-    if cluster.map.load().protocol_version < RELEASE_0_2_VERSION {
+    if cluster.map.load().version == 0 {
         return Vec::new();
     }
     let mut relays = Vec::from_iter(cluster.gossip.get_view().live_nodes.keys().copied());

@@ -7,19 +7,17 @@ use forklog_core::replay::ReplayNode;
 
 use crate::cluster::Cluster;
 use crate::error::Result;
-use crate::protocol::{GetReplicaHealth, RELEASE_0_3_VERSION, ReplicaHealth};
+use crate::protocol::{GetReplicaHealth, ReplicaHealth};
 use crate::topology::list_peer_addresses;
 use crate::traffic_class::TrafficClass;
 use crate::view::ClusterView;
 
-/// Returns `None` if the node is down, or does not speak protocol version 5.
+/// Returns `None` if the node is down.
 pub async fn query_replica_health(
     cluster: &Cluster,
     node_id: NodeId,
 ) -> Result<Option<ReplicaHealth>> {
-    let version =
-        cluster.gossip.get_view().live_nodes.get(&node_id).map(|r| r.max_protocol_version);
-    if version < Some(RELEASE_0_3_VERSION) {
+    if !cluster.gossip.get_view().live_nodes.contains_key(&node_id) {
         return Ok(None);
     }
     cluster.call(node_id, TrafficClass::Production, GetReplicaHealth).await.map(Some)

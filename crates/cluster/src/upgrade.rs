@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use forklog_api::PROTOCOL_VERSION_RANGE;
 use forklog_core::Feature;
 use forklog_core::catalog::{CatalogCommand, ClusterMap};
 use forklog_kafka::protocol::ResponseError;
@@ -20,7 +21,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Cluster {
     /// Call it before any work for a client. Without a map the node knows neither the users nor the
-    /// protocol version, and would omit the checks that release 0.1 lacks.
+    /// protocol version.
     pub async fn wait_for_first_map(&self) -> Result<()> {
         if self.map.load().version > 0 {
             return Ok(());
@@ -36,10 +37,7 @@ impl Cluster {
 
     /// Refuses a client's `operation` until the cluster supports `feature`.
     pub fn require_feature(&self, feature: Feature, operation: &str) -> Result<()> {
-        self.require_protocol_version(feature.get_version(), operation)
-    }
-
-    pub fn require_protocol_version(&self, required_version: u32, operation: &str) -> Result<()> {
+        let required_version = feature.get_version();
         let version = self.map.load().protocol_version;
         if version < required_version {
             let message = format!(
@@ -67,17 +65,19 @@ async fn query_replay_version(cluster: &Cluster, map: &ClusterMap) -> u32 {
     join_all(Vec::from_iter(queries)).await.into_iter().min().unwrap_or(u32::MAX)
 }
 
-/// A storage node that is down may return with an older release, so all must be alive.
+/// A storage node that is down may return with an older release, so all must be alive. The lowest
+/// version of this build needs no such proof, since no node without it can connect.
 pub async fn raise_protocol_version(cluster: &Cluster) {
     let (map, view) = (cluster.map.load_full(), cluster.gossip.get_view().clone());
     let get_version =
         |node_id| view.live_nodes.get(&node_id).map_or(0, |report| report.max_protocol_version);
     let members = map.topology.iter_members().map(|(node_id, _)| node_id);
-    let version = members.map(get_version).min().unwrap_or(0);
+    let min_version = *PROTOCOL_VERSION_RANGE.start();
+    let version = members.map(get_version).min().unwrap_or(0).max(min_version);
     if map.version == 0 || version <= map.protocol_version {
         return;
     }
-    let version = version.min(query_replay_version(cluster, &map).await);
+    let version = version.min(query_replay_version(cluster, &map).await).max(min_version);
     if version > map.protocol_version {
         tracing::info!(version, "raising the cluster's protocol version");
         let command = CatalogCommand::RaiseProtocolVersion { version };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cluster::Result;
-use forklog_cluster::protocol::{ForkUse, RELEASE_0_2_VERSION, UseReport, UsedForks};
+use forklog_cluster::protocol::{ForkUse, UseReport, UsedForks};
 use forklog_core::catalog::{Catalog, CatalogCommand, ForkScope, MAX_TICK_MS};
 use forklog_core::fork::ForkDescriptor;
 use forklog_core::{NodeId, TopicId};
@@ -172,14 +172,12 @@ pub(crate) async fn advance_lease_clock(
         while let Ok(report) = reports.try_recv() {
             table.reports.insert(report.node_id, (report, Instant::now()));
         }
-        let (term, has_reports) =
-            (get_term(), replica.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION);
+        let term = get_term();
         let (mut is_counting, mut reported_ms) = (false, 0);
         if replica.is_leader() {
             reported_ms = table.find_reported_ms(&replica);
             let can_advance = move |catalog: &Catalog| {
-                catalog.has_leases()
-                    && (!has_reports || catalog.get_clock_ms() < reported_ms + MAX_UNREPORTED_MS)
+                catalog.has_leases() && catalog.get_clock_ms() < reported_ms + MAX_UNREPORTED_MS
             };
             is_counting = replica.read_local(can_advance).await;
         } else {
@@ -189,10 +187,7 @@ pub(crate) async fn advance_lease_clock(
             std::mem::replace(&mut last_tick, Instant::now()).elapsed().as_millis() as u64;
         if std::mem::replace(&mut was_counting, is_counting) && is_counting {
             let time_ms = replica.cluster.get_current_time_ms();
-            let command = match has_reports {
-                true => CatalogCommand::AdvanceClock { elapsed_ms, reported_ms, time_ms },
-                false => CatalogCommand::Tick { elapsed_ms, time_ms },
-            };
+            let command = CatalogCommand::AdvanceClock { elapsed_ms, reported_ms, time_ms };
             // Another leader may have counted the time since.
             was_counting = replica.commit(&command).await.is_ok() && get_term() == term;
         }

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use forklog_cluster::protocol::{
-    CloseTopic, DESCRIPTOR_LEASE_TIMEOUT, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION,
-};
+use forklog_cluster::protocol::{CloseTopic, DESCRIPTOR_LEASE_TIMEOUT};
 use forklog_cluster::{Cluster, Result, TrafficClass, publish_map, raise_protocol_version};
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
 use forklog_core::membership::{
@@ -75,8 +73,8 @@ async fn bootstrap_cluster(replica: &CatalogReplica) -> Result<()> {
         // A topic ID on the wire starts with this, and must not be zero.
         let cluster_uid = replica.cluster.environment.generate_random_u64() | 1;
         let versions = topology.nodes.keys().map(|id| view.live_nodes[id].max_protocol_version);
-        // The first map has the final version. Release 0.1 would publish the one without a topology.
-        if let Some(version) = versions.min().filter(|version| *version >= RELEASE_0_2_VERSION) {
+        // The first map has the final version.
+        if let Some(version) = versions.min() {
             replica.commit(&CatalogCommand::RaiseProtocolVersion { version }).await?;
         }
         replica.commit(&CatalogCommand::Bootstrap { cluster_uid, topology }).await?;
@@ -122,8 +120,7 @@ pub(crate) async fn maintain_pin_table(
             continue;
         };
         let start_time = Instant::now();
-        let has_merged_pins = replica.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
-        let (mut table, forks) = PinTable::new(snapshot, has_merged_pins);
+        let (mut table, forks) = PinTable::new(snapshot);
         let mut row_count = 0;
         for fork in forks {
             table.add_fork(&fork);

@@ -117,7 +117,6 @@ async fn finish_stop(replica: &CatalogReplica) -> Result<()> {
     replica.commit(&CatalogCommand::FinishStop { stop_id }).await.map(drop)
 }
 
-/// Nodes send forecasts only from protocol version 4 on, so nothing is proposed before it.
 pub(crate) async fn stop_continuous_forks(replica: Arc<CatalogReplica>, budget: Arc<PinBudget>) {
     loop {
         sleep(CHECK_INTERVAL).await;

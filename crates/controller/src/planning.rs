@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cluster::protocol::{
-    CheckLocalCopies, GetLoad, LOAD_SAMPLE_INTERVAL, LoadReport, RELEASE_0_3_VERSION, ShardLoad,
+    CheckLocalCopies, GetLoad, LOAD_SAMPLE_INTERVAL, LoadReport, ShardLoad,
 };
 use forklog_cluster::{TrafficClass, change_topology};
 use forklog_core::NodeId;
@@ -123,7 +123,7 @@ async fn defer_unchecked_moves(
     observation: &Observation,
     plan: &mut Plan,
 ) -> bool {
-    if map.object_store.is_none() || map.protocol_version < RELEASE_0_3_VERSION {
+    if map.object_store.is_none() {
         return false;
     }
     let is_up = |id: &NodeId| observation.nodes.get(id).is_some_and(|n| n.health == Health::Up);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use forklog_api::PROTOCOL_VERSION_RANGE;
 use forklog_cluster::protocol::{Committed, GetCatalogSnapshot};
 use forklog_cluster::{Cluster, RequestError, Result, list_peer_addresses, publish_map};
 use forklog_core::catalog::{Catalog, CatalogCommand};
@@ -153,6 +154,13 @@ impl CatalogReplica {
             CatalogCommand::SkipLostEntries { .. } | CatalogCommand::RecoverController { .. } => 0,
             _ => self.cluster.gossip.get_view().highest_catalog_index,
         };
+        // A raise before a recovery could give the catalog's map a higher version than the recovered one.
+        let needs_min_version = !matches!(
+            command,
+            CatalogCommand::SkipLostEntries { .. }
+                | CatalogCommand::RecoverController { .. }
+                | CatalogCommand::RaiseProtocolVersion { .. }
+        );
         let command = encode(command);
         let (reply, mut result) = oneshot::channel();
         let expected_term = guard.as_ref().map(|guard| guard.term);
@@ -179,6 +187,14 @@ impl CatalogReplica {
                 return Err(RequestError::refused(message));
             }
             check_catalog_index(&replica.get_machine().catalog, seen_index)?;
+            // A catalog of release 0.1 or 0.2 would apply `command` by that release's rules.
+            let version = *PROTOCOL_VERSION_RANGE.start();
+            if needs_min_version
+                && replica.get_machine().catalog.get_map().protocol_version < version
+            {
+                let raise = CatalogCommand::RaiseProtocolVersion { version };
+                replica.propose(encode(&raise), oneshot::channel().0);
+            }
             if replica.get_machine().catalog.can_reuse_abandoned_ids(term) {
                 let random_value = environment.generate_random_u64();
                 let skip = TopologyCommand::SkipAbandonedIds { term, random_value };

@@ -28,8 +28,6 @@ impl Controller {
                 ConfirmCleanStop => leases::confirm_clean_stop,
 
                 GetPinTableIndex => pins::get_table_index,
-                GetPins => pins::get_pins,
-                GetPinsAndStops => pins::get_pins_and_stops,
                 GetExactPins => pins::get_exact_pins,
                 ReportDisk => pins::accept_disk_report,
 

@@ -129,7 +129,7 @@ pub(crate) async fn answer_queries(
     }
 }
 
-/// [`answer_queries`] below protocol version 4, which has no descriptor leases.
+/// Like [`answer_queries`], without descriptor leases.
 pub(crate) async fn resolve_keys(
     replica: &CatalogReplica,
     quotas: &ClusterQuotas,

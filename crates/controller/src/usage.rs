@@ -4,9 +4,7 @@
 use std::sync::Arc;
 
 use forklog_api::ForkUsage;
-use forklog_cluster::protocol::{
-    GetHoldings, GetStops, ListInheritedExtents, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION,
-};
+use forklog_cluster::protocol::{GetHoldings, GetStops, ListInheritedExtents};
 use forklog_cluster::{Cluster, Result, TrafficClass};
 use forklog_core::catalog::{Catalog, ForkBytes, ForkScope, ShardHoldings, UsageTable};
 use forklog_core::fork::ForkDescriptor;
@@ -67,8 +65,7 @@ async fn measure_forks(
     shard_ids: Vec<ShardId>,
     fork_id: Option<TopicId>,
 ) -> Result<Vec<ForkBytes>> {
-    let needs_stops = cluster.map.load().protocol_version >= RELEASE_0_2_VERSION
-        && forks.iter().any(|fork| fork.prefixes.is_continuous());
+    let needs_stops = forks.iter().any(|fork| fork.prefixes.is_continuous());
     let get_holdings = |shard_id| async move {
         let request = GetHoldings { shard_id, fork_id };
         let mut holdings: ShardHoldings =
@@ -85,9 +82,7 @@ async fn measure_forks(
     let mut table = UsageTable::new(forks);
     while let Some((shard_id, holdings)) = shards.try_next().await? {
         let mut pass = table.start_shard(shard_id, holdings);
-        if cluster.map.load().protocol_version >= RELEASE_0_3_VERSION {
-            pass.defer_merged_sources();
-        }
+        pass.defer_merged_sources();
         while pass.add_next_forks() {
             let sources = pass.list_deferred_sources();
             if !sources.is_empty() {

@@ -154,18 +154,3 @@ pub enum GroupCommand {
         silences: Silences,
     } = 7,
 }
-
-impl GroupCommand {
-    /// The closest command that a cluster below protocol 5 can apply.
-    pub fn convert_to_protocol_4(self) -> Self {
-        match self {
-            Self::CommitRetainedOffsets { key, offsets, .. } => {
-                Self::CommitOffsets { key, offsets }
-            }
-            Self::StoreConsumersWithSilences { key, scope, changes, .. } => {
-                Self::StoreConsumers { key, scope, changes }
-            }
-            command => command,
-        }
-    }
-}

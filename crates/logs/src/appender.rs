@@ -29,7 +29,7 @@ pub const MAX_FORK_ENTRY_SIZE: usize = 128 << 10;
 pub struct ShardAppend {
     pub items: SmallVec<[AppendItem; 2]>,
     pub batches: SmallVec<[Bytes; 2]>,
-    /// Empty below protocol version 4.
+    /// One element for each item, unless the append has a `condition`.
     pub evidence: SmallVec<[Option<BatchEvidence>; 2]>,
     pub byte_count: usize,
     /// The condition of an append of one batch.

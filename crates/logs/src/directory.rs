@@ -10,7 +10,7 @@ use std::time::Duration;
 use forklog_admission::{Component, Memory};
 use forklog_cluster::protocol::{
     DESCRIPTOR_LEASE_DURATION, DescriptorAnswer, DescriptorAnswers, DescriptorQuery, ForkUse,
-    LeaseHolder, LookUpDescriptors, RELEASE_0_2_VERSION, RenewLeases, TopicKey, UsedForks,
+    LeaseHolder, LookUpDescriptors, RenewLeases, TopicKey, UsedForks,
 };
 use forklog_cluster::{Cluster, RequestError, Result, create_expired_error};
 use forklog_core::TopicId;
@@ -24,7 +24,6 @@ use crate::descriptor_cache::{DescriptorCache, ForkVersion};
 use crate::fork_uses::{UseGuard, UseReporter, UseTracker};
 use crate::tail_quotas::OwnersOverQuota;
 use crate::target::Target;
-use crate::unleased_lookup::look_up_without_leases;
 
 const MAX_LOOKUPS_PER_REQUEST: usize = 4096;
 /// Further lookups wait, and then share one request.
@@ -95,10 +94,6 @@ impl LogDirectory {
         self.cluster.environment.get_time_since_boot()
     }
 
-    fn has_leases(&self) -> bool {
-        self.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION
-    }
-
     pub fn find_topic(&self, key: &TopicKey) -> Option<Arc<Topic>> {
         let map = self.cluster.map.load();
         match key {
@@ -131,9 +126,7 @@ impl LogDirectory {
     /// Takes a lease on a new fork while its creation is answered, so that its first use on this node
     /// needs no request. A burst of creations takes one at a time.
     pub fn prefetch_descriptor(&self, fork_id: TopicId) {
-        if self.has_leases()
-            && let Ok(permit) = self.prefetch_permit.clone().try_acquire_owned()
-        {
+        if let Ok(permit) = self.prefetch_permit.clone().try_acquire_owned() {
             let lookup = self.revalidate(fork_id);
             self.cluster.environment.spawn(Pool::Fork, async move { drop((lookup.await, permit)) });
         }
@@ -225,11 +218,7 @@ impl LogDirectory {
         };
         let (queries, waiters): (Vec<_>, Vec<_>) = waiters.into_iter().map(add_version).unzip();
         let request = LookUpDescriptors { holder: self.holder, queries: create_messages(&queries) };
-        let response = match self.has_leases() {
-            true => self.cluster.query_catalog(request).await,
-            false => look_up_without_leases(&self.cluster, request.queries).await,
-        };
-        match response {
+        match self.cluster.query_catalog(request).await {
             Ok(response) => {
                 let results = self.accept_answers(queries, response, request_time);
                 for (result, waiters) in results.into_iter().zip(waiters) {
@@ -258,7 +247,7 @@ impl LogDirectory {
                 memory.record(Component::DescriptorCache, cache.get_used_bytes());
                 cache.list_renewals(request_time)
             };
-            if !self.has_leases() {
+            if self.cluster.map.load().version == 0 {
                 reporter.acknowledge_report(0);
                 continue;
             }

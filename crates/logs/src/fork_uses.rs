@@ -8,9 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use forklog_cluster::Cluster;
-use forklog_cluster::protocol::{
-    ConfirmCleanStop, ForkUse, RELEASE_0_3_VERSION, TopicKey, UseReport, UsedForks,
-};
+use forklog_cluster::protocol::{ConfirmCleanStop, ForkUse, TopicKey, UseReport, UsedForks};
 use forklog_core::catalog::ForkScope;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout};
@@ -171,9 +169,7 @@ impl UseTracker {
     pub async fn report_final_uses(&self, cluster: &Cluster) {
         let (node_id, start_time) = (cluster.config.node_id, Instant::now());
         let leader = cluster.gossip.get_view().controller_leader;
-        if cluster.map.load().protocol_version < RELEASE_0_3_VERSION
-            || leader.is_none_or(|leader| leader == node_id)
-        {
+        if leader.is_none_or(|leader| leader == node_id) {
             return;
         }
         let confirm_stop = async {
@@ -217,18 +213,11 @@ impl UseReporter {
     pub fn create_report(&mut self, cluster: &Cluster) -> UseReport {
         self.report_time = Instant::now();
         self.collect_uses();
-        let (map, view) = (cluster.map.load(), cluster.gossip.get_view());
-        let member_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
-        let (uses, omitted_uses): (Vec<_>, Vec<_>) =
-            self.pending_uses.uses.iter().cloned().partition(|item| {
-                map.protocol_version >= RELEASE_0_3_VERSION
-                    || matches!(item.forks, UsedForks::One(_) | UsedForks::OwnedBy(_))
-            });
         UseReport {
             node_id: cluster.config.node_id,
-            clock_ms: if omitted_uses.is_empty() { self.clock_ms } else { 0 },
-            uses,
-            absent_node_ids: member_ids.filter(|id| !view.live_nodes.contains_key(id)).collect(),
+            clock_ms: self.clock_ms,
+            uses: self.pending_uses.uses.iter().cloned().collect(),
+            absent_node_ids: Vec::new(),
         }
     }
 

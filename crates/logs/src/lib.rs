@@ -17,7 +17,6 @@ mod shard_access;
 mod tail_quotas;
 mod target;
 mod unconfirmed_lookup;
-mod unleased_lookup;
 mod watcher_sweep;
 mod watchers;
 

@@ -1,6 +1,6 @@
 //! Lookups in any replica of the catalog, for when the controller has no leader.
 
-use forklog_cluster::protocol::{Lookup, RELEASE_0_3_VERSION, ResolveUnconfirmed, TopicKey};
+use forklog_cluster::protocol::{Lookup, ResolveUnconfirmed, TopicKey};
 use forklog_cluster::{Cluster, TrafficClass};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -14,9 +14,6 @@ pub async fn look_up_unconfirmed(
     keys: &[TopicKey],
 ) -> Option<(u64, Vec<Option<Target>>)> {
     let map = cluster.map.load_full();
-    if map.protocol_version < RELEASE_0_3_VERSION {
-        return None;
-    }
     let call_replica = |&node_id| {
         let request = ResolveUnconfirmed { min_map_version: map.version, keys: keys.to_vec() };
         cluster.call(node_id, TrafficClass::Fork, request)

@@ -24,11 +24,11 @@ fn list_addresses(cluster: &Cluster) -> Vec<String> {
 pub(crate) async fn accept_announcement(
     cluster: &Cluster,
     node_id: NodeId,
-    identity: Option<ProcessIdentity>,
+    identity: ProcessIdentity,
     address: String,
 ) -> Result<Vec<String>> {
     let (config, map) = (&cluster.config, cluster.map.load_full());
-    let is_same_cluster = identity.is_some_and(|sender| sender.cluster_uid == map.cluster_uid);
+    let is_same_cluster = identity.cluster_uid == map.cluster_uid;
     let Some(entry) = map.topology.nodes.get(&node_id).filter(|_| is_same_cluster) else {
         return Err(RequestError::not_leader(format!("this cluster has no node {node_id}")));
     };
@@ -55,8 +55,6 @@ pub(crate) async fn announce_address(
     further_addresses.remove(own_address);
     let announce = |address: String| {
         timeout(ANNOUNCEMENT_TIMEOUT, async move {
-            // A release without identities does not know the request.
-            cluster.peers.dialer.probe_address(&address).await.ok()??;
             let request = AnnounceAddress { peer_address: own_address.into() };
             cluster.peers.call_address(&address, request).await.ok()
         })

@@ -22,7 +22,7 @@ pub(crate) fn list_contacts(config: &NodeConfig) -> BTreeSet<&str> {
 async fn list_contact_uids(cluster: &Cluster) -> Vec<u64> {
     let probe = |address| timeout(PROBE_TIMEOUT, cluster.peers.dialer.probe_address(address));
     let results = join_all(list_contacts(&cluster.config).into_iter().map(probe)).await;
-    let identities = results.into_iter().filter_map(|result| result.ok()?.ok()?);
+    let identities = results.into_iter().filter_map(|result| result.ok()?.ok());
     identities.map(|identity| identity.cluster_uid).filter(|uid| *uid != 0).collect()
 }
 
@@ -56,6 +56,6 @@ pub(crate) async fn detect_foreign_directory(cluster: &Cluster) -> Option<String
 pub(crate) async fn is_own_address_taken(cluster: &Cluster) -> bool {
     let (own, address) =
         (cluster.get_process_identity(), cluster.config.get_advertised_peer_address());
-    let identity = cluster.peers.dialer.probe_address(address).await.ok().flatten();
-    identity.is_some_and(|other| other.node_id == own.node_id && other.boot_id != own.boot_id)
+    let identity = cluster.peers.dialer.probe_address(address).await;
+    identity.is_ok_and(|other| other.node_id == own.node_id && other.boot_id != own.boot_id)
 }

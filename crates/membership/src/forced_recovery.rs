@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use forklog_api::RecoveredGroup;
 use forklog_cluster::protocol::{
     ForceController, ForceSoleVoter, GetControllerCommitIndex, GetMap, GetReplicaSummaries,
-    GetSeenCounters, RELEASE_0_3_VERSION, SeenCounters,
+    GetSeenCounters, SeenCounters,
 };
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, publish_map, query_replica_health,
@@ -155,15 +155,12 @@ async fn list_survivors(
     Ok(survivors)
 }
 
-/// Returns the counters of the remaining nodes, or none below protocol version 5.
+/// Returns the counters of the remaining nodes.
 async fn list_seen_counters(
     cluster: &Cluster,
     map: &ClusterMap,
     lost_ids: &BTreeSet<NodeId>,
 ) -> Result<Vec<SeenCounters>> {
-    if map.protocol_version < RELEASE_0_3_VERSION {
-        return Ok(Vec::new());
-    }
     let node_ids =
         map.topology.iter_members().map(|(id, _)| id).filter(|id| !lost_ids.contains(id));
     let calls = node_ids.map(|id| cluster.call(id, TrafficClass::Production, GetSeenCounters));
@@ -182,7 +179,7 @@ async fn adopt_latest_map(cluster: &Cluster, lost_ids: &BTreeSet<NodeId>) -> Res
     Ok(())
 }
 
-/// Returns the replicas that cannot recover by themselves. Below protocol version 5 a node cannot
+/// Returns the replicas that cannot recover by themselves. A node that is down cannot
 /// tell, so each of its recovering replicas counts while its group has no leader.
 async fn list_stalled_replicas(
     cluster: &Cluster,
@@ -301,16 +298,11 @@ pub async fn recover_groups(
     let seen_index = view.highest_catalog_index;
     let mut command = CatalogCommand::SkipLostEntries { seen_index, map: map.clone() };
     if let Some((group, request)) = pending.next_if(|(group, _)| group.shard_id.is_none()) {
-        if map.protocol_version >= RELEASE_0_3_VERSION {
-            let time_ms = cluster.get_current_time_ms();
-            let recovery = CatalogCommand::RecoverController { seen_index, map, time_ms };
-            force_controller(cluster, (group.survivor_id, controller_ids), request, &recovery)
-                .await?;
-            // Its commit shows that the recovery is applied.
-            command = CatalogCommand::NoChange;
-        } else {
-            cluster.call(group.survivor_id, TrafficClass::Production, request).await?;
-        }
+        let time_ms = cluster.get_current_time_ms();
+        let recovery = CatalogCommand::RecoverController { seen_index, map, time_ms };
+        force_controller(cluster, (group.survivor_id, controller_ids), request, &recovery).await?;
+        // Its commit shows that the recovery is applied.
+        command = CatalogCommand::NoChange;
     }
     commit_command(cluster, TrafficClass::Production, command).await?.result?;
     if let Some(last_id) = seen_counters.iter().map(|seen| seen.last_id).max() {

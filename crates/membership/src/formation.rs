@@ -61,7 +61,7 @@ async fn is_seed_in_cluster(cluster: &Cluster, address: &str) -> Option<bool> {
         Some(match cluster.peers.call_address(address, GetFormationState).await {
             Ok(state) => state.is_cluster_known,
             Err(error) if error.message == REPLAY_NODE_REFUSAL => {
-                cluster.peers.dialer.probe_address(address).await.ok()??.cluster_uid != 0
+                cluster.peers.dialer.probe_address(address).await.ok()?.cluster_uid != 0
             }
             Err(_) => return None,
         })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::NodeRole;
-use forklog_cluster::protocol::{GetMapVersion, JoinCluster, RELEASE_0_2_VERSION};
+use forklog_cluster::protocol::{GetMapVersion, JoinCluster};
 use forklog_cluster::{
     Cluster, PeerVerification, RequestError, Result, TrafficClass, change_topology,
     describe_duplicate, list_peer_addresses, wait_for_map, wait_for_map_everywhere,
@@ -47,18 +47,16 @@ fn is_registered(
 pub(crate) async fn check_guest(
     cluster: &Cluster,
     node_id: NodeId,
-    identity: Option<ProcessIdentity>,
+    identity: ProcessIdentity,
     request: &JoinCluster,
 ) -> Result<()> {
     let (map, own_identity) = (cluster.map.load_full(), cluster.get_process_identity());
-    let cluster_uid = identity.map_or(request.cluster_uid, |identity| identity.cluster_uid);
-    if own_identity.is_foreign_to(&ProcessIdentity { cluster_uid, ..own_identity }) {
+    let cluster_uid = identity.cluster_uid;
+    if own_identity.is_foreign_to(&identity) {
         return Err(RequestError::not_leader(FOREIGN_CONTACT_MESSAGE));
     }
-    cluster.peers.dialer.process.check_release(identity).map_err(RequestError::refused)?;
-    let has_other_setting = identity.is_some_and(|identity| {
-        identity.requires_authentication != own_identity.requires_authentication
-    });
+    let has_other_setting =
+        identity.requires_authentication != own_identity.requires_authentication;
     if map.version > 0 && request.is_new && has_other_setting {
         return Err(RequestError::refused(format!(
             "admin_password_hash must be set on all nodes or on none, but the new node and node {} \
@@ -114,10 +112,8 @@ pub(crate) async fn answer_join(
 /// A node gets its first map after its registration. If the current map lacks it nevertheless, its
 /// own map and replicas are of a history that a restore or a forced recovery has abandoned.
 async fn confirm_membership(cluster: &Cluster, node_id: NodeId) -> Result<()> {
-    if cluster.map.load().protocol_version < RELEASE_0_2_VERSION {
-        return Err(RequestError::not_leader(format!(
-            "the contacted node's map lacks node {node_id}"
-        )));
+    if cluster.map.load().version == 0 {
+        return Err(RequestError::not_leader("the contacted node has no cluster map yet"));
     }
     let version = cluster.call_controller(TrafficClass::Production, GetMapVersion).await?;
     wait_for_map(cluster, version).await?;

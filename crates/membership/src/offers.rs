@@ -111,7 +111,7 @@ async fn can_be_later_node(cluster: &Cluster, topology: &Topology, address: &str
     let member_contacts = addresses.filter(|address| contacts.contains(address));
     let probe = |address| timeout(MEMBER_TIMEOUT, cluster.peers.dialer.probe_address(address));
     let results = join_all(Vec::from_iter(member_contacts.map(probe))).await;
-    results.iter().any(|result| !matches!(result, Ok(Ok(Some(peer))) if peer.cluster_uid == 0))
+    results.iter().any(|result| !matches!(result, Ok(Ok(peer)) if peer.cluster_uid == 0))
         && (query_formation_state(cluster, address).await)
             .is_none_or(|state| state.initial_node_ids.is_empty())
 }
@@ -203,7 +203,7 @@ pub(crate) async fn adopt_contact_map(
     if can_be_abandoned && has_peer {
         let probe = timeout(MEMBER_TIMEOUT, cluster.peers.dialer.probe_address(address));
         let Ok(Ok(identity)) = probe.await else { return };
-        if identity.is_some_and(|sender| !own_map.topology.nodes.contains_key(&sender.node_id)) {
+        if !own_map.topology.nodes.contains_key(&identity.node_id) {
             if membership.formation.declined_offers.lock().logged_addresses.insert(address.into()) {
                 tracing::error!(
                     "ignoring the cluster map of the unknown node at {address}, since one of the two \

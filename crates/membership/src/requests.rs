@@ -27,7 +27,7 @@ impl Membership {
     pub async fn handle_guest_request(
         &self,
         sender: NodeId,
-        identity: Option<ProcessIdentity>,
+        identity: ProcessIdentity,
         request: MembershipRequest,
     ) -> Bytes {
         let result = match request {

@@ -2,7 +2,7 @@
 
 use forklog_api::RecoveredGroup;
 use forklog_cluster::protocol::{
-    FindLostForks, GetForcedEndOffsets, ListAuditEvents, ListInexactSources, RELEASE_0_3_VERSION,
+    FindLostForks, GetForcedEndOffsets, ListAuditEvents, ListInexactSources,
 };
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, RECOVERY_DROP_ACTION, ShardRewind};
@@ -65,11 +65,6 @@ pub(crate) async fn rewind_catalog(
 ) -> Result<()> {
     let survivor_id = group.survivor_id;
     let end_offsets = cluster.call(survivor_id, CLASS, GetForcedEndOffsets { shard_id }).await?;
-    if cluster.map.load().protocol_version < RELEASE_0_3_VERSION {
-        let command = CatalogCommand::RewindShard { shard_id, end_offsets };
-        group.dropped_fork_count = commit_command(cluster, CLASS, command).await?.result?;
-        return Ok(());
-    }
     let mut rewind = ShardRewind {
         shard_id,
         forced_version,

@@ -6,10 +6,8 @@ use std::time::Duration;
 use forklog_access::{
     AuditedAction, LogAccess, MapDependence, Permission, Principal, check_reference,
 };
-use forklog_api::LOCAL_RETENTION_MS;
 use forklog_api::{RETENTION_BYTES, RETENTION_MS};
-use forklog_cluster::protocol::RELEASE_0_2_VERSION;
-use forklog_cluster::protocol::{ADD_PARTITIONS_VERSION, TopicKey};
+use forklog_cluster::protocol::TopicKey;
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, find_side_without_map,
     wait_for_map_everywhere, wait_for_replay_leases,
@@ -64,13 +62,6 @@ async fn resolve_managed_target(
     Ok(target)
 }
 
-fn check_config_version(access: &LogAccess, config: &TopicConfig) -> Result<()> {
-    match config.has_later_fields() {
-        true => access.cluster.require_protocol_version(RELEASE_0_2_VERSION, LOCAL_RETENTION_MS),
-        false => Ok(()),
-    }
-}
-
 /// Returns the topic's ID, which is 0 with `is_dry_run`.
 pub async fn create_topic(
     access: &LogAccess,
@@ -86,7 +77,6 @@ pub async fn create_topic(
     check_partition_count(partition_count)?;
     let mut config = TopicConfig::default();
     configs.iter().try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
-    check_config_version(access, &config)?;
     if is_dry_run {
         return Ok(0);
     }
@@ -138,7 +128,6 @@ pub async fn alter_topic(
     };
     let mut config = if is_incremental { topic.config.clone() } else { TopicConfig::default() };
     changes.iter().try_for_each(|(name, value)| set_config(&mut config, name, *value))?;
-    check_config_version(access, &config)?;
     if !is_dry_run {
         let (topic_id, expected) = (topic.placement.root_id, topic.config.clone());
         let action = AuditedAction::new("topic.alter", name).with_detail(format!("{config:?}"));
@@ -182,7 +171,6 @@ pub async fn add_partitions(
         return Err(RequestError::new(ResponseError::InvalidPartitions, message));
     };
     check_partition_count(partition_count)?;
-    access.cluster.require_protocol_version(ADD_PARTITIONS_VERSION, "adding partitions")?;
     let (topic_id, current_count) = (topic.placement.root_id, topic.placement.partition_count);
     // The refusal of an equal count can answer a retry, and tells it that the change is complete.
     if !is_dry_run && partition_count >= current_count {

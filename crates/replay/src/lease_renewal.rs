@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use forklog_cluster::protocol::{GetMapState, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::GetMapState;
 use forklog_cluster::{Cluster, TrafficClass, wait_for_map};
 use forklog_core::NodeId;
 use futures::StreamExt;
@@ -67,7 +67,7 @@ async fn request_lease(
 pub(crate) async fn renew_map_leases(cluster: &Cluster) {
     let (mut grantor_id, mut last_grant_time) = (None, None);
     loop {
-        if cluster.map.load().protocol_version < RELEASE_0_3_VERSION {
+        if cluster.map.load().version == 0 {
             sleep(RETRY_DELAY).await;
             continue;
         }

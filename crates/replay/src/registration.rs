@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_api::{NodeConfig, NodeRole, REPLAY_PROTOCOL_VERSION};
+use forklog_api::{NodeConfig, NodeRole};
 use forklog_cluster::protocol::{GetMap, GetMapForReplayNode, RegisterReplayNode};
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, check_protocol_version, list_peer_addresses,
@@ -83,15 +83,7 @@ async fn fetch_map(cluster: &Cluster, turn: usize) -> Result<()> {
         let message = format!("data_dir is of another cluster than {contact}; erase it");
         return Err(RequestError::refused(message));
     }
-    if map.protocol_version < REPLAY_PROTOCOL_VERSION {
-        return Err(create_error(&format!(
-            "a replay node needs protocol version {REPLAY_PROTOCOL_VERSION}, but the cluster is at \
-             {}: upgrade every storage node, and unset max_protocol_version",
-            map.protocol_version
-        )));
-    }
     map.check_node_role(config.node_id, NodeRole::Replay).map_err(RequestError::refused)?;
-    // Only now is the contact known to understand this request.
     let request =
         GetMapForReplayNode { requires_authentication: config.is_authentication_required() };
     match cluster.peers.call_address(contact, request).await {

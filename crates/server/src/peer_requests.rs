@@ -35,7 +35,6 @@ fn check_sender(cluster: &Cluster, sender: NodeId, request: &Request) -> Result<
         ),
         Request::Shard(_)
         | Request::Mirror(_)
-        | Request::PromoteWithFencing(_)
         | Request::ForwardAppends(_)
         | Request::ForwardAppendsWithAttempts(_)
         | Request::ForwardGroupRequest(_)

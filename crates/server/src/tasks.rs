@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_admission::{Component, Memory};
-use forklog_cluster::protocol::RELEASE_0_3_VERSION;
 use forklog_controller::ControllerService;
 use forklog_core::catalog::Catalog;
 use forklog_operations::Operations;
@@ -59,10 +58,6 @@ pub(crate) async fn scrub_replicas(shards: Arc<ShardService>, controller: Arc<Co
 pub(crate) async fn report_cut_links(storage: Arc<StorageServices>) {
     loop {
         sleep(CUT_LINK_INTERVAL).await;
-        // A follower of an earlier release does not report its own cut links.
-        if storage.cluster.map.load().protocol_version < RELEASE_0_3_VERSION {
-            continue;
-        }
         let peers = Vec::from_iter(storage.cluster.gossip.get_view().relays.keys().copied());
         if let Some(controller) = storage.controller.get_replica() {
             controller.host.set_cut_links(peers.clone());

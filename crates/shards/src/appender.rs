@@ -5,7 +5,6 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use forklog_admission::{BytePermit, check_replica_capacity};
 use forklog_cluster::protocol::ForkUse;
-use forklog_cluster::protocol::RELEASE_0_3_VERSION;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::catalog::RequestGuard;
@@ -138,15 +137,9 @@ fn queue_append(
 ) -> PendingAppend {
     let append_time_ms = service.cluster.gossip.get_view().clock.get_append_time_ms();
     let command = match append.condition {
-        None if append.evidence.is_empty() => {
-            ShardCommand::Append { append_time_ms, items: append.items }
-        }
-        None if service.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION => {
+        None => {
             let (items, evidence) = (append.items, append.evidence);
             ShardCommand::ProduceKeepingFirstRecord { append_time_ms, items, evidence }
-        }
-        None => {
-            ShardCommand::Produce { append_time_ms, items: append.items, evidence: append.evidence }
         }
         Some(condition) => {
             ShardCommand::AppendAt { append_time_ms, item: append.items.remove(0), condition }

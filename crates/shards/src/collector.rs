@@ -5,10 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::protocol::{
-    GetExactPins, GetPinTableIndex, GetPins, GetPinsAndStops, Pins, RELEASE_0_2_VERSION,
-    RELEASE_0_3_VERSION,
-};
+use forklog_cluster::protocol::{GetExactPins, GetPinTableIndex, Pins};
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::catalog::{MergedPin, add_pinned_range};
 use forklog_core::shard::{PinnedRanges, Shard, ShardCommand, ShardOutput};
@@ -214,20 +211,9 @@ pub(crate) async fn fetch_pins(
     topic_logs: Vec<LogId>,
     owner_ids: Vec<TopicId>,
 ) -> Result<Pins> {
-    let protocol_version = service.cluster.map.load().protocol_version;
-    if protocol_version < RELEASE_0_2_VERSION {
-        let request = GetPins { shard_id, topic_logs, owner_ids };
-        return service.cluster.call_controller(TrafficClass::Production, request).await;
-    }
-    let (mut pins, stopped_pins, merged_pins) = if protocol_version < RELEASE_0_3_VERSION {
-        let request = GetPinsAndStops { shard_id, topic_logs, owner_ids };
-        let (pins, stopped_pins) =
-            service.cluster.call_controller(TrafficClass::Production, request).await?;
-        (pins, stopped_pins, Vec::new())
-    } else {
-        let request = GetExactPins { shard_id, topic_logs, owner_ids };
-        service.cluster.call_controller(TrafficClass::Production, request).await?
-    };
+    let request = GetExactPins { shard_id, topic_logs, owner_ids };
+    let (mut pins, stopped_pins, merged_pins) =
+        service.cluster.call_controller(TrafficClass::Production, request).await?;
     if stopped_pins.is_empty() && merged_pins.is_empty() {
         return Ok(pins);
     }

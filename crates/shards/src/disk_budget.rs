@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use forklog_cluster::protocol::{DiskForecast, RELEASE_0_2_VERSION, ReportDisk};
+use forklog_cluster::protocol::{DiskForecast, ReportDisk};
 use forklog_cluster::{Cluster, DiskReport, TrafficClass};
 use forklog_core::catalog::ClusterMap;
 use forklog_core::shard::Shard;
@@ -179,11 +179,7 @@ fn publish_report(
 ) {
     let DiskForecast { limit_bytes, held_bytes: fork_held_bytes, .. } = *forecast;
     let is_over_fork_budget =
-        match service.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION {
-            _ if service.host.get_status().is_empty() => false,
-            true => !forecast.can_pin(forked_ids.iter()),
-            false => !forecast.can_pin(forecast.retained_bytes.keys()),
-        };
+        !service.host.get_status().is_empty() && !forecast.can_pin(forked_ids.iter());
     let (is_full, is_about_to_fill) = (trend.is_full(limit_bytes), trend.is_about_to_fill());
     service.host.set_impairment(Impairment::FullDisk, is_full);
     service.host.set_impairment(Impairment::LowSpace, trend.is_low(limit_bytes));
@@ -224,7 +220,7 @@ async fn send_forecasts(
     loop {
         sleep(MEASUREMENT_INTERVAL / 2).await;
         let Some(forecast) = unsent_forecast.swap(None) else { continue };
-        if cluster.map.load().protocol_version < RELEASE_0_2_VERSION {
+        if cluster.map.load().version == 0 {
             continue;
         }
         let (mut forecast, is_stop_due) = Arc::unwrap_or_clone(forecast);

@@ -33,7 +33,6 @@ impl ShardService {
                 ListInheritedExtents => logs::list_inherited_extents,
                 FindLostForks => logs::find_lost_forks,
 
-                Promote => promotions::promote_without_key_scope,
                 PromoteWithKeyScope => promotions::promote_partitions,
                 FencePromotions => promotions::fence_promotions,
 

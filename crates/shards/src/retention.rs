@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::protocol::{ChunkAddress, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::ChunkAddress;
 use forklog_cluster::{Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, ClusterMap, RequestGuard};
 use forklog_core::shard::{Chunk, Shard, ShardCommand};
@@ -149,11 +149,7 @@ pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
             }
             if !topic_ids.is_empty() {
                 let before_ms = now_ms - PRODUCER_EXPIRY_MS;
-                let command =
-                    match service.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION {
-                        true => ShardCommand::CompactProducers { topic_ids, before_ms },
-                        false => ShardCommand::ExpireProducers { topic_ids, before_ms },
-                    };
+                let command = ShardCommand::CompactProducers { topic_ids, before_ms };
                 let _ = service.commit_to_shard(Priority::Low, shard_id, &command).await;
             }
         }
@@ -177,16 +173,13 @@ pub(crate) async fn advance_starts(
 ) -> Result<()> {
     let log_starts = Vec::from_iter(starts.values().flatten().copied());
     let mut command = match map {
-        Some(map) if map.protocol_version >= RELEASE_0_3_VERSION => {
+        Some(map) => {
             let topic_ids = BTreeSet::from_iter(log_starts.iter().map(|(id, _)| id.owner_id));
             let find_config = |id| Some((id, map.get_topic_by_id(id)?.config.clone()));
             let configs = topic_ids.into_iter().filter_map(find_config).collect();
             CatalogCommand::ExpireRecords { configs, starts: log_starts }
         }
-        _ => CatalogCommand::AdvanceStarts {
-            map_version: map.map(|map| map.version),
-            starts: log_starts,
-        },
+        None => CatalogCommand::AdvanceStarts { map_version: None, starts: log_starts },
     };
     if let Some(guard) = guard {
         command = CatalogCommand::Guarded { guard, command: Box::new(command) };

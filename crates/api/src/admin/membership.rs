@@ -45,7 +45,7 @@ pub struct RecoveredGroup {
     pub is_survivor_suspect: bool,
     /// The forks that were dropped, since they inherit lost records. It is 0 in a preview.
     pub dropped_fork_count: u64,
-    /// Their names. It is empty below protocol version 5.
+    /// Their names.
     #[serde(default)]
     pub dropped_forks: Vec<String>,
 }

@@ -16,9 +16,7 @@ use crate::address::check_connectable;
 
 pub const NODE_ID_RANGE: RangeInclusive<u32> = 1..=65_535;
 /// The versions of the peer protocol that this build speaks. `docs/operations/operations.md` lists them.
-pub const PROTOCOL_VERSION_RANGE: RangeInclusive<u32> = 2..=6;
-/// The version of the peer protocol that introduced replay nodes.
-pub const REPLAY_PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION_RANGE: RangeInclusive<u32> = 5..=6;
 
 /// The administrator whose password is that of `admin_password_hash`.
 pub const CONFIG_ADMIN_NAME: &str = "admin";

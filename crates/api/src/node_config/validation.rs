@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use super::{HOUR_MS, NODE_ID_RANGE, NodeConfig, PROTOCOL_VERSION_RANGE, REPLAY_PROTOCOL_VERSION};
+use super::{HOUR_MS, NODE_ID_RANGE, NodeConfig, PROTOCOL_VERSION_RANGE};
 use crate::address::{check_connectable, is_loopback_host, parse_address};
 
 /// The upper limits keep conversions to bytes and additions to a clock far from overflow.
@@ -103,13 +103,6 @@ impl NodeConfig {
             return Err(
                 "role=replay needs seed_addresses: the peer addresses of storage nodes".into()
             );
-        }
-        if self.is_replay_node() && self.get_max_protocol_version() < REPLAY_PROTOCOL_VERSION {
-            return Err(format!(
-                "role=replay needs protocol version {REPLAY_PROTOCOL_VERSION}, but \
-                 max_protocol_version is {}",
-                self.get_max_protocol_version()
-            ));
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_admission::ForkWork;
-use forklog_cluster::protocol::{ListEarlierBatches, PartitionAddress, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::{ListEarlierBatches, PartitionAddress};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, convert_batch_error};
 use forklog_core::shard::{AppendError, EarlierBatch, Location, SessionId};
 use forklog_kafka::records::{
@@ -43,12 +43,6 @@ impl Client {
         deadline: Instant,
     ) -> Result<EpochComparison> {
         let cluster = &self.access.cluster;
-        // It cannot ask the leader then, and joins no cluster that appends without digests.
-        if cluster.config.is_replay_node()
-            && cluster.map.load().protocol_version < RELEASE_0_3_VERSION
-        {
-            return Ok(EpochComparison::default());
-        }
         let store_timeout = MAX_STORE_WAIT.min((deadline - Instant::now()) / 2);
         let (access, (sender, receiver)) = (self.access.clone(), oneshot::channel());
         // It goes on after the deadline, so that a retry finds its blocks in the cache.

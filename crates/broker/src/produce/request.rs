@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_access::Permission;
-use forklog_cluster::protocol::{RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::shard::{
     AppendError, AppendItem, Appended, BatchEvidence, FirstSequence, SessionId,
@@ -48,7 +47,6 @@ struct ShardEntry {
 /// What the batches of one request share.
 struct BatchContext<'a> {
     sources: &'a ResolvedSources,
-    protocol_version: u32,
     session_id: SessionId,
     is_response_expected: bool,
     /// By [`TrafficClass`].
@@ -204,8 +202,6 @@ impl Connection {
         let read_deadline = fork_deadline - fork_timeout / 2;
         let sources = ResolvedSources::look_up(client, &request, &topics, read_deadline).await;
         let (mut partitions, api_version) = (Vec::new(), header.request_api_version);
-        let protocol_version = client.access.cluster.map.load().protocol_version;
-        let has_digests = protocol_version >= RELEASE_0_2_VERSION;
         let session_id = *self.produce_state.session_id.get_or_insert_with(|| {
             SessionId(
                 (client.access.cluster.environment.generate_random_u64() as u32).to_le_bytes(),
@@ -216,7 +212,6 @@ impl Connection {
         let is_response_expected = request.acks != 0;
         let context = BatchContext {
             sources: &sources,
-            protocol_version,
             session_id,
             is_response_expected,
             deadlines: [deadline, fork_deadline],
@@ -277,7 +272,7 @@ impl Connection {
                         let RetryHistory { may_skip_sequences, stored_digest, .. } = history;
                         BatchEvidence { content, session_id, may_skip_sequences, stored_digest }
                     });
-                    shard_append.evidence.extend(has_digests.then_some(evidence));
+                    shard_append.evidence.push(evidence);
                     shard_append.byte_count += batch.len();
                     shard_append.items.push(item);
                     shard_append.batches.push(batch);
@@ -297,7 +292,7 @@ impl Connection {
         {
             let origin = self.origin_tracker.get_origin();
             append.connection_id = origin.connection_id;
-            if is_response_expected && protocol_version >= RELEASE_0_3_VERSION {
+            if is_response_expected {
                 let has_refusal = append.items.iter().any(AppendItem::is_lookup);
                 append.attempt = client.access.guards.create_append_attempt(origin, has_refusal);
             }
@@ -495,7 +490,6 @@ impl Client {
         let max_stored_size =
             if target.is_fork() { target.get_max_batch_size() } else { MAX_BATCH_BYTES as usize };
         let may_be_retry = context.is_response_expected
-            && context.protocol_version >= RELEASE_0_3_VERSION
             && records.len() <= max_stored_size
             && BatchHeader::parse(records).is_ok_and(|header| header.producer_id >= 0);
         if may_be_retry { Ok(Some(refusal)) } else { Err(refusal) }

@@ -1,4 +1,4 @@
-//! Handles the batches that a cluster has stored without a digest, below protocol version 4.
+//! Handles the batches that release 0.1 has stored without a digest.
 
 use std::sync::Arc;
 

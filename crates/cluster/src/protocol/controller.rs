@@ -26,10 +26,9 @@ use crate::error::Result;
 define_requests! {
     pub enum ControllerRequest {
         Commit { command: CatalogCommand, is_fork_work: bool } -> Committed = 0;
-        /// A key with `true` counts as a use of the fork. Only below protocol version 4.
+        /// A key with `true` counts as a use of the fork.
         Resolve { validated_index: u64, keys: Vec<(TopicKey, bool)> } -> Resolution = 1;
         GetPinTableIndex -> u64 = 2;
-        GetPins { shard_id: ShardId, topic_logs: Vec<LogId>, owner_ids: Vec<TopicId> } -> Pins = 3;
         ListForks {
             scope: ForkScope,
             root_topic: Option<String>,
@@ -58,12 +57,6 @@ define_requests! {
         } -> (DescriptorAnswers, u64) = 13;
         /// Also lists the topics that have forks. Since protocol version 4.
         ReportDisk { node_id: NodeId, forecast: DiskForecast } -> Vec<TopicId> = 14;
-        /// Since protocol version 4.
-        GetPinsAndStops {
-            shard_id: ShardId,
-            topic_logs: Vec<LogId>,
-            owner_ids: Vec<TopicId>,
-        } -> (Pins, Vec<StoppedPin>) = 15;
         /// Since protocol version 4.
         FindStoppedForks { fork_ids: Vec<TopicId> } -> Vec<TopicId> = 16;
         /// Since protocol version 4.

@@ -39,6 +39,6 @@ pub struct UseReport {
     /// With `uses`, the controller knows each use on this node up to this time of the lease clock.
     pub clock_ms: u64,
     pub uses: Vec<ForkUse>,
-    /// The members from which this node has no recent report. Only release 0.2 reads it.
+    /// Unused, but part of the encoding.
     pub absent_node_ids: Vec<NodeId>,
 }

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use super::controller::ControllerRequest;
 use super::membership::MembershipRequest;
 use super::mirrors::MirrorRequest;
-use super::promotion::{Fencing, PartitionAnswer, PromotionQuery};
 use super::shards::ShardRequest;
 use super::typing::{PeerRequest, define_requests};
 use crate::view::NodeReport;
@@ -38,8 +37,6 @@ define_requests! {
         ChangeLostPositions { changes: PositionChanges } -> () = 9;
         /// Ends descriptor leases. Since protocol version 4.
         RevokeLeases { holder: super::LeaseHolder, fork_ids: Vec<TopicId> } -> () = 10;
-        /// Like `Promote`. Since protocol version 4.
-        PromoteWithFencing { query: PromotionQuery, fencing: Fencing } -> Vec<PartitionAnswer> = 11;
         /// One client connection's appends, from a replay node. It is refused if a later message of
         /// its stream has arrived. Since protocol version 4.
         ForwardAppends {

@@ -8,7 +8,6 @@ use forklog_api::{ConflictCheck, MAX_LISTED_CONFLICTS, PartitionPromotion};
 use forklog_core::shard::LogSource;
 use forklog_core::{ShardId, TopicId};
 use forklog_encoding::wire_format;
-use forklog_kafka::partitioner::{select_crc32_partition, select_partition};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
@@ -16,7 +15,7 @@ use crate::error::Result;
 /// A search of one partition of the parent for keys that the fork wrote to other partitions.
 #[derive(Serialize, Deserialize)]
 pub struct KeySearch {
-    /// Empty in a query with a [`KeyScope`].
+    /// Always empty, but part of the encoding.
     pub keys: KeyList,
     pub partition_counts: PartitionCounts,
     /// The search starts at the end of its prefix.
@@ -42,12 +41,11 @@ pub struct PromotionQuery {
     pub principal_key: u64,
     pub check: ConflictCheck,
     pub timeout: Duration,
-    /// `PromoteWithFencing` carries it.
+    /// `PromoteWithKeyScope` carries this field and the next.
     #[serde(skip)]
     pub fencing: Option<Fencing>,
-    /// `PromoteWithKeyScope` carries it.
     #[serde(skip)]
-    pub key_scope: Option<KeyScope>,
+    pub key_scope: KeyScope,
     pub shards: Vec<(ShardId, Vec<PartitionTask>)>,
 }
 
@@ -81,8 +79,7 @@ pub struct PartitionResult {
     pub report: PartitionPromotion,
     /// The own offset after the records that the report is about.
     pub own_end: i64,
-    /// The sorted keys of those records, if the task only checked them, with `ConflictCheck::Keys`.
-    /// A query with a [`KeyScope`] gets their hashes.
+    /// The key hashes of those records, if the task only checked them, with `ConflictCheck::Keys`.
     pub keys: KeyList,
 }
 
@@ -95,43 +92,21 @@ pub struct PartitionCounts {
     pub parent: u32,
 }
 
-impl PartitionCounts {
-    /// The partitions that the default partitioners select for `key`, with either count.
-    pub fn select_partitions(self, key: &[u8]) -> impl Iterator<Item = u32> {
-        let select = |count| [select_partition(key, count), select_crc32_partition(key, count)];
-        let counts = [self.fork as usize, self.parent as usize];
-        counts.into_iter().flat_map(select).map(|partition| partition as u32)
-    }
-}
-
-/// Keys in one allocation, since a promotion can have millions.
+/// Key hashes in one allocation, since a promotion can have millions.
 #[derive(Clone, Default, Hash, Serialize, Deserialize)]
 pub struct KeyList(Bytes);
 
 impl KeyList {
-    pub fn new(keys: &[&[u8]]) -> Self {
-        Self(postcard::to_allocvec(keys).expect("byte slices are serializable").into())
-    }
-
     pub fn from_hashes(hashes: &[u64]) -> Self {
         Self(hashes.iter().flat_map(|hash| hash.to_le_bytes()).collect())
     }
 
-    /// For the result of [`Self::from_hashes`].
     pub fn get_hashes(&self) -> &[[u8; 8]] {
         self.0.as_chunks().0
     }
 
     pub fn get_byte_count(&self) -> usize {
         self.0.len()
-    }
-
-    /// For the result of [`Self::new`].
-    pub fn decode_keys(&self) -> Vec<&[u8]> {
-        match self.0.is_empty() {
-            true => Vec::new(),
-            false => postcard::from_bytes(&self.0).expect("`KeyList::new` encoded the keys"),
-        }
     }
 }
 

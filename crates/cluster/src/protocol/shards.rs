@@ -55,7 +55,6 @@ define_requests! {
         /// Counts the live segments from `first_index`.
         CountSegments { shard_id: ShardId, first_index: u64 } -> usize = 9;
         Records(Box<PartitionRequest<RecordRequest>>) = 10;
-        Promote { query: PromotionQuery } -> Vec<PartitionAnswer> = 11;
         /// Appends `batch` for a client that is not a Kafka producer.
         DirectAppend {
             address: PartitionAddress,
@@ -89,7 +88,6 @@ define_requests! {
         /// The forks of `sources` that inherit records which are missing from the state that a forced
         /// recovery would continue from. Since protocol version 5.
         FindLostForks { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<TopicId> = 25;
-        /// Replaces `Promote` and `PromoteWithFencing`. Since protocol version 5.
         PromoteWithKeyScope {
             query: PromotionQuery,
             fencing: Option<super::Fencing>,

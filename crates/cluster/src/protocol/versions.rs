@@ -1,8 +1,5 @@
 //! The protocol versions that introduced requests and entry types.
 
-/// The version that introduced [`CatalogCommand::AddPartitions`].
-pub const ADD_PARTITIONS_VERSION: u32 = 3;
-
 /// The version that introduced every entry type and peer request that release 0.1 lacks.
 pub const RELEASE_0_2_VERSION: u32 = 4;
 

@@ -1,9 +1,7 @@
 //! Proposals of catalog commands.
 
 use forklog_admission::check_fork_memory;
-use forklog_cluster::protocol::{
-    Commit, CommitGuarded, Committed, RELEASE_0_2_VERSION, ResponseTo,
-};
+use forklog_cluster::protocol::{Commit, CommitGuarded, Committed, ResponseTo};
 use forklog_cluster::{RequestError, Result};
 use forklog_core::catalog::CatalogCommand;
 use forklog_kafka::protocol::ResponseError;
@@ -33,9 +31,7 @@ impl Controller {
     ) -> Result<Committed> {
         let (cluster, new_forks) = (&self.replica.cluster, command.list_new_forks());
         // Only a client's command is audited, and a sender that knew the version would guard it.
-        if matches!(command, CatalogCommand::Audited { .. })
-            && cluster.map.load().protocol_version >= RELEASE_0_2_VERSION
-        {
+        if matches!(command, CatalogCommand::Audited { .. }) {
             return Err(RequestError::not_leader("the node's cluster map is outdated; retry"));
         }
         if !new_forks.is_empty() {

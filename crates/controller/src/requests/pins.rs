@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use forklog_cluster::protocol::{
-    GetExactPins, GetPinTableIndex, GetPins, GetPinsAndStops, Pins, ReportDisk, ResponseTo,
-};
+use forklog_cluster::protocol::{GetExactPins, GetPinTableIndex, Pins, ReportDisk, ResponseTo};
 use forklog_cluster::{RequestError, Result};
 use forklog_core::catalog::{Catalog, PinTable};
 use forklog_core::{LogId, ShardId, TopicId};
@@ -17,26 +15,6 @@ pub(super) async fn get_table_index(
     _: GetPinTableIndex,
 ) -> ResponseTo<GetPinTableIndex> {
     Ok(controller.get_pin_table().await?.catalog_index)
-}
-
-pub(super) async fn get_pins(
-    controller: &Controller,
-    GetPins { shard_id, topic_logs, owner_ids }: GetPins,
-) -> ResponseTo<GetPins> {
-    let table = controller.get_pin_table().await?;
-    check_no_pins_omitted(table.iter_stopped_pins(shard_id))?;
-    check_no_pins_omitted(table.iter_merged_pins(shard_id))?;
-    Ok(collect_pins(&table, shard_id, topic_logs, owner_ids))
-}
-
-pub(super) async fn get_pins_and_stops(
-    controller: &Controller,
-    GetPinsAndStops { shard_id, topic_logs, owner_ids }: GetPinsAndStops,
-) -> ResponseTo<GetPinsAndStops> {
-    let table = controller.get_pin_table().await?;
-    check_no_pins_omitted(table.iter_merged_pins(shard_id))?;
-    let stopped_pins = table.iter_stopped_pins(shard_id).collect();
-    Ok((collect_pins(&table, shard_id, topic_logs, owner_ids), stopped_pins))
 }
 
 pub(super) async fn get_exact_pins(
@@ -73,14 +51,6 @@ fn collect_pins(
         dropped_owners: dropped_ids
             .map(|owner_id| (owner_id, table.get_dropped_pins(shard_id, owner_id)))
             .collect(),
-    }
-}
-
-/// `pins` are those that a request of an earlier protocol version cannot return.
-fn check_no_pins_omitted(mut pins: impl Iterator) -> Result<()> {
-    match pins.next() {
-        Some(_) => Err(RequestError::timed_out("the sender's cluster map is outdated")),
-        None => Ok(()),
     }
 }
 

@@ -173,7 +173,7 @@ pub async fn measure(
 
     let mut catalog = generator.catalog;
     let start_time = Instant::now();
-    let (mut table, forks) = PinTable::new(catalog.take_snapshot(), true);
+    let (mut table, forks) = PinTable::new(catalog.take_snapshot());
     forks.iter().for_each(|fork| table.add_fork(fork));
     println!("pin table: {:.1?}", start_time.elapsed());
     println!("last descriptor on the wire: {} bytes", encode(&forks.last()).len());

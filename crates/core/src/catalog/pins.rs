@@ -64,8 +64,8 @@ pub struct PinTable {
     stops: ForkStops,
     /// By topic log and stop: the lowest offset that a fork of that stop reads.
     stopped_pins: BTreeMap<ShardId, BTreeMap<(LogId, TopicId), i64>>,
-    /// By the log of the continuous ancestor. `None` if the table has bounds for them instead.
-    merged_pins: Option<BTreeMap<(ShardId, LogId), MergedPins>>,
+    /// By the log of the continuous ancestor.
+    merged_pins: BTreeMap<(ShardId, LogId), MergedPins>,
 }
 
 /// What forks read of a continuous ancestor that has own records. Only the shard knows which logs
@@ -180,12 +180,9 @@ fn add_merged_pin(
 }
 
 impl PinTable {
-    /// Returns a table without pins, and the forks that must all be added before it is used. With
-    /// `has_merged_pins`, its users must add [`Self::iter_merged_pins`].
-    pub fn new(
-        snapshot: CatalogSnapshot,
-        has_merged_pins: bool,
-    ) -> (Self, Vec<Arc<ForkDescriptor>>) {
+    /// Returns a table without pins, and the forks that must all be added before it is used. Its
+    /// users must add [`Self::iter_merged_pins`].
+    pub fn new(snapshot: CatalogSnapshot) -> (Self, Vec<Arc<ForkDescriptor>>) {
         let CatalogSnapshot { catalog_index, last_id, start_offsets, stops, forks } = snapshot;
         let fork_ids = forks.iter().map(|fork| fork.id).collect();
         let (root_pins, tail_pins, whole_tail_pins, stopped_pins) = Default::default();
@@ -200,7 +197,7 @@ impl PinTable {
                 whole_tail_pins,
                 stops,
                 stopped_pins,
-                merged_pins: has_merged_pins.then(BTreeMap::new),
+                merged_pins: BTreeMap::new(),
             },
             forks,
         )
@@ -255,8 +252,7 @@ impl PinTable {
         }
         prefixes.visit_rows(|partition, prefix| {
             let mut extents = prefix.list_pinned_extents(root_id);
-            if let Some(merged_pins) = &mut self.merged_pins
-                && extents.iter().any(|extent| is_collectable(partition, extent))
+            if extents.iter().any(|extent| is_collectable(partition, extent))
                 && let Some(part) = prefix.find_merged_part()
             {
                 let owner_id = part.merges[part.merges.len() - 1].owner_id;
@@ -265,7 +261,7 @@ impl PinTable {
                 merged_log_ids.extend(lower_extents.map(|extent| get_log_id(extent.owner_id)));
                 let key = (placement.get_shard_id(partition), get_log_id(owner_id));
                 add_merged_pin(
-                    merged_pins.entry(key).or_default(),
+                    self.merged_pins.entry(key).or_default(),
                     get_log_id(root_id),
                     stop_id,
                     part,
@@ -297,7 +293,7 @@ impl PinTable {
         let tail_bytes = self.tail_pins.len() * size_of::<((ShardId, LogId), RangeSet)>()
             + self.whole_tail_pins.len() * size_of::<(TopicId, (Placement, RangeSet))>();
         let id_bytes = self.fork_ids.capacity() * size_of::<TopicId>();
-        let merged_pins = self.merged_pins.iter().flat_map(BTreeMap::values).flatten();
+        let merged_pins = self.merged_pins.values().flatten();
         let measure_pin = |MergedPin { prefix, ranges, .. }: &MergedPin| {
             size_of::<MergedPin>()
                 + size_of_val(&prefix.tails[..])
@@ -325,8 +321,7 @@ impl PinTable {
     /// They are left out like [`Self::iter_stopped_pins`].
     pub fn iter_merged_pins(&self, shard_id: ShardId) -> impl Iterator<Item = &MergedPin> {
         let get_key = move |shard_id| (shard_id, LogId { owner_id: 0, partition: 0 });
-        let pins = self.merged_pins.iter();
-        let pins = pins.flat_map(move |pins| pins.range(get_key(shard_id)..get_key(shard_id + 1)));
+        let pins = self.merged_pins.range(get_key(shard_id)..get_key(shard_id + 1));
         pins.flat_map(|(_, pins)| pins)
     }
 

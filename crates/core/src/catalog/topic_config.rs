@@ -59,8 +59,7 @@ impl TopicConfig {
         (self.local_retention_ms,)
     }
 
-    /// Whether it needs protocol version 4.
-    pub fn has_later_fields(&self) -> bool {
+    fn has_later_fields(&self) -> bool {
         self.get_later_fields() != LaterFields::default()
     }
 }

@@ -296,7 +296,7 @@ impl Cluster {
     }
 
     pub fn build_pin_table(&self) -> PinTable {
-        let (mut table, forks) = PinTable::new(self.restarted_catalog.take_snapshot(), true);
+        let (mut table, forks) = PinTable::new(self.restarted_catalog.take_snapshot());
         forks.iter().for_each(|fork| table.add_fork(fork));
         table
     }

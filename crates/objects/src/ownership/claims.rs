@@ -41,7 +41,6 @@ pub(super) fn get_claim_interval(config: &NodeConfig) -> Duration {
 pub(super) struct Confirmation {
     /// The catalog's generation at that time. Only a later claim confirms the store.
     start_generation: Option<u64>,
-    has_found_new_claim: bool,
     /// A majority of the nodes with replicas have found that claim.
     has_majority: bool,
     pub max_stored_generation: u64,
@@ -114,8 +113,7 @@ impl RenewalTimer {
 
 impl Ownership {
     pub(super) fn is_confirmed(&self) -> bool {
-        let confirmation = self.confirmation.lock();
-        confirmation.has_majority || confirmation.has_found_new_claim && !self.can_query_peers()
+        self.confirmation.lock().has_majority
     }
 
     pub(super) fn get_binding(&self) -> Result<StoreBinding> {
@@ -146,7 +144,7 @@ impl Ownership {
             let call = self.client.cluster.call(peer, TrafficClass::Production, ReadPrefixClaim);
             Some((peer, timeout(PEER_READ_TIMEOUT, call).await.ok()?.ok()?))
         };
-        let peers = if self.can_query_peers() { self.list_peers() } else { Vec::new() };
+        let peers = self.list_peers();
         FuturesUnordered::from_iter(peers.into_iter().map(read_claim)).filter_map(future::ready)
     }
 
@@ -169,7 +167,7 @@ impl Ownership {
         let has_majority = matches.take(required_count).count().await == required_count;
         let mut confirmation = self.confirmation.lock();
         if confirmation.start_generation == start_generation {
-            (confirmation.has_found_new_claim, confirmation.has_majority) = (true, has_majority);
+            confirmation.has_majority = has_majority;
         }
     }
 
@@ -249,16 +247,8 @@ impl Ownership {
 
     /// Returns a peer that finds this cluster's marker.
     async fn find_peer_with_marker(&self) -> Option<NodeId> {
-        if self.can_query_peers() {
-            let mut reads = self.read_peer_claims().filter(|read| future::ready(read.1.is_some()));
-            return reads.next().await.map(|(peer, _)| peer);
-        }
-        for peer in self.list_peers() {
-            if self.query_node(peer).await.is_ok_and(|status| status.store_id.is_some()) {
-                return Some(peer);
-            }
-        }
-        None
+        let mut reads = self.read_peer_claims().filter(|read| future::ready(read.1.is_some()));
+        reads.next().await.map(|(peer, _)| peer)
     }
 
     /// Takes the prefix from any other copy of this cluster, on an operator's request.

@@ -17,9 +17,6 @@ impl Ownership {
     /// Updates `diverged_peers`. A peer diverges if it finds another claim of this cluster than this
     /// node finds both before and after. One that finds none keeps its state while it is live.
     pub(super) async fn compare_stores(&self) -> Result<()> {
-        if !self.can_query_peers() {
-            return Ok(());
-        }
         let (cluster, own_claim) = (&self.client.cluster, self.read_claim().await?);
         let read_peer_claim = |peer| async move {
             let call = cluster.call(peer, TrafficClass::Production, ReadPrefixClaim);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use forklog_cluster::protocol::{ObjectStatus, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::ObjectStatus;
 use forklog_cluster::{Result, commit_change, wait_for_map};
 use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogCommand, PrefixClaim};
@@ -51,10 +51,8 @@ impl Ownership {
     /// Returns the marker, if it is this cluster's.
     fn get_marker(&self) -> std::result::Result<Marker, String> {
         let (marker, map) = ((**self.marker.load()).clone()?, self.client.cluster.map.load());
-        if map.protocol_version < RELEASE_0_2_VERSION {
-            return Err(format!(
-                "the cluster is not at protocol version {RELEASE_0_2_VERSION} yet"
-            ));
+        if map.version == 0 {
+            return Err("this node has no cluster map yet".into());
         }
         check_marker(marker.as_ref(), &map)?;
         marker.ok_or_else(|| "the prefix has no owner yet".into())
@@ -64,11 +62,6 @@ impl Ownership {
         let (map, node_id) = (self.client.cluster.map.load(), self.client.cluster.config.node_id);
         let binding = map.object_store.as_ref();
         binding.is_some_and(|binding| binding.owner_disks.get(&node_id) == Some(&incarnation))
-    }
-
-    /// Whether the protocol version has the requests that ask other nodes what they find in the store.
-    pub fn can_query_peers(&self) -> bool {
-        self.client.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION
     }
 
     /// Returns the stored claim, unless it or the disk's `incarnation` is of a copy of the cluster.
@@ -113,10 +106,7 @@ impl Ownership {
     async fn fetch_or_create_marker(&self) -> io::Result<Option<Marker>> {
         let (marker, cluster) = (self.client.fetch_marker().await?, &self.client.cluster);
         let map = cluster.map.load_full();
-        if marker.is_some()
-            || map.object_store.is_some()
-            || map.protocol_version < RELEASE_0_2_VERSION
-        {
+        if marker.is_some() || map.object_store.is_some() || map.version == 0 {
             return Ok(marker);
         }
         let store_id = cluster.environment.generate_random_u64();

@@ -4,10 +4,7 @@ use std::collections::BTreeMap;
 
 use forklog_access::{AuditedAction, LogAccess, Principal};
 use forklog_api::{Health, ObjectStoreStatus};
-use forklog_cluster::protocol::{
-    ClaimPrefix, GetObjectStatus, ListObjectProblems, ObjectStatus, RELEASE_0_2_VERSION,
-    RELEASE_0_3_VERSION,
-};
+use forklog_cluster::protocol::{ClaimPrefix, GetObjectStatus, ListObjectProblems, ObjectStatus};
 use forklog_cluster::{Cluster, ClusterView, RequestError, Result, TrafficClass, commit_change};
 use forklog_core::NodeId;
 use forklog_core::catalog::CatalogCommand;
@@ -55,17 +52,14 @@ pub(crate) async fn describe_object_store(
         let call = cluster.call(node_id, TrafficClass::Production, GetObjectStatus);
         Some((node_id, timeout(QUERY_TIMEOUT, call).await.ok()?.ok()?))
     };
-    let nodes = view.live_nodes.iter();
-    let nodes = nodes.filter(|(_, report)| report.max_protocol_version >= RELEASE_0_2_VERSION);
-    let node_ids = Vec::from_iter(nodes.map(|(node_id, _)| *node_id));
-    let has_problem_lists = cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
+    let node_ids = Vec::from_iter(view.live_nodes.keys().copied());
     let list_problems = async |node_id: NodeId| {
         let call = cluster.call(node_id, TrafficClass::Production, ListObjectProblems);
         timeout(QUERY_TIMEOUT, call).await.ok()?.ok()
     };
     let (statuses, problem_lists) = join(
         join_all(node_ids.iter().copied().map(query_node)),
-        join_all(node_ids.iter().copied().filter(|_| has_problem_lists).map(list_problems)),
+        join_all(node_ids.iter().copied().map(list_problems)),
     )
     .await;
     let (mut total, mut affected) = (ObjectStoreStatus::default(), BTreeMap::new());

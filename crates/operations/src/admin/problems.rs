@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_access::{Permission, Principal};
 use forklog_api::{ClusterStatus, Health, ShardStatus};
-use forklog_cluster::protocol::{ListDivergedGroups, RELEASE_0_2_VERSION};
+use forklog_cluster::protocol::ListDivergedGroups;
 use forklog_cluster::{Cluster, ClusterView, NodeReport, RequestError, TrafficClass};
 use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
@@ -315,12 +315,9 @@ pub(crate) fn find_problems(
     problems
 }
 
-/// Returns `None` if the node is down, of release 0.1, or slow.
+/// Returns `None` if the node is down or slow.
 async fn query_diverged_groups(cluster: &Cluster, node_id: NodeId) -> Option<Vec<Group>> {
-    let version = cluster.gossip.get_view().live_nodes.get(&node_id)?.max_protocol_version;
-    if version < RELEASE_0_2_VERSION {
-        return None;
-    }
+    cluster.gossip.get_view().live_nodes.get(&node_id)?;
     let call = cluster.call(node_id, TrafficClass::Production, ListDivergedGroups);
     timeout(QUERY_TIMEOUT, call).await.ok()?.ok()
 }

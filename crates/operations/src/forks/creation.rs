@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_access::{AuditedAction, LogAccess, Permission, Principal};
 use forklog_admission::{MemoryPermit, MemoryUse};
 use forklog_api::{FORK_LEASE_MS, FORK_PARENT, FORK_PARTITIONS, ForkMode, Role, parse_partitions};
-use forklog_cluster::protocol::{PointRequest, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::PointRequest;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, ForkPointBounds, NewFork};
 use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
@@ -237,7 +237,7 @@ async fn query_fork_point_bounds(
     forks: &[NewFork],
 ) -> Result<Vec<ForkPointBounds>> {
     let (map, mut bounds) = (access.cluster.map.load_full(), Vec::new());
-    for fork in forks.iter().filter(|_| map.protocol_version >= RELEASE_0_3_VERSION) {
+    for fork in forks {
         let (mut partitions, mut timestamp) = (Vec::new(), None);
         fork.prefixes.visit_rows(|partition, prefix| {
             partitions.extend(prefix.end_timestamp.map(|_| partition));

@@ -6,7 +6,6 @@ use forklog_access::{AuditedAction, HIDDEN_NAME, LogAccess, NameResolver, Permis
 use forklog_api::{ForkDescription, ForkMode, ForkPage, ForkPartition, ForkSummary, ForkUsage};
 use forklog_cluster::protocol::{
     FindStoppedForks, GetForkSummary, HasUnfinishedStop, ListForks, MeasureForks, PointRequest,
-    RELEASE_0_2_VERSION, RELEASE_0_3_VERSION,
 };
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::CatalogCommand;
@@ -51,7 +50,7 @@ fn is_topic_hidden(principal: &Principal, name: &str) -> bool {
 
 /// Returns once no shard gives the stopped `fork_ids` another record of their topics.
 async fn wait_for_stops(cluster: &Cluster, fork_ids: Vec<u64>) -> Result<()> {
-    if fork_ids.is_empty() || cluster.map.load().protocol_version < RELEASE_0_3_VERSION {
+    if fork_ids.is_empty() {
         return Ok(());
     }
     let deadline = Instant::now() + STOP_TIMEOUT;
@@ -75,7 +74,7 @@ async fn complete_summaries(
     let continuous_forks = forks.iter().filter(|fork| fork.mode == ForkMode::Continuous);
     let fork_ids = Vec::from_iter(continuous_forks.map(|fork| fork.id));
     let mut stopped_ids = std::collections::BTreeSet::<u64>::new();
-    if !fork_ids.is_empty() && cluster.map.load().protocol_version >= RELEASE_0_2_VERSION {
+    if !fork_ids.is_empty() {
         stopped_ids.extend(cluster.query_catalog(FindStoppedForks { fork_ids }).await?);
     }
     let parent_names = Vec::from_iter(forks.iter().map(|fork| {

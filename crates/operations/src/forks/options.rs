@@ -9,7 +9,6 @@ use forklog_api::{
     PRODUCER_IDEMPOTENCE_REQUIRED, is_relative_time, parse_fork_offsets, parse_partitions,
     parse_time,
 };
-use forklog_cluster::protocol::RELEASE_0_3_VERSION;
 use forklog_cluster::{Cluster, RequestError, Result};
 
 use crate::topic_configs::{parse_boolean, parse_integer};
@@ -117,9 +116,7 @@ impl ForkOptions {
             )));
         }
         check_lease(node_config, principal, options.mode, options.lease_ms)?;
-        // Earlier releases would show it to clients.
-        let stores_min_time = configs.contains_key(FORK_PARTITIONS)
-            && cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
+        let stores_min_time = configs.contains_key(FORK_PARTITIONS);
         // Canonical forms have a bounded length.
         let stored = [
             (FORK_PROMOTE_ENABLE, options.accepts_promotions.then(|| true.to_string())),

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use forklog_access::{LogAccess, Permission, Principal};
 use forklog_api::FORK_HISTORY_MS;
-use forklog_cluster::protocol::{GetStartOffsets, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::GetStartOffsets;
 use forklog_cluster::{RequestError, Result};
 use forklog_core::TopicId;
 use forklog_core::catalog::NewFork;
@@ -80,14 +80,10 @@ pub(crate) async fn confirm_topic_starts(
     }
 }
 
-/// It is empty below protocol version 5.
 async fn query_committed_starts(
     access: &LogAccess,
     topic_id: TopicId,
 ) -> Result<BTreeMap<u32, i64>> {
-    if access.cluster.map.load().protocol_version < RELEASE_0_3_VERSION {
-        return Ok(BTreeMap::new());
-    }
     Ok((0..).zip(access.cluster.query_catalog(GetStartOffsets { topic_id }).await?).collect())
 }
 

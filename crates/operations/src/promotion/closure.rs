@@ -4,9 +4,7 @@ use forklog_access::{
     AuditedAction, LogAccess, Permission, Principal, check_admin_login, fence_promotion,
 };
 use forklog_api::{AdminError, AdminErrorKind, PartitionState, PromotionReport, PromotionStatus};
-use forklog_cluster::protocol::{
-    Fencing, ListStartedPromotions, PartitionResult, RELEASE_0_3_VERSION,
-};
+use forklog_cluster::protocol::{Fencing, ListStartedPromotions, PartitionResult};
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command, wait_for_map};
 use forklog_core::catalog::{CatalogCommand, CatalogError, CatalogResult, PromotionStart, Subject};
 
@@ -25,9 +23,7 @@ pub(crate) async fn fence_own_attempts(
     let Some(Subject::LogName(fork_name)) = principal.create_log_subject(name) else {
         return Ok(());
     };
-    if AdminError::from(error.clone()).kind.is_retriable()
-        || cluster.map.load().protocol_version < RELEASE_0_3_VERSION
-    {
+    if AdminError::from(error.clone()).kind.is_retriable() {
         return Ok(());
     }
     for promotion in cluster.query_catalog(ListStartedPromotions { fork_name }).await? {
@@ -40,26 +36,19 @@ pub(crate) async fn fence_own_attempts(
 impl Coordinator<'_> {
     /// Call it after the records to promote are chosen. They then precede any answer to a retry.
     pub(crate) async fn start_promotion(&mut self) -> Result<CatalogResult> {
-        let is_guarded = self.access.guards.guards_requests();
-        let command = match is_guarded {
-            true if self.has_recorded_starts() => {
-                let promoted_record_count = self.count_promoted_records();
-                let pending = self.results.values().map(|r| r.report.pending_record_count);
-                let counts = self.results.iter().map(|(i, r)| (*i, r.report.promoted_ranges.len()));
-                CatalogCommand::RecordPromotionStart(Box::new(PromotionStart {
-                    fork_id: self.fork.get_id(),
-                    sender_name: self.principal.name.to_string(),
-                    request_digest: self.principal.attempt.get_digest(),
-                    promoted_record_count,
-                    final_record_count: promoted_record_count + pending.sum::<i64>(),
-                    promotion_counts: self
-                        .has_planned_searches()
-                        .then(|| counts.filter(|(_, count)| *count > 0).collect()),
-                }))
-            }
-            true => CatalogCommand::StartPromotion { fork_id: self.fork.get_id() },
-            false => CatalogCommand::NoChange,
-        };
+        let promoted_record_count = self.count_promoted_records();
+        let pending = self.results.values().map(|r| r.report.pending_record_count);
+        let counts = self.results.iter().map(|(i, r)| (*i, r.report.promoted_ranges.len()));
+        let command = CatalogCommand::RecordPromotionStart(Box::new(PromotionStart {
+            fork_id: self.fork.get_id(),
+            sender_name: self.principal.name.to_string(),
+            request_digest: self.principal.attempt.get_digest(),
+            promoted_record_count,
+            final_record_count: promoted_record_count + pending.sum::<i64>(),
+            promotion_counts: self
+                .has_planned_searches()
+                .then(|| counts.filter(|(_, count)| *count > 0).collect()),
+        }));
         let action = AuditedAction::new("fork.promote", self.fork.get_name())
             .with_detail(format!("parent={}", self.parent.get_name()));
         let command = self.access.guards.audit_command(self.principal, action, command);
@@ -68,8 +57,7 @@ impl Coordinator<'_> {
         if result.is_ok() {
             self.authorize_again(committed.map_version).await?;
         }
-        let start_index = result.as_ref().ok().filter(|_| is_guarded);
-        self.fencing = start_index.map(|&start_index| Fencing::Check { start_index });
+        self.fencing = result.as_ref().ok().map(|&start_index| Fencing::Check { start_index });
         Ok(result)
     }
 

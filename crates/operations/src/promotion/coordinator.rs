@@ -1,6 +1,6 @@
 //! Runs a promotion on any node: first the check of all partitions, then their commits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +12,7 @@ use forklog_api::{
 };
 use forklog_cluster::protocol::{
     Fencing, GetStartedPromotion, KeyList, KeyScope, KeySearch, PartitionAnswer, PartitionCounts,
-    PartitionResult, PartitionTask, Promote, PromoteWithFencing, PromoteWithKeyScope,
-    PromotionQuery, RELEASE_0_3_VERSION,
+    PartitionResult, PartitionTask, PromoteWithKeyScope, PromotionQuery,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, StartedPromotion};
@@ -25,7 +24,6 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::closure::fence_own_attempts;
-use super::partitioners::plan_key_searches;
 use super::report::{create_report, find_refusal};
 use crate::forks::resolve_fork;
 
@@ -65,14 +63,13 @@ pub(crate) struct Coordinator<'a> {
     earlier_promotion: Option<StartedPromotion>,
     /// The promoted records at that check.
     checked_promoted_count: i64,
-    /// Absent below protocol version 5.
-    key_scope: Option<KeyScope>,
+    key_scope: KeyScope,
     /// Whether the current search sends the hashes of `key_scope`.
     sends_key_hashes: bool,
-    /// By partition. With a `key_scope`, the lists are empty.
-    planned_searches: BTreeMap<u32, KeyList>,
+    /// The parent's partitions to search.
+    planned_searches: BTreeSet<u32>,
     /// Those of them that the current search has no answer for.
-    searches: BTreeMap<u32, KeyList>,
+    searches: BTreeSet<u32>,
 }
 
 pub(crate) async fn resolve_parent(
@@ -143,7 +140,6 @@ pub(crate) async fn promote_fork(
         let reservation =
             access.reserve_memory_if_large(&principal, MemoryUse::PartitionQuery, byte_count);
         let _permit = timeout_at(deadline, reservation).await?;
-        let has_key_scope = access.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
         let mut coordinator = Coordinator {
             access,
             principal: &principal,
@@ -158,14 +154,13 @@ pub(crate) async fn promote_fork(
             results_before_repeated_search: None,
             earlier_promotion: None,
             checked_promoted_count: 0,
-            key_scope: has_key_scope.then(KeyScope::default),
+            key_scope: KeyScope::default(),
             sends_key_hashes: false,
-            planned_searches: BTreeMap::new(),
-            searches: BTreeMap::new(),
+            planned_searches: BTreeSet::new(),
+            searches: BTreeSet::new(),
         };
         // A caller without access to the parent must not stop the attempts of others.
         if let Err(error) = &parent
-            && has_key_scope
             && !request.is_dry_run
             && !error.is(ResponseError::PolicyViolation)
         {
@@ -194,8 +189,7 @@ impl Coordinator<'_> {
         let send_time_us = self.principal.attempt.origin?.min_send_time.time_us;
         let is_checked = !self.request.is_dry_run
             && self.request.expected_record_count.is_none()
-            && cluster.get_catalog_time().time_us - send_time_us > MAX_RECENT_REQUEST_AGE_US
-            && cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
+            && cluster.get_catalog_time().time_us - send_time_us > MAX_RECENT_REQUEST_AGE_US;
         is_checked.then_some(Fencing::RefuseLaterRecords { send_time_ms: send_time_us / 1000 })
     }
 
@@ -207,7 +201,7 @@ impl Coordinator<'_> {
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
         self.checked_promoted_count = self.count_promoted_records();
-        if self.has_recorded_starts() && self.checked_promoted_count > 0 {
+        if self.checked_promoted_count > 0 {
             let query = GetStartedPromotion { fork_id: self.fork.get_id() };
             self.earlier_promotion = self.access.cluster.query_catalog(query).await?;
         }
@@ -216,7 +210,7 @@ impl Coordinator<'_> {
         if refusal.is_none() && !self.is_stopped() {
             Box::pin(self.repeat_last_search()).await?;
             if !self.is_stopped() {
-                self.plan_searches(&[]).await;
+                self.plan_searches(&[]);
                 self.search_other_partitions().await?;
             }
         }
@@ -249,14 +243,14 @@ impl Coordinator<'_> {
         self.results_before_repeated_search = Some(results.clone());
         if self.request.check == ConflictCheck::Keys {
             self.results.retain(|partition, _| !first_promotion_indexes.contains_key(partition));
-            self.key_scope = Some(KeyScope { first_promotion_indexes, ..KeyScope::default() });
+            self.key_scope = KeyScope { first_promotion_indexes, ..KeyScope::default() };
             let selection = partitions.iter().map(|partition| (*partition, None)).collect();
             let result = self.query_with_retries(selection).await;
-            self.key_scope = Some(KeyScope::default());
+            self.key_scope = KeyScope::default();
             result?;
         }
         if !self.is_stopped() {
-            self.plan_searches(&partitions).await;
+            self.plan_searches(&partitions);
             self.search_other_partitions().await?;
         }
         if !self.is_stopped() {
@@ -267,7 +261,7 @@ impl Coordinator<'_> {
 
     /// Call it after the last search. If the commit fails, the next request repeats the search.
     async fn record_last_search(&self, report: &PromotionReport) {
-        if report.status != PromotionStatus::Incomplete && self.has_recorded_starts() {
+        if report.status != PromotionStatus::Incomplete {
             let command = CatalogCommand::FinishPromotionSearch {
                 fork_id: report.fork_id,
                 record_count: report.promoted_record_count + report.pending_record_count,
@@ -279,11 +273,6 @@ impl Coordinator<'_> {
 
     pub(crate) fn has_planned_searches(&self) -> bool {
         !self.planned_searches.is_empty()
-    }
-
-    /// Whether the catalog keeps each promotion's start, which it does from protocol version 5.
-    pub(crate) fn has_recorded_starts(&self) -> bool {
-        self.key_scope.is_some()
     }
 
     pub(crate) fn count_promoted_records(&self) -> i64 {
@@ -313,14 +302,8 @@ impl Coordinator<'_> {
         (has_pending_records && !self.is_resumption()).then_some(error.message)
     }
 
-    async fn plan_searches(&mut self, promoted_partitions: &[u32]) {
+    fn plan_searches(&mut self, promoted_partitions: &[u32]) {
         let counts = self.get_partition_counts();
-        let Some(scope) = &mut self.key_scope else {
-            let own_keys =
-                self.results.iter().map(|(partition, r)| (*partition, r.keys.decode_keys()));
-            self.planned_searches = plan_key_searches(own_keys.collect(), counts).await;
-            return;
-        };
         let own_ends = Vec::from_iter(self.results.iter().map(|(index, r)| (*index, r.own_end)));
         let keyed = self.results.iter().filter(|(_, result)| result.keys.get_byte_count() > 0);
         let lists = BTreeMap::from_iter(keyed.map(|(index, result)| (*index, result.keys.clone())));
@@ -338,11 +321,11 @@ impl Coordinator<'_> {
             has_other_keys(partition)
                 || (checks_all_partitions && pending_partitions.binary_search(partition).is_err())
         });
-        self.planned_searches = partitions.map(|index| (index, KeyList::default())).collect();
+        self.planned_searches = partitions.collect();
         // A search for the pending keys alone can have passed a record with a promoted key.
         let digest =
             u64::from_le_bytes(compute_digest(&(own_ends, promoted_partitions.is_empty())));
-        *scope = KeyScope { digest, key_hashes: Some(lists), ..KeyScope::default() };
+        self.key_scope = KeyScope { digest, key_hashes: Some(lists), ..KeyScope::default() };
     }
 
     async fn run(&mut self) -> Result<PromotionReport> {
@@ -384,7 +367,6 @@ impl Coordinator<'_> {
         let search_error = self.search_other_partitions().await.err();
         let is_verified = search_error.is_none();
         if let Some(error) = search_error.filter(|e| e.is_retriable() && !e.is_not_found())
-            && self.has_recorded_starts()
             && let report = self.create_report(None, None)
             && report.status == PromotionStatus::Promoted
         {
@@ -442,12 +424,12 @@ impl Coordinator<'_> {
     /// records since the last search.
     async fn search_other_partitions(&mut self) -> Result<()> {
         self.searches = self.planned_searches.clone();
-        let lists = self.key_scope.iter().flat_map(|scope| &scope.key_hashes).flatten();
+        let lists = self.key_scope.key_hashes.iter().flatten();
         let hash_bytes: usize = lists.map(|(_, list)| list.get_byte_count()).sum();
         self.sends_key_hashes = hash_bytes <= MAX_UNREQUESTED_HASH_BYTES;
         let mut result = Ok(());
         while !self.searches.is_empty() && result.is_ok() {
-            let selection = self.searches.keys().map(|partition| (*partition, None)).collect();
+            let selection = self.searches.iter().map(|partition| (*partition, None)).collect();
             result = self.query_with_retries(selection).await;
             self.sends_key_hashes = true;
         }
@@ -548,8 +530,8 @@ impl Coordinator<'_> {
             parent: self.parent.get_source(partition),
             is_continuous: self.fork.get_source(partition).prefix.is_continuous,
             own_end,
-            search: self.searches.get(&partition).map(|keys| KeySearch {
-                keys: keys.clone(),
+            search: self.searches.contains(&partition).then(|| KeySearch {
+                keys: KeyList::default(),
                 partition_counts: self.get_partition_counts(),
                 fork: self.fork.get_source(partition),
             }),
@@ -565,28 +547,17 @@ impl Coordinator<'_> {
             check: self.request.check,
             timeout: self.deadline.saturating_duration_since(Instant::now()),
             fencing: self.fencing,
-            key_scope: None,
+            key_scope: KeyScope::default(),
             shards: shards.iter().map(create_tasks).collect(),
         };
-        let (cluster, class) = (&self.access.cluster, TrafficClass::Fork);
-        let call = async {
-            match (&self.key_scope, self.fencing) {
-                (Some(scope), fencing) => {
-                    let key_hashes = scope.key_hashes.as_ref().filter(|_| self.sends_key_hashes);
-                    let key_scope = KeyScope {
-                        digest: scope.digest,
-                        key_hashes: key_hashes.cloned(),
-                        first_promotion_indexes: scope.first_promotion_indexes.clone(),
-                    };
-                    let request = PromoteWithKeyScope { query, fencing, key_scope };
-                    cluster.call(leader, class, request).await
-                }
-                (None, Some(fencing)) => {
-                    cluster.call(leader, class, PromoteWithFencing { query, fencing }).await
-                }
-                (None, None) => cluster.call(leader, class, Promote { query }).await,
-            }
+        let scope = &self.key_scope;
+        let key_scope = KeyScope {
+            digest: scope.digest,
+            key_hashes: scope.key_hashes.as_ref().filter(|_| self.sends_key_hashes).cloned(),
+            first_promotion_indexes: scope.first_promotion_indexes.clone(),
         };
+        let request = PromoteWithKeyScope { query, fencing: self.fencing, key_scope };
+        let call = self.access.cluster.call(leader, TrafficClass::Fork, request);
         timeout_at(self.deadline + ANSWER_TIMEOUT, call).await?
     }
 
@@ -594,7 +565,7 @@ impl Coordinator<'_> {
         if let Some(Fencing::Raise { .. }) = self.fencing {
             return answer.map(|result| self.accept_fenced_result(result));
         }
-        if self.searches.contains_key(&partition) {
+        if self.searches.contains(&partition) {
             if let Some(search) = answer?.filter(|s| s.report.state != PartitionState::Ready) {
                 if !self.sends_key_hashes && search.report.state == PartitionState::Unchecked {
                     return Ok(());

@@ -6,7 +6,6 @@
 
 mod closure;
 mod coordinator;
-mod partitioners;
 mod report;
 
 pub(crate) use self::coordinator::promote_fork;

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use forklog_access::{LogAccess, Permission, Principal};
 use forklog_api::{MAX_WAIT_MS, ReadRequest, RecordPage};
-use forklog_cluster::protocol::{
-    AwaitRecord, Filter, RELEASE_0_2_VERSION, Scan, ScanContinuous, ScanPartition,
-};
+use forklog_cluster::protocol::{AwaitRecord, Filter, Scan, ScanContinuous, ScanPartition};
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::shard::ReadError;
 
@@ -34,8 +32,7 @@ impl TargetReader<'_> {
 
     /// For a read whose records the principal does not get. The leader still paces it.
     pub async fn scan_without_quota(self, partition: u32, scan: Scan) -> Result<RecordPage> {
-        let can_be_stopped = self.access.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION
-            && self.target.get_source(partition).prefix.is_continuous;
+        let can_be_stopped = self.target.get_source(partition).prefix.is_continuous;
         let page: RecordPage = if can_be_stopped {
             let (page, is_stopped) =
                 self.call_leader(partition, || ScanContinuous { scan: scan.clone() }).await?;

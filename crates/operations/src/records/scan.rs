@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_access::LogAccess;
 use forklog_admission::{ForkWork, MemoryUse};
 use forklog_api::{Blob, Header, MAX_PAGE_BYTES, MAX_PAGE_RECORD_COUNT, PageLimits, RecordPage};
-use forklog_cluster::protocol::{Filter, PartitionAddress, RELEASE_0_3_VERSION, Scan};
+use forklog_cluster::protocol::{Filter, PartitionAddress, Scan};
 use forklog_cluster::{RequestError, Result, TrafficClass, convert_batch_error};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{
@@ -307,8 +307,7 @@ pub(crate) async fn scan_partition(
     };
     let (query, min_timestamp) =
         (scan.filter.create_block_query(), *scan.filter.timestamps.start());
-    let uses_placeholders = reader.address.class == TrafficClass::Fork
-        && access.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
+    let uses_placeholders = reader.address.class == TrafficClass::Fork;
     let partition = reader.address.source.log_id.partition;
     let builder = PageBuilder::new(scan, partition, readable, uses_placeholders)?;
     let (step_bytes, end_offset) =

@@ -97,12 +97,13 @@ async fn write_frame(stream: &mut Box<dyn Stream>, header: &impl Serialize) -> i
 }
 
 /// Neither side sends more until it has the other's handshake frame, so no later frame is read.
+/// No identity follows a refusal, or the frame of a release without a common protocol version.
 async fn read_handshake<T: DeserializeOwned>(
     stream: &mut Box<dyn Stream>,
-) -> io::Result<(T, Option<ProcessIdentity>)> {
+) -> io::Result<(T, io::Result<ProcessIdentity>)> {
     let frame = FrameReader::new(MAX_HANDSHAKE_SIZE).read_frame(stream).await?;
     let (header, rest) = decode_frame(frame)?;
-    Ok((header, postcard::from_bytes(&rest).ok()))
+    Ok((header, postcard::from_bytes(&rest).map_err(io::Error::other)))
 }
 
 /// This node's side of peer connections.
@@ -136,7 +137,7 @@ impl Dialer {
         to: NodeId,
         address: &str,
         channel: Channel,
-    ) -> io::Result<(Box<dyn Stream>, T, Option<ProcessIdentity>)> {
+    ) -> io::Result<(Box<dyn Stream>, T, ProcessIdentity)> {
         let cluster_id = self.cluster_id.clone();
         let hello = Hello { versions: self.versions, cluster_id, from: self.node_id, to, channel };
         let handshake = async {
@@ -147,7 +148,7 @@ impl Dialer {
                 read_handshake::<Result<(u32, T), String>>(&mut stream).await?;
             let (version, greeting) = answer.map_err(io::Error::other)?;
             self.versions.negotiate(VersionRange { min: version, max: version })?;
-            self.process.check_release(identity)?;
+            let identity = identity?;
             if to != ANY_NODE {
                 self.process.record_member(identity);
                 stream = self.process.guard_stream(stream, own_identity);
@@ -168,8 +169,8 @@ impl Dialer {
         Ok((stream, greeting))
     }
 
-    /// Returns the identity of the process that listens on `address`, unless its release sends none.
-    pub async fn probe_address(&self, address: &str) -> io::Result<Option<ProcessIdentity>> {
+    /// Returns the identity of the process that listens on `address`.
+    pub async fn probe_address(&self, address: &str) -> io::Result<ProcessIdentity> {
         Ok(self.exchange_handshake::<()>(ANY_NODE, address, Channel::RepairRpc).await?.2)
     }
 }
@@ -182,7 +183,7 @@ pub struct PeerConnection {
     pub version: u32,
     /// The peer has dialed [`ANY_NODE`]. It can be of any cluster, and may only ask how to join.
     pub is_guest: bool,
-    pub identity: Option<ProcessIdentity>,
+    pub identity: ProcessIdentity,
     /// This process's identity at the time of the handshake.
     pub own_identity: ProcessIdentity,
     stream: Box<dyn Stream>,
@@ -193,10 +194,7 @@ impl PeerConnection {
     async fn greet(self, greeting: impl Serialize) -> io::Result<Box<dyn Stream>> {
         let mut stream = self.stream.move_to_current_pool()?;
         let answer = Ok::<_, String>((self.version, greeting));
-        match self.identity {
-            Some(_) => write_frame(&mut stream, &(answer, self.own_identity)).await?,
-            None => write_frame(&mut stream, &answer).await?,
-        }
+        write_frame(&mut stream, &(answer, self.own_identity)).await?;
         Ok(stream)
     }
 
@@ -244,6 +242,7 @@ pub async fn accept_peer(
         Ok(version) => version,
         Err(error) => return Err(send_refusal(stream, dialer.node_id, hello.from, error).await),
     };
+    let identity = identity?;
     let (is_guest, own_identity) = (hello.to == ANY_NODE, dialer.process.get_identity());
     if !is_guest {
         stream = dialer.process.guard_stream(stream, own_identity);

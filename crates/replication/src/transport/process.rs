@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 
 use crate::NodeId;
 
-/// Follows each handshake frame. Releases 0.1 and 0.2 send none, and ignore it.
+/// Follows each handshake frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessIdentity {
     pub node_id: NodeId,
@@ -41,7 +41,6 @@ pub struct LocalProcess {
     cluster_uid: AtomicU64,
     /// A `watch` channel wakes its receivers in a random order, which a simulation cannot replay.
     cluster_uid_set: Notify,
-    is_identity_required: AtomicBool,
     has_authenticating_peer: AtomicBool,
 }
 
@@ -51,7 +50,6 @@ impl LocalProcess {
             initial_identity: identity,
             cluster_uid: identity.cluster_uid.into(),
             cluster_uid_set: Notify::new(),
-            is_identity_required: false.into(),
             has_authenticating_peer: false.into(),
         }
     }
@@ -72,30 +70,14 @@ impl LocalProcess {
         self.get_identity().cluster_uid == cluster_uid
     }
 
-    /// Call it once every member of the cluster sends a [`ProcessIdentity`].
-    pub fn require_identities(&self) {
-        self.is_identity_required.store(true, Ordering::Relaxed);
-    }
-
-    /// Refuses a `peer` whose release is older than that of every member.
-    pub fn check_release(&self, peer: Option<ProcessIdentity>) -> io::Result<()> {
-        if peer.is_none() && self.is_identity_required.load(Ordering::Relaxed) {
-            return Err(io::Error::other(
-                "the cluster uses protocol version 5 or later, but the other node runs release 0.2 \
-                 or earlier: upgrade it",
-            ));
-        }
-        Ok(())
-    }
-
     /// Whether a member with `admin_password_hash` has had a connection with this process.
     pub fn has_authenticating_peer(&self) -> bool {
         self.has_authenticating_peer.load(Ordering::Relaxed)
     }
 
     /// Call it before the connection with the member `peer` carries a request.
-    pub fn record_member(&self, peer: Option<ProcessIdentity>) {
-        if let Some(peer) = peer.filter(|peer| peer.requires_authentication)
+    pub fn record_member(&self, peer: ProcessIdentity) {
+        if peer.requires_authentication
             && !self.has_authenticating_peer.swap(true, Ordering::Relaxed)
             && !self.get_identity().requires_authentication
         {

@@ -17,7 +17,8 @@ impl VersionRange {
         let version = self.max.min(peer.max);
         if version < self.min.max(peer.min) {
             return Err(io::Error::other(format!(
-                "the protocol versions {} to {} and {} to {} have none in common",
+                "the protocol versions {} to {} and {} to {} have none in common; upgrade the \
+                 older node",
                 self.min, self.max, peer.min, peer.max
             )));
         }

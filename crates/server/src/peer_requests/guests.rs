@@ -15,7 +15,7 @@ use crate::services::Services;
 
 struct GuestHandler {
     services: Arc<Services>,
-    identity: Option<ProcessIdentity>,
+    identity: ProcessIdentity,
 }
 
 #[async_trait]

@@ -4,13 +4,12 @@ use bytes::Bytes;
 use forklog_access::handle_direct_append;
 use forklog_admission::ForkWork;
 use forklog_cluster::protocol::{
-    DirectAppendWithAttempt, ForwardAppendsWithAttempts, ForwardDeleteRecords, PromoteWithFencing,
-    Request, ShardRequest, respond, respond_now,
+    DirectAppendWithAttempt, ForwardAppendsWithAttempts, ForwardDeleteRecords, Request,
+    ShardRequest, respond, respond_now,
 };
 use forklog_core::NodeId;
 use forklog_env::Pool;
 use forklog_replication::RequestPermit;
-use forklog_shards::answer_promotion_query;
 
 use crate::services::{Services, StorageServices};
 
@@ -49,13 +48,6 @@ impl Services {
         permit: RequestPermit,
     ) -> Bytes {
         match request {
-            Request::PromoteWithFencing(request) => {
-                respond(request, |PromoteWithFencing { mut query, fencing }| {
-                    query.fencing = Some(fencing);
-                    answer_promotion_query(&storage.shards, query)
-                })
-                .await
-            }
             Request::Shard(ShardRequest::DirectAppend(request)) => {
                 respond(request, |request| handle_direct_append(&self.access, request, None)).await
             }

@@ -234,8 +234,8 @@ impl<'a> PartitionWork<'a> {
                     state => state?,
                 };
         }
-        if let Some(scope) = &self.query.key_scope
-            && let Some(&first_index) = scope.first_promotion_indexes.get(&report.partition)
+        let scope = &self.query.key_scope;
+        if let Some(&first_index) = scope.first_promotion_indexes.get(&report.partition)
             && report.reason.is_none()
         {
             match Box::pin(self.add_promoted_keys(&tail, first_index, &mut keys)).await {
@@ -319,8 +319,7 @@ impl<'a> PartitionWork<'a> {
         let scan_id = ScanId::OwnOffsets(fork_log_id, own_offsets.clone());
         let summary_id = (fork_log_id, own_offsets.clone(), target.get_max_batch_size());
         let (resources, is_check) = (&self.service.promotions, self.task.own_end.is_none());
-        let is_summarized = is_check && self.query.key_scope.is_some();
-        if let Some(summary) = resources.get_summary(&summary_id).filter(|_| is_summarized)
+        if let Some(summary) = resources.get_summary(&summary_id).filter(|_| is_check)
             && let Some(state) = self.resume_check(&summary, tail, &parent, &scan_id).await?
         {
             if self.add_pending_bytes(report, summary.byte_count) {
@@ -332,8 +331,7 @@ impl<'a> PartitionWork<'a> {
         let mut records =
             OwnRecords::read(self.service, &fork, own_offsets.clone(), &target).await?;
         let needs_keys = self.add_pending_bytes(report, records.get_byte_count());
-        let own_keys = records.finder.writes.keys().map(|key| &**key);
-        if is_summarized {
+        if is_check {
             let summary = summarize_records(&records);
             if needs_keys {
                 *keys = summary.key_hashes.clone();
@@ -341,8 +339,6 @@ impl<'a> PartitionWork<'a> {
             if Instant::now() + self.query.timeout > self.deadline + MIN_SUMMARIZED_CHECK_DURATION {
                 resources.insert_summary(&self.service.cluster, summary_id, summary);
             }
-        } else if is_check && needs_keys {
-            *keys = KeyList::new(&Vec::from_iter(own_keys));
         }
         records.finder.promoted_offsets = tail.promoted_offsets.clone();
         let command = PromotionCommand {

@@ -11,13 +11,10 @@ use forklog_api::{
 };
 use forklog_cluster::protocol::{KeyList, KeySearch, PartitionAddress, PartitionResult};
 use forklog_cluster::{RequestError, Result};
-use forklog_kafka::partitioner::compute_key_hash;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{PartitionReader, ShardAccess, Target, list_inherited_partitions};
 
-use super::conflicts::{
-    ConflictFinder, HashedKeys, merge_hashes, skip_promoted_offsets, sort_hashes,
-};
+use super::conflicts::{ConflictFinder, HashedKeys, merge_hashes, skip_promoted_offsets};
 use super::leader::PartitionWork;
 use crate::promotion_resources::ScanId;
 
@@ -56,19 +53,14 @@ impl PartitionWork<'_> {
 
     fn get_scan_id(&self, search: &KeySearch) -> ScanId {
         let mut hasher = DefaultHasher::new();
-        let digest = self.query.key_scope.as_ref().map(|scope| scope.digest);
         // A record that passes one check can fail another.
-        (discriminant(&self.query.check), &search.keys, digest).hash(&mut hasher);
+        (discriminant(&self.query.check), self.query.key_scope.digest).hash(&mut hasher);
         ScanId::SearchHash(search.fork.log_id, hasher.finish())
     }
 
     /// Returns `None` if the query lacks the keys.
     fn get_searched_keys(&self, search: &KeySearch) -> Option<HashedKeys> {
-        let Some(scope) = &self.query.key_scope else {
-            let hashes = sort_hashes(search.keys.decode_keys().into_iter().map(compute_key_hash));
-            return Some(HashedKeys::new(hashes.into(), KeyList::default()));
-        };
-        let lists = scope.key_hashes.as_ref()?;
+        let lists = self.query.key_scope.key_hashes.as_ref()?;
         let hashes = self.scope_hashes.get_or_init(|| merge_hashes(lists.values()));
         let own_hashes = lists.get(&search.fork.log_id.partition).cloned();
         Some(HashedKeys::new(hashes.clone(), own_hashes.unwrap_or_default()))

@@ -1,6 +1,6 @@
 //! Requests about idempotent producers.
 
-use forklog_cluster::protocol::{AllocateProducerId, ListEarlierBatches, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::{AllocateProducerId, ListEarlierBatches};
 use forklog_cluster::{Result, convert_batch_error};
 use forklog_core::shard::{EarlierBatch, ShardCommand, ShardOutput, tag_producer_id};
 use forklog_kafka::records::BatchHeader;
@@ -17,10 +17,8 @@ pub(super) async fn allocate_producer_id(
     };
     match service.commit_to_shard(class.get_priority(), shard_id, &command).await? {
         ShardOutput::ProducerId(plain_id) => {
-            let map = service.cluster.map.load();
-            // Earlier releases read the allocation time only from a plain ID.
-            let can_tag = map.protocol_version >= RELEASE_0_3_VERSION && map.cluster_uid != 0;
-            Ok(if can_tag { tag_producer_id(plain_id, map.cluster_uid) } else { plain_id })
+            let cluster_uid = service.cluster.map.load().cluster_uid;
+            Ok(if cluster_uid == 0 { plain_id } else { tag_producer_id(plain_id, cluster_uid) })
         }
         output => unreachable!("an allocation returned {output:?}"),
     }

@@ -1,22 +1,15 @@
 //! A promotion's requests to its shards.
 
-use forklog_cluster::protocol::{FencePromotions, Promote, PromoteWithKeyScope, ResponseTo};
+use forklog_cluster::protocol::{FencePromotions, PromoteWithKeyScope, ResponseTo};
 
 use crate::promotion::{self, answer_promotion_query};
 use crate::service::ShardService;
-
-pub(super) async fn promote_without_key_scope(
-    service: &ShardService,
-    request: Promote,
-) -> ResponseTo<Promote> {
-    answer_promotion_query(service, request.query).await
-}
 
 pub(super) async fn promote_partitions(
     service: &ShardService,
     PromoteWithKeyScope { mut query, fencing, key_scope }: PromoteWithKeyScope,
 ) -> ResponseTo<PromoteWithKeyScope> {
-    (query.fencing, query.key_scope) = (fencing, Some(key_scope));
+    (query.fencing, query.key_scope) = (fencing, key_scope);
     answer_promotion_query(service, query).await
 }
 

@@ -54,7 +54,7 @@ async fn query_peer_delay(tiering: &Tiering, shard_id: ShardId) -> Result<Option
     let cluster = &tiering.cluster;
     let mut peers = cluster.map.load().topology.get_replicas(shard_id).to_vec();
     peers.retain(|&node_id| node_id != cluster.config.node_id);
-    if peers.is_empty() || !tiering.objects.ownership.can_query_peers() {
+    if peers.is_empty() {
         return Ok(None);
     }
     let query_peer = |peer| async move {

@@ -67,7 +67,7 @@ pub(super) async fn report_store_failures(tiering: Arc<Tiering>) {
         };
         if can_read && deletion_shard_id.is_none() {
             (failure_time, is_impaired) = (None, false);
-        } else if !is_impaired && tiering.objects.ownership.can_query_peers() {
+        } else if !is_impaired {
             let probe = timeout(PROBE_TIMEOUT, tiering.probe_peers(deletion_shard_id));
             let has_answered = probe.await.unwrap_or(false);
             failure_time = has_answered.then(|| failure_time.unwrap_or_else(Instant::now));

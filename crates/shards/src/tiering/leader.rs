@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use forklog_cluster::Result;
-use forklog_cluster::protocol::{RELEASE_0_3_VERSION, UploadChunks};
+use forklog_cluster::protocol::UploadChunks;
 use forklog_core::shard::{Chunk, ObjectCommand, PendingChunks, Shard};
 use forklog_core::{LogId, ShardId};
 use forklog_env::Pool;
@@ -62,8 +62,8 @@ impl ShardLeader {
         if fence.epoch > 0 && time_ms.abs_diff(fence.time_ms) < interval_ms {
             return Ok(fence.epoch);
         }
-        let command = match tiering.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION {
-            true if fence.epoch == 0 => ObjectCommand::StartUploads { time_ms },
+        let command = match fence.epoch {
+            0 => ObjectCommand::StartUploads { time_ms },
             _ => ObjectCommand::FenceUploads { time_ms },
         };
         tiering.commit_command(*shard_id, command).await?;

@@ -66,7 +66,7 @@ impl Tiering {
         objects: impl IntoIterator<Item = (ObjectId, u64)>,
     ) -> Result<()> {
         let is_standalone = self.cluster.map.load().topology.iter_members().count() == 1;
-        if is_standalone || !self.objects.ownership.can_query_peers() {
+        if is_standalone {
             return Ok(());
         }
         let (object_ids, expected): (Vec<_>, Vec<_>) = objects.into_iter().unzip();

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use forklog_client::{Client, ClientConfig, ResponseError};
+use forklog_client::{Client, ClientConfig};
 use forklog_simulator::{Cluster, ClusterSettings, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;
@@ -30,7 +30,7 @@ fn version_rises_with_the_last_node_and_then_excludes_older_nodes() {
     let result = forklog_simenv::run_test(0, async |simulation| {
         let environment = simulation.add_host("client").start_process();
         let mut settings = ClusterSettings::default();
-        settings.node_config.max_protocol_version = Some(2);
+        settings.node_config.max_protocol_version = Some(5);
         let cluster = Rc::new(Cluster::start(simulation, &settings)?);
         let config = ClientConfig::new(&cluster.list_kafka_addresses().join(","), "service");
         let mut scenario = Scenario { cluster, client: Client::new(environment, config) };
@@ -38,22 +38,19 @@ fn version_rises_with_the_last_node_and_then_excludes_older_nodes() {
         scenario.client.create_topic(TOPIC, 1, &[]).await?;
 
         // The second step undoes the first.
-        let steps = [(0, 3), (0, 2), (0, 3), (1, 3), (2, 3)];
+        let steps = [(0, 6), (0, 5), (0, 6), (1, 6), (2, 6)];
         for (first_id, (index, max_version)) in (0..).step_by(10).zip(steps) {
-            assert_eq!(get_cluster_version(&scenario).await?, 2);
-            let error = scenario.client.create_partitions(TOPIC, 2).await.unwrap_err();
-            assert_eq!(error.get_code(), Some(ResponseError::UnsupportedVersion));
+            assert_eq!(get_cluster_version(&scenario).await?, 5);
             restart_node(&mut scenario, index, max_version).await?;
             scenario.append_records(TOPIC, first_id..first_id + 10).await?;
         }
-        assert_eq!(get_cluster_version(&scenario).await?, 3);
-        scenario.client.create_partitions(TOPIC, 2).await?;
+        assert_eq!(get_cluster_version(&scenario).await?, 6);
         scenario.check_records(TOPIC, 0..50).await?;
 
-        restart_node(&mut scenario, 1, 2).await?;
+        restart_node(&mut scenario, 1, 5).await?;
         wait_until(TIMEOUT, async || {
             let reason = scenario.cluster.nodes[1].host.get_stop_reason().unwrap_or_default();
-            ensure!(reason.contains("the cluster uses protocol version 3"), "reason: {reason}");
+            ensure!(reason.contains("the cluster uses protocol version 6"), "reason: {reason}");
             Ok(())
         })
         .await
@@ -65,13 +62,13 @@ fn version_rises_with_the_last_node_and_then_excludes_older_nodes() {
 fn version_waits_for_running_replay_nodes_and_not_for_failed_ones() {
     let result = forklog_simenv::run_test(0, async |simulation| {
         let mut settings = ClusterSettings { replay_node_count: 2, ..ClusterSettings::default() };
-        settings.node_config.max_protocol_version = Some(4);
+        settings.node_config.max_protocol_version = Some(5);
         let mut scenario = Scenario::new(Cluster::start(simulation, &settings)?);
         scenario.cluster.wait_for_replay_nodes().await?;
         scenario.cluster.replay_nodes[1].destroy();
         for index in 0..3 {
-            restart_node(&mut scenario, index, 5).await?;
-            assert_eq!(get_cluster_version(&scenario).await?, 4);
+            restart_node(&mut scenario, index, 6).await?;
+            assert_eq!(get_cluster_version(&scenario).await?, 5);
         }
         scenario.cluster.wait_for_replay_nodes().await?;
 
@@ -83,7 +80,7 @@ fn version_waits_for_running_replay_nodes_and_not_for_failed_ones() {
         scenario.cluster.wait_for_replay_nodes().await?;
         get_cluster_version(&scenario).await
     });
-    assert_eq!(result.unwrap(), 5);
+    assert_eq!(result.unwrap(), 6);
 }
 
 /// The bytes are spelled out, because every release must keep this encoding.
@@ -92,8 +89,10 @@ fn handshake_selects_the_highest_common_version_or_names_both_ranges() {
     run_scenario(async |scenario| {
         let exchange_handshake = async |min: u8, max: u8| {
             let (from, to, fork_channel, later_field) = (2, 0, 3, 99);
-            let hello = [&[0, min, max, 7][..], b"forklog", &[from, to, fork_channel, later_field]];
-            let hello = hello.concat();
+            let hello = [&[0, min, max, 7][..], b"forklog", &[from, to, fork_channel]].concat();
+            // Releases 0.1 and 0.2 send no process identity.
+            let identity: &[u8] = if max < 5 { &[] } else { &[from, 1, 0, 0, later_field] };
+            let hello = [&hello, identity].concat();
             let network = &scenario.client.get_environment().network;
             let mut stream =
                 network.connect(&scenario.cluster.nodes[0].config.peer_address).await?;
@@ -102,10 +101,14 @@ fn handshake_selects_the_highest_common_version_or_names_both_ranges() {
             stream.read_exact(&mut answer).await?;
             anyhow::Ok(answer)
         };
-        assert_eq!(exchange_handshake(1, 2).await?, [0, 0, 2]);
-        assert_eq!(exchange_handshake(3, 90).await?, [0, 0, 6]);
-        let refusal = String::from_utf8_lossy(&exchange_handshake(80, 90).await?).into_owned();
-        assert!(refusal.contains("versions 2 to 6 and 80 to 90 have none in common"), "{refusal}");
+        assert_eq!(exchange_handshake(2, 5).await?[..3], [0, 0, 5]);
+        assert_eq!(exchange_handshake(3, 90).await?[..3], [0, 0, 6]);
+        for (min, max) in [(2, 4), (80, 90)] {
+            let refusal =
+                String::from_utf8_lossy(&exchange_handshake(min, max).await?).into_owned();
+            let expected = format!("versions 5 to 6 and {min} to {max} have none in common");
+            assert!(refusal.contains(&expected), "{refusal}");
+        }
         Ok(())
     });
 }
