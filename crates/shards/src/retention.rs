@@ -149,7 +149,7 @@ pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
             }
             if !topic_ids.is_empty() {
                 let before_ms = now_ms - PRODUCER_EXPIRY_MS;
-                let command = ShardCommand::CompactProducers { topic_ids, before_ms };
+                let command = ShardCommand::TrimProducerHistory { topic_ids, before_ms };
                 let _ = service.commit_to_shard(Priority::Low, shard_id, &command).await;
             }
         }

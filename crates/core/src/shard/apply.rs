@@ -71,8 +71,8 @@ impl Shard {
                 let reduce = ProducerTable::expire_producers;
                 return self.reduce_producers(&topic_ids, before_ms, reduce);
             }
-            ShardCommand::CompactProducers { topic_ids, before_ms } => {
-                let reduce = ProducerTable::compact_producers;
+            ShardCommand::TrimProducerHistory { topic_ids, before_ms } => {
+                let reduce = ProducerTable::trim_history;
                 return self.reduce_producers(&topic_ids, before_ms, reduce);
             }
 

@@ -134,7 +134,7 @@ pub enum ShardCommand {
         evidence: SmallVec<[Option<BatchEvidence>; 2]>,
     } = 10,
     /// Keeps only the last batch of each producer that has been idle since `before_ms`.
-    CompactProducers {
+    TrimProducerHistory {
         topic_ids: Vec<TopicId>,
         before_ms: i64,
     } = 11,

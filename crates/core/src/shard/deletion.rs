@@ -17,7 +17,7 @@ impl Budget {
     }
 }
 
-/// [`ProducerTable::expire_producers`] or [`ProducerTable::compact_producers`].
+/// [`ProducerTable::expire_producers`] or [`ProducerTable::trim_history`].
 type ProducerReduction = fn(&mut ProducerTable, i64, usize, (LogId, &mut ChangeList)) -> usize;
 
 /// The ranges below `start_offset` between the pins. A chunk within one of them is garbage.

@@ -94,7 +94,7 @@ pub fn list_appended_batches(
         | ShardCommand::TrimLogs { .. }
         | ShardCommand::StopForks { .. }
         | ShardCommand::DropOwners { .. }
-        | ShardCommand::CompactProducers { .. }
+        | ShardCommand::TrimProducerHistory { .. }
         | ShardCommand::ExpireProducers { .. } => Vec::new(),
     })
 }

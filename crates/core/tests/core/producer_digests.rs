@@ -78,9 +78,11 @@ impl Producer {
         self.append_text(epoch, sequence, text).map(|appended| appended.base_offset)
     }
 
-    fn compact_producers(&mut self) {
-        let command =
-            ShardCommand::CompactProducers { topic_ids: vec![self.topic_id], before_ms: i64::MAX };
+    fn trim_history(&mut self) {
+        let command = ShardCommand::TrimProducerHistory {
+            topic_ids: vec![self.topic_id],
+            before_ms: i64::MAX,
+        };
         while matches!(self.cluster.commit_to_shard(0, &command), ShardOutput::DeletionIncomplete) {
         }
     }
@@ -276,10 +278,10 @@ fn producer_that_gave_up_on_a_batch_skips_its_sequences() {
 }
 
 #[test]
-fn compacted_producer_keeps_its_sequence_and_its_last_batch() {
+fn trimmed_producer_keeps_its_sequence_and_its_last_batch() {
     for command in COMMANDS {
         let mut producer = Producer::with_batches(command, &["ab", "cd"]);
-        producer.compact_producers();
+        producer.trim_history();
         let log = &producer.cluster.shards[0][1].shard.get_logs(producer.topic_id)[0].1;
         assert!(!log.has_producers_idle_since(i64::MAX));
         assert_eq!(producer.send_text(0, 0, "ab"), refuse_sequence(4));
@@ -290,14 +292,14 @@ fn compacted_producer_keeps_its_sequence_and_its_last_batch() {
 }
 
 #[test]
-fn log_keeps_the_latest_1024_compacted_producers() {
+fn log_keeps_the_latest_1024_trimmed_producers() {
     for command in COMMANDS {
         let mut producer = Producer::new(command);
         for index in 0..3000 {
             (producer.producer_id, producer.cluster.time_ms) = (3000 - index, index);
             producer.append_text(0, 0, "a").unwrap();
         }
-        producer.compact_producers();
+        producer.trim_history();
         producer.cluster.restart();
         for producer_id in 1..=3000 {
             producer.producer_id = producer_id;
@@ -336,7 +338,7 @@ fn success_names_the_offset_of_the_records_whatever_the_sequences_are() {
                     0 => (epoch, sequence) = (epoch + 1, 0),
                     1 => producer.start_session(),
                     2 => producer.cluster.restart(),
-                    3 => producer.compact_producers(),
+                    3 => producer.trim_history(),
                     4 => producer.cluster.may_skip_sequences ^= true,
                     5..15 => sequence = (sequence + random.random_range(-3..3)).max(0),
                     _ => {}
@@ -359,7 +361,7 @@ fn success_names_the_offset_of_the_records_whatever_the_sequences_are() {
 
 #[test]
 fn first_batch_that_outlives_its_successors_is_not_stored_again() {
-    for (epoch, is_compacted) in [(0, false), (0, true), (1, false), (1, true)] {
+    for (epoch, is_trimmed) in [(0, false), (0, true), (1, false), (1, true)] {
         let mut producer = Producer::new(Command::Current);
         if epoch == 1 {
             producer.send_text(0, 0, "z").unwrap();
@@ -367,8 +369,8 @@ fn first_batch_that_outlives_its_successors_is_not_stored_again() {
         producer.send_text(epoch, 0, "a").unwrap();
         producer.start_session();
         (1..10).for_each(|sequence| assert!(producer.append_text(epoch, sequence, "x").is_ok()));
-        match is_compacted {
-            true => producer.compact_producers(),
+        match is_trimmed {
+            true => producer.trim_history(),
             false => producer.cluster.time_ms = 600_001,
         }
         producer.send_text(epoch, 10, "x").unwrap();
@@ -412,7 +414,7 @@ fn released_command_still_forgets_a_first_batch_that_outlives_its_successors() {
     let mut producer = Producer::with_batches(Command::Release0_2, &["a"]);
     producer.start_session();
     (1..10).for_each(|sequence| assert!(producer.append_text(0, sequence, "x").is_ok()));
-    producer.compact_producers();
+    producer.trim_history();
     producer.send_text(0, 10, "x").unwrap();
     assert_eq!(producer.send_text(0, 0, "a"), Ok(11));
 }

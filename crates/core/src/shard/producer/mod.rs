@@ -157,7 +157,7 @@ pub(super) struct Producer {
     /// The latest session in which the client has repeated a batch, and so has missed a response.
     unreliable_session_id: Option<SessionId>,
     /// It has been idle for long, and only its last batch is kept.
-    is_compacted: bool,
+    is_trimmed: bool,
     /// Present until a batch comes with [`BatchEvidence`]: how many sequences before the expected
     /// one are in the log.
     sequence_only_count: Option<i32>,
@@ -337,6 +337,6 @@ impl Producer {
             self.forget_batches(0..1);
         }
         self.batches.push(batch);
-        (self.refused_batch, self.is_compacted) = (None, false);
+        (self.refused_batch, self.is_trimmed) = (None, false);
     }
 }

@@ -11,8 +11,8 @@ use crate::changes::ChangeList;
 use crate::shard::checkpoint::Key;
 use crate::shard::{AppendError, FirstSequence};
 
-/// A log keeps this many compacted producers, which take about 100 KB.
-const MAX_COMPACTED_COUNT: usize = 1024;
+/// A log keeps this many trimmed producers, which take about 100 KB.
+const MAX_TRIMMED_COUNT: usize = 1024;
 
 #[derive(Clone, Copy)]
 pub(in crate::shard) struct ProducedBatch<'a> {
@@ -30,7 +30,7 @@ pub(in crate::shard) struct ProducerTable {
     dirty_ids: SmallVec<[i64; 2]>,
     /// The state of a producer with a higher ID cannot have expired.
     pub max_expired_id: i64,
-    /// A lower bound on the last append times of the producers that are not compacted. Each expiry
+    /// A lower bound on the last append times of the producers that are not trimmed. Each expiry
     /// makes it exact.
     pub min_append_time_ms: i64,
 }
@@ -42,7 +42,7 @@ impl Default for ProducerTable {
 }
 
 fn find_min_append_time_ms(producers: &[Producer]) -> i64 {
-    let producers = producers.iter().filter(|producer| !producer.is_compacted);
+    let producers = producers.iter().filter(|producer| !producer.is_trimmed);
     producers.map(|producer| producer.last_append_time_ms).min().unwrap_or(i64::MAX)
 }
 
@@ -250,9 +250,9 @@ impl ProducerTable {
         if max_count == 0 { 0 } else { self.remove_producers(is_expired, max_count, checkpoint) }
     }
 
-    /// Compacts the producers whose last append was before `before_ms`, and removes the oldest
-    /// compacted ones above their limit. Returns how many it has compacted, at most `max_count`.
-    pub fn compact_producers(
+    /// Trims the producers whose last append was before `before_ms`, and removes the oldest
+    /// trimmed ones above their limit. Returns how many it has trimmed, at most `max_count`.
+    pub fn trim_history(
         &mut self,
         before_ms: i64,
         max_count: usize,
@@ -262,28 +262,28 @@ impl ProducerTable {
             return 0;
         }
         let is_idle = |producer: &&mut Producer| {
-            !producer.is_compacted && producer.last_append_time_ms < before_ms
+            !producer.is_trimmed && producer.last_append_time_ms < before_ms
         };
-        let mut compacted_count = 0;
+        let mut trimmed_count = 0;
         for producer in self.producers.iter_mut().filter(is_idle).take(max_count) {
             producer.convert_from_sequence_only();
             producer.forget_batches(0..producer.batches.len() - 1);
             producer.batches.shrink_to_fit();
-            (producer.refused_batch, producer.is_compacted) = (None, true);
+            (producer.refused_batch, producer.is_trimmed) = (None, true);
             producer.displaced_batches = None;
             producer.mark_dirty(&mut self.dirty_ids);
-            compacted_count += 1;
+            trimmed_count += 1;
         }
         let get_rank = |producer: &Producer| {
-            producer.is_compacted.then_some((producer.last_append_time_ms, producer.id))
+            producer.is_trimmed.then_some((producer.last_append_time_ms, producer.id))
         };
         let mut ranks: Vec<_> = self.producers.iter().filter_map(get_rank).collect();
-        let excess_count = ranks.len().checked_sub(MAX_COMPACTED_COUNT);
+        let excess_count = ranks.len().checked_sub(MAX_TRIMMED_COUNT);
         let min_rank = excess_count.map(|count| *ranks.select_nth_unstable(count).1);
-        // Each producer that was compacted displaces at most one.
+        // Each producer that was trimmed displaces at most one.
         let is_displaced =
-            |producer: &mut Producer| producer.is_compacted && get_rank(producer) < min_rank;
-        self.remove_producers(is_displaced, compacted_count, checkpoint);
-        compacted_count
+            |producer: &mut Producer| producer.is_trimmed && get_rank(producer) < min_rank;
+        self.remove_producers(is_displaced, trimmed_count, checkpoint);
+        trimmed_count
     }
 }
