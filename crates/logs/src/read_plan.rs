@@ -82,7 +82,7 @@ impl ReadPlan {
         Ok(plan)
     }
 
-    /// Whether reading it can wait for the object store. A mirror does not know of every upload.
+    /// Whether reading it can wait for the object store. A shard cache does not know of every upload.
     pub fn may_need_store(&self, cluster: &Cluster) -> bool {
         let is_sealed = |piece: &Piece| {
             matches!(&piece.location, Location::Sealed { chunk, .. }

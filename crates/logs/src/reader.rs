@@ -29,7 +29,7 @@ pub trait LogReader: Send + Sync {
     /// Whether this node answers fetches for `shard_id`. It is only a hint.
     fn serves_shard(&self, shard_id: ShardId) -> bool;
 
-    /// Marks the arrival of a request. Only a reader of mirrors, which serves every shard, returns one.
+    /// Marks the arrival of a request. Only a reader of shard caches, which serves every shard, returns one.
     fn create_ticket(&self) -> Option<ReadTicket> {
         None
     }

@@ -1,4 +1,4 @@
-//! The steps of a read that need a shard's state, which is a replica or a mirror.
+//! The steps of a read that need a shard's state, which is a replica or a shard cache.
 
 use std::ops::Range;
 use std::sync::Arc;

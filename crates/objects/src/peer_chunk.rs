@@ -11,8 +11,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_cluster::Cluster;
 use forklog_cluster::protocol::{
-    ChunkAddress, ListUploadedChunks, MirrorRequest, PeerRequest, ReadChunkIndex,
-    ReadChunkSummaries, ReadRecords,
+    ChunkAddress, ListUploadedChunks, PeerRequest, ReadChunkIndex, ReadChunkSummaries, ReadRecords,
+    ShardCacheRequest,
 };
 use forklog_core::shard::Chunk;
 use forklog_core::{LogId, NodeId, ShardId};
@@ -42,7 +42,7 @@ impl PeerReader {
         Arc::new(Self { cluster, hedger: Hedger::default() })
     }
 
-    async fn call_node<R: PeerRequest<Service = MirrorRequest>>(
+    async fn call_node<R: PeerRequest<Service = ShardCacheRequest>>(
         &self,
         node_id: NodeId,
         request: R,
@@ -124,7 +124,7 @@ pub struct PeerChunk {
 }
 
 impl PeerChunk {
-    pub async fn call_leader<R: PeerRequest<Service = MirrorRequest>>(
+    pub async fn call_leader<R: PeerRequest<Service = ShardCacheRequest>>(
         &self,
         request: R,
     ) -> Result<R::Response, SegmentError> {

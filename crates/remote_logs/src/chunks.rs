@@ -1,4 +1,4 @@
-//! Opens a mirror's chunks through the cache. A new real chunk is rebuilt from the cached provisional
+//! Opens chunks through the chunk cache. A new real chunk is rebuilt from the cached provisional
 //! chunks that it supersedes, so that its records do not cross the network again.
 
 use std::ops::Range;

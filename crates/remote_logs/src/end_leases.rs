@@ -1,4 +1,4 @@
-//! A mirror's leases on the end offsets of severed forks. Until one expires, the leader acknowledges
+//! Leases on the end offsets of severed forks. Until one expires, the leader acknowledges
 //! no later append to its fork, so only a fast replay of a fork without recent appends takes one.
 
 use std::collections::BTreeSet;

@@ -1,4 +1,4 @@
-//! The object store as the origin of the chunks that the cache lacks. A mirror does not learn of the
+//! The object store as the origin of uncached chunks. A shard cache does not learn of the
 //! upload of a chunk that it already lists, so a miss asks a storage node where the chunks are.
 
 use std::ops::Range;

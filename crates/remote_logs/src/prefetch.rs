@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 
 use crate::chunks::{ChunkStore, PREFETCH_CLASS};
-use crate::mirrors::Mirrors;
+use crate::shard_caches::ShardCaches;
 
 const ROUND_DURATION: Duration = Duration::from_secs(1);
 const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(10);
@@ -24,7 +24,7 @@ type LogKey = (ShardId, LogId);
 
 pub(crate) struct Prefetcher<'a> {
     pub cluster: &'a Cluster,
-    pub mirrors: &'a Mirrors,
+    pub shard_caches: &'a ShardCaches,
     pub chunks: &'a ChunkStore,
 }
 
@@ -47,9 +47,9 @@ impl Prefetcher<'_> {
 
     /// Returns the real chunk that holds `offset`, unless it is in a manifest or retention has passed it.
     fn find_chunk(&self, (shard_id, log_id): LogKey, offset: i64) -> Option<ChunkAddress> {
-        self.mirrors.access_mirror(shard_id, |mirror, _| {
-            let start_offset = mirror.shard.get_log(log_id)?.get_start_offset();
-            let chunk = mirror.shard.find_chunk(log_id, offset)?;
+        self.shard_caches.access_shard_cache(shard_id, |shard_cache, _| {
+            let start_offset = shard_cache.shard.get_log(log_id)?.get_start_offset();
+            let chunk = shard_cache.shard.find_chunk(log_id, offset)?;
             (chunk.end_offset > start_offset
                 && !chunk.is_manifest()
                 && chunk.get_provisional_offsets().is_none())
@@ -122,9 +122,10 @@ impl Prefetcher<'_> {
             if self.chunks.cache.has_spare_capacity() {
                 let mut new_offsets = Vec::new();
                 for &(shard_id, log_id) in &routed_logs {
-                    let sealed_end = self.mirrors.access_mirror(shard_id, |mirror, next| {
-                        mirror.retain_log(log_id, next, SUBSCRIPTION_DURATION)
-                    });
+                    let sealed_end =
+                        self.shard_caches.access_shard_cache(shard_id, |shard_cache, next| {
+                            shard_cache.retain_log(log_id, next, SUBSCRIPTION_DURATION)
+                        });
                     if let Some(end) = sealed_end {
                         let offsets = fetched.entry((shard_id, log_id)).or_insert(end..end);
                         let start = std::mem::replace(&mut offsets.end, end);

@@ -1,4 +1,4 @@
-//! The remote [`LogReader`]: decides how fresh a mirror each read needs, and runs it there.
+//! The remote [`LogReader`]: decides how fresh a shard cache each read needs, and runs it there.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -27,39 +27,39 @@ use prometheus_client::registry::Registry;
 
 use crate::chunks::ChunkStore;
 use crate::metrics::{HitCounter, ServedBytes, register_cache_metrics};
-use crate::mirror::{Freshness, Mirror, MirrorSize, Round};
-use crate::mirrors::{Mirrors, create_unconfirmed_error};
 use crate::prefetch::Prefetcher;
+use crate::shard_cache::{Freshness, Round, ShardCache, ShardCacheSize};
+use crate::shard_caches::{ShardCaches, create_unconfirmed_error};
 use crate::sync::Synchronizer;
 
 const CACHE_DIRECTORY_NAME: &str = "chunk-cache";
 /// Shares of `memory_limit_mb`, out of the one that a storage node gives its write cache.
 const CACHE_METADATA_PERCENT: u64 = 15;
-const MIRRORED_BATCH_PERCENT: u64 = 10;
-const MIRRORED_METADATA_PERCENT: u64 = 10;
+const CACHED_BATCH_PERCENT: u64 = 10;
+const CACHED_METADATA_PERCENT: u64 = 10;
 
-/// A mirror notifies its watchers when its subscription ends, so no time limits a watch.
-struct MirrorLease;
+/// A shard cache notifies its watchers when its subscription ends, so no time limits a watch.
+struct ShardCacheLease;
 
-impl ReadLease for MirrorLease {
+impl ReadLease for ShardCacheLease {
     fn is_valid(&self, _now: Duration) -> bool {
         true
     }
 }
 
 pub struct RemoteReader {
-    mirrors: Mirrors,
+    shard_caches: ShardCaches,
     chunks: ChunkStore,
     objects: Option<Arc<ObjectService>>,
     notifier: WatchNotifier,
-    lease: Arc<MirrorLease>,
+    lease: Arc<ShardCacheLease>,
     hits: HitCounter,
 }
 
 /// A read waits for a confirmation, with two exceptions for continuations. One at the end is confirmed
 /// after its long poll. One that stays below the end of a severed fork can rely on a lease on that end.
 fn choose_freshness(
-    mirror: &mut Mirror,
+    shard_cache: &mut ShardCache,
     next: Round,
     context: &FetchContext,
     read: &SlotRead,
@@ -67,10 +67,12 @@ fn choose_freshness(
     let ticket = context.ticket.expect("a fetch takes a ticket");
     let PartitionAddress { source, catalog_index, .. } = &read.address;
     let confirmed = Freshness::Lease(ticket);
-    let Ok(offsets) = mirror.shard.get_offsets(source, *catalog_index) else { return confirmed };
+    let Ok(offsets) = shard_cache.shard.get_offsets(source, *catalog_index) else {
+        return confirmed;
+    };
     if !(offsets.start..=offsets.end).contains(&read.fetch_offset) {
-        // A position above the end is usually only ahead of the mirror.
-        return if mirror.is_fresh(confirmed) { Freshness::Quorum(ticket) } else { confirmed };
+        // A position above the end is usually only ahead of the shard cache.
+        return if shard_cache.is_fresh(confirmed) { Freshness::Quorum(ticket) } else { confirmed };
     }
     if !read.is_continuation || context.is_final {
         return confirmed;
@@ -83,17 +85,22 @@ fn choose_freshness(
     let is_leased = source.is_fork()
         && !source.prefix.is_continuous
         && (max_bytes == 0
-            || ReadPlan::new(&mirror.shard, source, unread, max_bytes)
+            || ReadPlan::new(&shard_cache.shard, source, unread, max_bytes)
                 .is_ok_and(|plan| plan.is_full))
-        && mirror.end_leases.use_lease(source.log_id.owner_id, next.time_since_boot);
+        && shard_cache.end_leases.use_lease(source.log_id.owner_id, next.time_since_boot);
     if is_leased { Freshness::Any } else { confirmed }
 }
 
-/// Demands what `read` needs, and returns whether the mirror has it.
-fn demand_slot(mirror: &mut Mirror, next: Round, context: &FetchContext, read: &SlotRead) -> bool {
-    mirror.demand_logs(&read.address.source, next) && {
-        let freshness = choose_freshness(mirror, next, context, read);
-        mirror.demand_freshness(freshness)
+/// Demands what `read` needs, and returns whether the shard cache has it.
+fn demand_slot(
+    shard_cache: &mut ShardCache,
+    next: Round,
+    context: &FetchContext,
+    read: &SlotRead,
+) -> bool {
+    shard_cache.demand_logs(&read.address.source, next) && {
+        let freshness = choose_freshness(shard_cache, next, context, read);
+        shard_cache.demand_freshness(freshness)
     }
 }
 
@@ -114,26 +121,26 @@ impl RemoteReader {
         let cache = ChunkCache::open(environment, options).await;
         let chunk_reader = ChunkReader::new(environment, Pool::Fork, block_cache_bytes);
         let reader = Arc::new(Self {
-            mirrors: Mirrors::new(environment.clone()),
+            shard_caches: ShardCaches::new(environment.clone()),
             chunks: ChunkStore::new(cluster.clone(), cache, chunk_reader, objects.as_deref()),
             objects,
             notifier: WatchNotifier::spawn(environment),
-            lease: Arc::new(MirrorLease),
+            lease: Arc::new(ShardCacheLease),
             hits: HitCounter::default(),
         });
-        let max_size = MirrorSize {
-            batch_bytes: get_memory_share(MIRRORED_BATCH_PERCENT) as usize,
-            metadata_bytes: get_memory_share(MIRRORED_METADATA_PERCENT) as usize,
+        let max_size = ShardCacheSize {
+            batch_bytes: get_memory_share(CACHED_BATCH_PERCENT) as usize,
+            metadata_bytes: get_memory_share(CACHED_METADATA_PERCENT) as usize,
         };
         let [sync_inputs, prefetch_inputs] = [(); 2].map(|()| (cluster.clone(), reader.clone()));
         environment.spawn(Pool::Fork, async move {
-            let (cluster, Self { mirrors, chunks, .. }) = (&*sync_inputs.0, &*sync_inputs.1);
-            Synchronizer { cluster, mirrors, chunks, max_size }.sync_mirrors().await
+            let (cluster, Self { shard_caches, chunks, .. }) = (&*sync_inputs.0, &*sync_inputs.1);
+            Synchronizer { cluster, shard_caches, chunks, max_size }.sync_shard_caches().await
         });
         environment.spawn(Pool::Fork, async move {
-            let (cluster, Self { mirrors, chunks, .. }) =
+            let (cluster, Self { shard_caches, chunks, .. }) =
                 (&*prefetch_inputs.0, &*prefetch_inputs.1);
-            Prefetcher { cluster, mirrors, chunks }.fill_cache().await
+            Prefetcher { cluster, shard_caches, chunks }.fill_cache().await
         });
         reader
     }
@@ -148,11 +155,12 @@ impl RemoteReader {
 
     /// Returns the name and the memory of each component.
     pub fn list_memory_components(&self) -> Vec<(&'static str, u64)> {
-        let MirrorSize { batch_bytes, metadata_bytes } = self.mirrors.measure_mirrors();
+        let ShardCacheSize { batch_bytes, metadata_bytes } =
+            self.shard_caches.measure_shard_caches();
         vec![
             ("replay_cache", self.chunks.reader.get_cache_bytes()),
             ("chunk_cache_metadata", self.chunks.cache.get_statistics().memory_bytes),
-            ("mirrors", (batch_bytes + metadata_bytes) as u64),
+            ("shard_caches", (batch_bytes + metadata_bytes) as u64),
         ]
     }
 
@@ -167,39 +175,40 @@ impl RemoteReader {
         self.objects.iter().for_each(|objects| objects.register_metrics(registry));
     }
 
-    /// Returns `None` while the mirror lacks what `read` needs.
+    /// Returns `None` while the shard cache lacks what `read` needs.
     fn try_read_slot(
         &self,
-        (mirror, next): (&mut Mirror, Round),
+        (shard_cache, next): (&mut ShardCache, Round),
         context: &mut FetchContext,
         read: &SlotRead,
     ) -> Option<Result<(Range<i64>, SlotState)>> {
-        demand_slot(mirror, next, context, read).then(|| {
+        demand_slot(shard_cache, next, context, read).then(|| {
             let mut result =
-                mirror.access_shard(&read.address.source, &self.notifier, |mut access| {
+                shard_cache.access_shard(&read.address.source, &self.notifier, |mut access| {
                     access.read_slot(context, read, &self.lease)
                 });
             if let (Ok((_, SlotState::Readable(plan))), Some(ticket)) =
                 (&mut result, context.ticket)
             {
-                plan.is_end_unconfirmed = !mirror.is_fresh(Freshness::Lease(ticket));
+                plan.is_end_unconfirmed = !shard_cache.is_fresh(Freshness::Lease(ticket));
             }
             result
         })
     }
 
-    /// Runs `read` on the mirror, once a quorum has confirmed `ticket`.
+    /// Runs `read` on the shard cache, once a quorum has confirmed `ticket`.
     async fn read_confirmed<T>(
         &self,
         address: &PartitionAddress,
         ticket: ReadTicket,
         read: impl Fn(&Shard) -> T,
     ) -> Result<T> {
-        let try_read = move |mirror: &mut Mirror, next| {
-            let is_fresh = mirror.demand_freshness(Freshness::Quorum(ticket));
-            (mirror.demand_logs(&address.source, next) && is_fresh).then(|| read(&mirror.shard))
+        let try_read = move |shard_cache: &mut ShardCache, next| {
+            let is_fresh = shard_cache.demand_freshness(Freshness::Quorum(ticket));
+            (shard_cache.demand_logs(&address.source, next) && is_fresh)
+                .then(|| read(&shard_cache.shard))
         };
-        self.mirrors.wait_for_mirror(address.shard_id, try_read).await
+        self.shard_caches.wait_for_shard_cache(address.shard_id, try_read).await
     }
 }
 
@@ -210,15 +219,15 @@ impl LogReader for RemoteReader {
     }
 
     fn create_ticket(&self) -> Option<ReadTicket> {
-        Some(self.mirrors.peek_next_round().ticket)
+        Some(self.shard_caches.peek_next_round().ticket)
     }
 
     async fn confirm_watchers(&self, ticket: ReadTicket, shard_ids: Vec<ShardId>) -> Vec<ShardId> {
         let confirm_shard = |shard_id| async move {
-            let demand = |mirror: &mut Mirror, _| {
-                mirror.demand_freshness(Freshness::Lease(ticket)).then_some(())
+            let demand = |shard_cache: &mut ShardCache, _| {
+                shard_cache.demand_freshness(Freshness::Lease(ticket)).then_some(())
             };
-            self.mirrors.wait_for_mirror(shard_id, demand).await.err().map(|_| shard_id)
+            self.shard_caches.wait_for_shard_cache(shard_id, demand).await.err().map(|_| shard_id)
         };
         join_all(shard_ids.into_iter().map(confirm_shard)).await.into_iter().flatten().collect()
     }
@@ -232,19 +241,20 @@ impl LogReader for RemoteReader {
         reads: Vec<SlotRead>,
     ) -> Vec<SlotResult> {
         for read in reads.iter().skip(1) {
-            self.mirrors.access_mirror(read.address.shard_id, |mirror, next| {
-                demand_slot(mirror, next, context, read)
+            self.shard_caches.access_shard_cache(read.address.shard_id, |shard_cache, next| {
+                demand_slot(shard_cache, next, context, read)
             });
         }
         let (mut results, mut failed_shard_ids) =
             (Vec::with_capacity(reads.len()), BTreeSet::new());
         for read in reads {
             let shard_id = read.address.shard_id;
-            let try_read =
-                |mirror: &mut Mirror, next| self.try_read_slot((mirror, next), context, &read);
+            let try_read = |shard_cache: &mut ShardCache, next| {
+                self.try_read_slot((shard_cache, next), context, &read)
+            };
             let result = match failed_shard_ids.contains(&shard_id) {
                 true => Err(create_unconfirmed_error(shard_id)),
-                false => self.mirrors.wait_for_mirror(shard_id, try_read).await,
+                false => self.shard_caches.wait_for_shard_cache(shard_id, try_read).await,
             };
             failed_shard_ids.extend(result.is_err().then_some(shard_id));
             results.push((read, result.flatten()));
@@ -257,7 +267,7 @@ impl LogReader for RemoteReader {
         _: TrafficClass,
         addresses: Vec<PartitionAddress>,
     ) -> Vec<Result<Prefix>> {
-        let ticket = self.mirrors.peek_next_round().ticket;
+        let ticket = self.shard_caches.peek_next_round().ticket;
         let confirm_log = |log: PartitionAddress| async move {
             let read = |shard: &Shard| shard.get_contents(&log.source, log.catalog_index);
             Ok(self.read_confirmed(&log, ticket, read).await??)
@@ -273,17 +283,17 @@ impl LogReader for RemoteReader {
                 shard.find_stop_offset(source).is_some(),
             ))
         };
-        self.read_confirmed(address, self.mirrors.peek_next_round().ticket, read).await?
+        self.read_confirmed(address, self.shard_caches.peek_next_round().ticket, read).await?
     }
 
     async fn run_query(&self, address: &PartitionAddress, query: ShardQuery) -> Result<()> {
         let mut query = Some(query);
-        let try_read = |mirror: &mut Mirror, next| {
-            let query = query.take_if(|_| mirror.demand_logs(&address.source, next))?;
-            mirror.access_shard(&address.source, &self.notifier, query);
+        let try_read = |shard_cache: &mut ShardCache, next| {
+            let query = query.take_if(|_| shard_cache.demand_logs(&address.source, next))?;
+            shard_cache.access_shard(&address.source, &self.notifier, query);
             Some(())
         };
-        self.mirrors.wait_for_mirror(address.shard_id, try_read).await
+        self.shard_caches.wait_for_shard_cache(address.shard_id, try_read).await
     }
 
     async fn read_manifest(&self, _: ReadClass, address: ChunkAddress) -> Result<Arc<[Chunk]>> {
@@ -299,7 +309,8 @@ impl LogReader for RemoteReader {
         let source = match address.chunk.get_provisional_offsets() {
             None => self.chunks.open_real_chunk(class, address),
             Some(_) => {
-                let history_id = self.mirrors.get_mirror(address.shard_id).state.lock().history_id;
+                let history_id =
+                    self.shard_caches.get_shard_cache(address.shard_id).state.lock().history_id;
                 self.chunks.open_provisional_chunk(history_id, address)
             }
         };

@@ -1,11 +1,11 @@
-//! The task that syncs the mirrors. One call to a storage node covers all shards that it leads, and
+//! The task that syncs the shard caches. One call to a storage node covers all shards that it leads, and
 //! all reads that wait for them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::protocol::{AwaitChange, ConfirmLeadership, SyncMirrors};
+use forklog_cluster::protocol::{AwaitChange, ConfirmLeadership, SyncShardCaches};
 use forklog_cluster::{Cluster, TrafficClass};
 use forklog_core::NodeId;
 use futures::StreamExt;
@@ -14,8 +14,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::chunks::ChunkStore;
-use crate::mirror::{MirrorSize, Round};
-use crate::mirrors::{Mirrors, SharedMirror};
+use crate::shard_cache::{Round, ShardCacheSize};
+use crate::shard_caches::{ShardCaches, SharedShardCache};
 
 /// These are the intervals between the starts of two syncs with one node.
 const DEMAND_INTERVAL: Duration = Duration::from_millis(2);
@@ -43,40 +43,46 @@ enum Completion {
 #[derive(Clone, Copy)]
 pub(crate) struct Synchronizer<'a> {
     pub cluster: &'a Cluster,
-    pub mirrors: &'a Mirrors,
+    pub shard_caches: &'a ShardCaches,
     pub chunks: &'a ChunkStore,
-    pub max_size: MirrorSize,
+    pub max_size: ShardCacheSize,
 }
 
 type Call<'a> = BoxFuture<'a, (NodeId, Completion)>;
 
 impl<'a> Synchronizer<'a> {
-    fn start_sync(self, leader: NodeId, round: Round, mut led: Vec<Arc<SharedMirror>>) -> Call<'a> {
+    fn start_sync(
+        self,
+        leader: NodeId,
+        round: Round,
+        mut led: Vec<Arc<SharedShardCache>>,
+    ) -> Call<'a> {
         // The first shards get the most of a sync's budgets.
         let rotation = self.cluster.environment.generate_random_u64() as usize % led.len();
         led.rotate_left(rotation);
         let mut remaining_count = MAX_SUBSCRIPTION_CHANGE_COUNT;
-        let shards =
-            led.iter().map(|mirror| mirror.state.lock().start_sync(round, &mut remaining_count));
-        let request = SyncMirrors { sync_id: round.ticket.0, shards: shards.collect() };
+        let shards = led
+            .iter()
+            .map(|shard_cache| shard_cache.state.lock().start_sync(round, &mut remaining_count));
+        let request = SyncShardCaches { sync_id: round.ticket.0, shards: shards.collect() };
         Box::pin(async move {
             let result =
                 timeout(CALL_TIMEOUT, self.cluster.call(leader, TrafficClass::Fork, request)).await;
             let mut deltas = result.ok().and_then(Result::ok).unwrap_or_default().into_iter();
             let has_failed = deltas.as_slice().iter().all(Option::is_none);
-            let size = self.mirrors.measure_mirrors();
-            let surplus = MirrorSize {
+            let size = self.shard_caches.measure_shard_caches();
+            let surplus = ShardCacheSize {
                 batch_bytes: size.batch_bytes.saturating_sub(self.max_size.batch_bytes),
                 metadata_bytes: size.metadata_bytes.saturating_sub(self.max_size.metadata_bytes),
             };
-            for mirror in led {
-                mirror.state.lock().finish_sync(
+            for shard_cache in led {
+                shard_cache.state.lock().finish_sync(
                     round,
                     deltas.next().flatten(),
                     self.chunks,
                     surplus,
                 );
-                mirror.updated.notify_waiters();
+                shard_cache.updated.notify_waiters();
             }
             if has_failed {
                 sleep(RETRY_DELAY).await;
@@ -89,19 +95,19 @@ impl<'a> Synchronizer<'a> {
         self,
         leader: NodeId,
         round: Round,
-        mut led: Vec<Arc<SharedMirror>>,
+        mut led: Vec<Arc<SharedShardCache>>,
     ) -> Option<Call<'a>> {
-        led.retain(|mirror| mirror.state.lock().start_quorum_round(round));
+        led.retain(|shard_cache| shard_cache.state.lock().start_quorum_round(round));
         led.first()?;
-        let shard_ids = led.iter().map(|mirror| mirror.state.lock().shard_id).collect();
+        let shard_ids = led.iter().map(|shard_cache| shard_cache.state.lock().shard_id).collect();
         Some(Box::pin(async move {
             let call =
                 self.cluster.call(leader, TrafficClass::Fork, ConfirmLeadership { shard_ids });
             let result = timeout(CALL_TIMEOUT, call).await;
             let mut history_ids = result.ok().and_then(Result::ok).into_iter().flatten();
-            for mirror in led {
-                mirror.state.lock().finish_quorum_round(round, history_ids.next().flatten());
-                mirror.updated.notify_waiters();
+            for shard_cache in led {
+                shard_cache.state.lock().finish_quorum_round(round, history_ids.next().flatten());
+                shard_cache.updated.notify_waiters();
             }
             (leader, Completion::QuorumRound)
         }))
@@ -117,30 +123,31 @@ impl<'a> Synchronizer<'a> {
         })
     }
 
-    /// Returns the mirrors that are in use, by their leader.
-    fn group_mirrors(self) -> BTreeMap<Option<NodeId>, Vec<Arc<SharedMirror>>> {
+    /// Returns the shard caches that are in use, by their leader.
+    fn group_shard_caches(self) -> BTreeMap<Option<NodeId>, Vec<Arc<SharedShardCache>>> {
         let (view, mut groups) = (self.cluster.gossip.get_view(), BTreeMap::<_, Vec<_>>::new());
-        for shared in self.mirrors.list_mirrors() {
-            let mirror = &mut *shared.state.lock();
-            let leader = view.get_shard(mirror.shard_id).leader;
-            if std::mem::replace(&mut mirror.leader, leader).is_some_and(|old| Some(old) != leader)
+        for shared in self.shard_caches.list_shard_caches() {
+            let shard_cache = &mut *shared.state.lock();
+            let leader = view.get_shard(shard_cache.shard_id).leader;
+            if std::mem::replace(&mut shard_cache.leader, leader)
+                .is_some_and(|old| Some(old) != leader)
             {
-                mirror.end_subscription();
+                shard_cache.end_subscription();
                 shared.updated.notify_waiters();
             }
-            if !mirror.is_idle() {
+            if !shard_cache.is_idle() {
                 groups.entry(leader).or_default().push(shared.clone());
             }
         }
         groups
     }
 
-    pub async fn sync_mirrors(self) {
+    pub async fn sync_shard_caches(self) {
         let (mut links, mut calls) = (BTreeMap::<NodeId, Link>::new(), FuturesUnordered::new());
         loop {
             let now = Instant::now();
             let mut wake_time = now + IDLE_INTERVAL;
-            for (leader, led) in self.group_mirrors() {
+            for (leader, led) in self.group_shard_caches() {
                 let link = leader.map(|leader| (leader, links.entry(leader).or_default()));
                 let Some((leader, link)) = link.filter(|(_, link)| !link.is_syncing) else {
                     // Another node may become the leader meanwhile.
@@ -148,7 +155,7 @@ impl<'a> Synchronizer<'a> {
                     continue;
                 };
                 let interval = match link.has_change {
-                    _ if led.iter().any(|mirror| mirror.state.lock().has_demand()) => {
+                    _ if led.iter().any(|shard_cache| shard_cache.state.lock().has_demand()) => {
                         DEMAND_INTERVAL
                     }
                     true => CHANGE_INTERVAL,
@@ -156,7 +163,7 @@ impl<'a> Synchronizer<'a> {
                 };
                 let due_time = link.sync_time.map_or(now, |time| time + interval);
                 if due_time <= now {
-                    let round = self.mirrors.start_round();
+                    let round = self.shard_caches.start_round();
                     calls.extend(self.start_quorum_round(leader, round, led.clone()));
                     calls.push(self.start_sync(leader, round, led));
                     (link.is_syncing, link.has_change, link.sync_time) = (true, false, Some(now));
@@ -179,7 +186,7 @@ impl<'a> Synchronizer<'a> {
                         }
                     }
                 }
-                () = self.mirrors.demand_added.notified() => {}
+                () = self.shard_caches.demand_added.notified() => {}
                 () = sleep_until(wake_time) => {}
             }
         }

@@ -69,7 +69,7 @@ impl ReplayMembership {
         self.restart_required.notify_one();
     }
 
-    /// The process must then start again, which discards its map, descriptors and mirrors.
+    /// The process must then start again, which discards its map, descriptors and shard caches.
     pub async fn wait_until_restart_is_required(&self) {
         self.restart_required.notified().await;
     }

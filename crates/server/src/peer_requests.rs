@@ -34,7 +34,7 @@ fn check_sender(cluster: &Cluster, sender: NodeId, request: &Request) -> Result<
                 | ControllerRequest::Query(CatalogQuery::GetMapVersion(_))
         ),
         Request::Shard(_)
-        | Request::Mirror(_)
+        | Request::ShardCache(_)
         | Request::ForwardAppends(_)
         | Request::ForwardAppendsWithAttempts(_)
         | Request::ForwardGroupRequest(_)

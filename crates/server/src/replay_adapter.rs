@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 
 use crate::services::ReplayServices;
 
-/// The mirrors and the chunk cache take the share of the write cache.
+/// The shard caches and the chunk cache take the share of the write cache.
 impl ElasticCaches for ReplayServices {
     fn get_usage(&self) -> CacheUsage {
         let replay_bytes = self.reader.get_block_cache().get_cache_bytes();

@@ -114,12 +114,12 @@ pub fn register_shard_metrics(
     registry.register(
         "replay_sent_bytes",
         "Records sent to replay nodes",
-        service.mirrors.sent_bytes.clone(),
+        service.shard_caches.sent_bytes.clone(),
     );
     registry.register(
         "replay_requests",
         "Read requests from replay nodes",
-        service.mirrors.requests.clone(),
+        service.shard_caches.requests.clone(),
     );
     register_segment_statistics(registry, service);
     register_gauges(registry, service);

@@ -19,7 +19,7 @@ use crate::end_leases::EndLeases;
 use crate::files::ShardFiles;
 use crate::machine::ShardMachine;
 use crate::promotion_resources::PromotionResources;
-use crate::subscriptions::MirrorClients;
+use crate::subscriptions::ShardCacheClients;
 use crate::tail_meter::TailMeter;
 use crate::tiering::Tiering;
 
@@ -36,7 +36,7 @@ pub struct ShardService {
     pub(crate) promotions: PromotionResources,
     pub(crate) notifier: WatchNotifier,
     pub(crate) end_leases: Arc<EndLeases>,
-    pub(crate) mirrors: MirrorClients,
+    pub(crate) shard_caches: ShardCacheClients,
     pub(crate) tail_meter: TailMeter,
     pub(crate) catalog_index: AtomicU64,
     pub(crate) repaired_segments: Counter,

@@ -28,7 +28,7 @@ use crate::repair::repair_segments;
 use crate::retention::enforce_retention;
 use crate::service::ShardService;
 use crate::space_recovery::free_space_of_lagging_replicas;
-use crate::subscriptions::MirrorClients;
+use crate::subscriptions::ShardCacheClients;
 use crate::summaries::{SUMMARY_QUEUE_LENGTH, summarize_segments};
 use crate::tail_meter::{TailMeter, TailReporter};
 use crate::tiering::{Tiering, spawn_tiering_tasks};
@@ -66,7 +66,7 @@ impl ShardService {
             host,
             notifier: WatchNotifier::spawn(&cluster.environment),
             end_leases: Arc::new(EndLeases::new()),
-            mirrors: MirrorClients::new(&cluster.environment),
+            shard_caches: ShardCacheClients::new(&cluster.environment),
             disk_report: ArcSwap::default(),
             promotions: PromotionResources::default(),
             catalog_index: AtomicU64::new(0),

@@ -1,4 +1,4 @@
-//! Which logs each replay node mirrors, and which of them have changed since its last sync. An append
+//! Which logs each replay node caches, and which of them have changed since its last sync. An append
 //! costs one lookup, however many readers wait on replay nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,7 +45,7 @@ impl ChangeSignal {
 }
 
 /// What a storage node keeps for all replay nodes.
-pub(crate) struct MirrorClients {
+pub(crate) struct ShardCacheClients {
     pub process_id: u64,
     /// Only fork threads take the lock.
     signals: Mutex<HashMap<NodeId, Arc<ChangeSignal>>>,
@@ -53,7 +53,7 @@ pub(crate) struct MirrorClients {
     pub requests: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
-impl MirrorClients {
+impl ShardCacheClients {
     pub fn new(environment: &Environment) -> Self {
         let (signals, sent_bytes, requests) = Default::default();
         Self { process_id: environment.generate_random_u64(), signals, sent_bytes, requests }

@@ -139,7 +139,7 @@ async fn compare_batches(
         return Ok(EpochComparison { compared_offset, first_fingerprint: None });
     }
     if cluster.config.is_replay_node() {
-        // The mirror then has those batches.
+        // The shard cache then has those batches.
         reader.logs.confirm_offsets(&reader.address).await?;
     }
     let candidates = select_candidates(reader, earlier_batches, header.base_timestamp).await?;

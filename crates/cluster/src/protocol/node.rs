@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::controller::ControllerRequest;
 use super::membership::MembershipRequest;
-use super::mirrors::MirrorRequest;
+use super::shard_caches::ShardCacheRequest;
 use super::shards::ShardRequest;
 use super::typing::{PeerRequest, define_requests};
 use crate::view::NodeReport;
@@ -58,7 +58,7 @@ define_requests! {
             version: i16,
             body: Bytes,
         } -> (Bytes, BTreeMap<u64, TopicId>) = 14;
-        Mirror(MirrorRequest) = 15;
+        ShardCache(ShardCacheRequest) = 15;
         /// Like [`GetMap`], but only a storage node answers it, and only to a replay node with its own
         /// `requires_authentication`. Since protocol version 4.
         GetMapForReplayNode { requires_authentication: bool } -> Arc<ClusterMap> = 16;

@@ -160,7 +160,7 @@ impl MergeLists {
         self.get(log_id).and_then(|list| list.runs.get(first_index..)).unwrap_or_default()
     }
 
-    /// For a mirror, which takes no checkpoints.
+    /// For a shard cache, which takes no checkpoints.
     pub fn append_runs(&mut self, log_id: LogId, runs: &[Run]) {
         if !runs.is_empty() {
             self.lists.entry(log_id).or_default().runs.extend(runs);

@@ -24,7 +24,7 @@ const LOG_IDS: [LogId; 2] =
 struct Model {
     replica: Replica,
     /// A replay node's copy of the first log, which is seldom updated.
-    mirror: (Shard, LogCursor),
+    shard_cache: (Shard, LogCursor),
     random: StdRng,
     /// Each object that exists, with the chunks that it lists if it is a manifest.
     store: BTreeMap<ObjectId, Vec<Chunk>>,
@@ -141,18 +141,18 @@ impl Model {
         }
     }
 
-    fn check_mirror(&mut self) {
-        let ((mirror, cursor), log_id) = (&mut self.mirror, LOG_IDS[0]);
+    fn check_shard_cache(&mut self) {
+        let ((shard_cache, cursor), log_id) = (&mut self.shard_cache, LOG_IDS[0]);
         let delta = self.replica.shard.create_log_delta(log_id, *cursor, u64::MAX, 0);
-        mirror.apply_log_delta(std::mem::replace(cursor, delta.cursor), delta);
-        let (log, mut record_count) = (mirror.get_log(log_id).unwrap(), 0);
+        shard_cache.apply_log_delta(std::mem::replace(cursor, delta.cursor), delta);
+        let (log, mut record_count) = (shard_cache.get_log(log_id).unwrap(), 0);
         for offset in 0..log.get_end_offset() {
-            let is_listed = mirror.find_chunk(log_id, offset).is_some();
+            let is_listed = shard_cache.find_chunk(log_id, offset).is_some();
             assert!(is_listed || self.replica.shard.find_chunk(log_id, offset).is_none());
             record_count += usize::from(is_listed);
         }
         let expected = record_count * build_batch(&[0], ProducerStamp::NONE).len();
-        assert_eq!(log.count_bytes(), expected as u64, "the mirror lists each record once");
+        assert_eq!(log.count_bytes(), expected as u64, "the shard cache lists each record once");
     }
 
     fn run_step(&mut self) {
@@ -195,7 +195,7 @@ fn no_live_object_is_deleted_and_no_object_leaks() {
         let (replica, random) = (Replica::new(0), StdRng::seed_from_u64(seed));
         let mut model = Model {
             replica,
-            mirror: Default::default(),
+            shard_cache: Default::default(),
             random,
             store: BTreeMap::new(),
             proposals: Vec::new(),
@@ -206,7 +206,7 @@ fn no_live_object_is_deleted_and_no_object_leaks() {
             model.run_step();
             model.check_state();
             if step % 100 == 99 {
-                model.check_mirror();
+                model.check_shard_cache();
             }
         }
         assert!(model.replica.shard.get_objects().count_manifests() > 0, "seed {seed}");

@@ -1,5 +1,5 @@
 //! A shard with its checkpoint and segments in memory, driven as the Raft host drives it. Each read
-//! is repeated on a mirror, which must agree.
+//! is repeated on a shard cache, which must agree.
 
 use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
@@ -36,14 +36,22 @@ pub struct Replica {
     pub chunks: BTreeMap<(u64, u32), Vec<StoredBatch>>,
     seal_index: u64,
     entries_since_checkpoint: Vec<Bytes>,
-    mirror: RefCell<(Shard, BTreeMap<LogId, LogCursor>)>,
+    shard_cache: RefCell<(Shard, BTreeMap<LogId, LogCursor>)>,
 }
 
 impl Replica {
     pub fn new(shard_id: ShardId) -> Self {
         let shard = Shard::restore(shard_id, Entries::new()).unwrap();
-        let (entries, chunks, entries_since_checkpoint, mirror) = Default::default();
-        Self { shard_id, shard, entries, chunks, seal_index: 0, entries_since_checkpoint, mirror }
+        let (entries, chunks, entries_since_checkpoint, shard_cache) = Default::default();
+        Self {
+            shard_id,
+            shard,
+            entries,
+            chunks,
+            seal_index: 0,
+            entries_since_checkpoint,
+            shard_cache,
+        }
     }
 
     pub fn apply(&mut self, entry: &Bytes) -> ShardOutput {
@@ -79,11 +87,11 @@ impl Replica {
         }
     }
 
-    fn update_mirror(&self, source: &LogSource) -> Ref<'_, Shard> {
+    fn update_shard_cache(&self, source: &LogSource) -> Ref<'_, Shard> {
         {
-            let (mirror, cursors) = &mut *self.mirror.borrow_mut();
-            mirror.set_min_catalog_index(self.shard.get_min_catalog_index());
-            mirror.set_stops(self.shard.get_stops().clone());
+            let (shard_cache, cursors) = &mut *self.shard_cache.borrow_mut();
+            shard_cache.set_min_catalog_index(self.shard.get_min_catalog_index());
+            shard_cache.set_stops(self.shard.get_stops().clone());
             let max_record_bytes = self.entries_since_checkpoint.len() % 3 * 300;
             for log_id in source.iter_log_ids() {
                 let (cursor, durable_index) =
@@ -91,10 +99,10 @@ impl Replica {
                 let delta =
                     self.shard.create_log_delta(log_id, *cursor, durable_index, max_record_bytes);
                 assert!(delta.is_complete);
-                mirror.apply_log_delta(std::mem::replace(cursor, delta.cursor), delta);
+                shard_cache.apply_log_delta(std::mem::replace(cursor, delta.cursor), delta);
             }
         }
-        Ref::map(self.mirror.borrow(), |(mirror, _)| mirror)
+        Ref::map(self.shard_cache.borrow(), |(shard_cache, _)| shard_cache)
     }
 
     fn load_own_batches(
@@ -140,8 +148,9 @@ impl Replica {
         timestamp: i64,
     ) -> Result<Option<i64>, ReadError> {
         let offset = self.find_timestamp_in(&self.shard, source, prefix, timestamp)?;
-        let mirror = self.update_mirror(&LogSource { prefix: prefix.clone(), ..source.clone() });
-        assert_eq!(self.find_timestamp_in(&mirror, source, prefix, timestamp), Ok(offset));
+        let shard_cache =
+            self.update_shard_cache(&LogSource { prefix: prefix.clone(), ..source.clone() });
+        assert_eq!(self.find_timestamp_in(&shard_cache, source, prefix, timestamp), Ok(offset));
         Ok(offset)
     }
 
@@ -202,7 +211,7 @@ impl Replica {
         let source = self.resolve_source(source)?;
         let read = |shard: &Shard| self.read_records_in(shard, &source, catalog_index, max_bytes);
         let records = read(&self.shard)?;
-        assert_eq!(read(&self.update_mirror(&source)).as_ref(), Ok(&records));
+        assert_eq!(read(&self.update_shard_cache(&source)).as_ref(), Ok(&records));
         Ok(records)
     }
 

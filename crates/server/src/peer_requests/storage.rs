@@ -61,8 +61,8 @@ impl Services {
                 self.admit_replay_node_query(peer, &request).await;
                 storage.shards.handle_request(request).await
             }
-            Request::Mirror(request) => {
-                storage.shards.clone().handle_mirror_request(peer, request).await
+            Request::ShardCache(request) => {
+                storage.shards.clone().handle_shard_cache_request(peer, request).await
             }
             Request::Controller(request) => storage.controller.handle_request(request).await,
             Request::Membership(request) => storage.membership.handle_request(peer, request).await,

@@ -1,4 +1,4 @@
-//! One shard's mirror: which logs it subscribes to, and how recently a leader has confirmed it.
+//! One shard's cache: which logs it subscribes to, and how recently a leader has confirmed it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,13 +20,13 @@ const LOG_MEMORY_BYTES: usize = 256;
 struct IdleLimits {
     /// Then its next change ends its subscription, so that records which nobody reads are not sent.
     subscribed: Duration,
-    mirrored: Duration,
+    cached: Duration,
 }
 
 const TOPIC_LIMITS: IdleLimits =
-    IdleLimits { subscribed: Duration::from_secs(5), mirrored: Duration::from_secs(600) };
+    IdleLimits { subscribed: Duration::from_secs(5), cached: Duration::from_secs(600) };
 const TAIL_LIMITS: IdleLimits =
-    IdleLimits { subscribed: Duration::from_millis(50), mirrored: Duration::from_secs(30) };
+    IdleLimits { subscribed: Duration::from_millis(50), cached: Duration::from_secs(30) };
 const SHORT_OF_MEMORY_LIMIT: Duration = Duration::from_secs(5);
 
 /// What a read requires besides the subscription of its logs.
@@ -34,7 +34,7 @@ const SHORT_OF_MEMORY_LIMIT: Duration = Duration::from_secs(5);
 pub(crate) enum Freshness {
     /// It concerns only records that existed when its log was first read or last confirmed.
     Any,
-    /// The mirror has all that was acknowledged before the ticket, by a lease or a quorum.
+    /// The shard cache has all that was acknowledged before the ticket, by a lease or a quorum.
     Lease(ReadTicket),
     /// The same by a quorum, which depends on no clock.
     Quorum(ReadTicket),
@@ -48,7 +48,7 @@ pub(crate) struct Round {
     pub time_since_boot: Duration,
 }
 
-struct MirroredLog {
+struct CachedLog {
     cursor: LogCursor,
     is_topic: bool,
     /// Present while the log is subscribed. A leader must confirm it before the log is read.
@@ -63,25 +63,25 @@ struct MirroredLog {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct MirrorSize {
+pub(crate) struct ShardCacheSize {
     pub batch_bytes: usize,
     pub metadata_bytes: usize,
 }
 
 #[derive(Default)]
-pub(crate) struct Mirror {
+pub(crate) struct ShardCache {
     pub shard_id: ShardId,
     pub shard: Shard,
     pub history_id: HistoryId,
     pub leader: Option<NodeId>,
     /// As of the last sweep.
-    pub size: MirrorSize,
+    pub size: ShardCacheSize,
     /// Since when reads wait without any confirmation.
     pub demand_time: Option<Instant>,
     pub end_leases: EndLeases,
     watchers: Watchers,
     continuous_watchers: ContinuousWatchers,
-    logs: HashMap<LogId, MirroredLog>,
+    logs: HashMap<LogId, CachedLog>,
     /// The logs whose subscription the leader has yet to be told of.
     changed_log_ids: BTreeSet<LogId>,
     /// A reader waits for one of those, or for a delta that the leader has deferred.
@@ -99,7 +99,7 @@ pub(crate) struct Mirror {
 }
 
 /// For readers.
-impl Mirror {
+impl ShardCache {
     pub fn new(shard_id: ShardId) -> Self {
         Self { shard_id, has_lease: true, ..Self::default() }
     }
@@ -119,7 +119,7 @@ impl Mirror {
         Some(ticket) <= self.previous_sync && ticket <= leadership_ticket
     }
 
-    /// Returns whether the mirror has `freshness` already.
+    /// Returns whether the shard cache has `freshness` already.
     pub fn demand_freshness(&mut self, freshness: Freshness) -> bool {
         if let Freshness::Lease(ticket) | Freshness::Quorum(ticket) = freshness {
             self.demanded_ticket = self.demanded_ticket.max(ticket);
@@ -130,8 +130,8 @@ impl Mirror {
         self.is_fresh(freshness)
     }
 
-    fn subscribe_log(&mut self, log_id: LogId, is_topic: bool, next: Round) -> &mut MirroredLog {
-        let log = self.logs.entry(log_id).or_insert_with(|| MirroredLog {
+    fn subscribe_log(&mut self, log_id: LogId, is_topic: bool, next: Round) -> &mut CachedLog {
+        let log = self.logs.entry(log_id).or_insert_with(|| CachedLog {
             cursor: LogCursor::default(),
             is_topic,
             subscription_ticket: None,
@@ -195,8 +195,8 @@ impl Mirror {
     }
 }
 
-/// For the task that syncs. At most one sync of a mirror runs at a time.
-impl Mirror {
+/// For the task that syncs. At most one sync of a shard cache runs at a time.
+impl ShardCache {
     fn needs_quorum_round(&self) -> bool {
         let lacks_lease = !self.has_lease && self.demanded_ticket > self.lease_ticket;
         let ticket = if lacks_lease { self.demanded_ticket } else { self.demanded_quorum_ticket };
@@ -296,13 +296,13 @@ impl Mirror {
         self.notify_watchers(log_id);
     }
 
-    /// `surplus` is what all mirrors hold beyond their budget.
+    /// `surplus` is what all shard caches hold beyond their budget.
     pub fn finish_sync(
         &mut self,
         round: Round,
         delta: Option<ShardDelta>,
         chunks: &ChunkStore,
-        surplus: MirrorSize,
+        surplus: ShardCacheSize,
     ) {
         if self.running_sync.take_if(|ticket| *ticket == round.ticket).is_none() {
             return;
@@ -345,19 +345,19 @@ impl Mirror {
         let cursor = self.logs.get_mut(&log_id).map(|log| std::mem::take(&mut log.cursor));
         let provisional = self.shard.list_provisional_chunks(log_id, cursor.unwrap_or_default());
         chunks.remove_provisional_chunks(self.get_history(log_id), provisional);
-        self.shard.remove_mirrored_log(log_id);
+        self.shard.remove_cached_log(log_id);
     }
 
     /// Removes unused logs. No sync may be running, since its deltas would not fit a log that is added again.
-    fn sweep_logs(&mut self, now: Instant, chunks: &ChunkStore, surplus: MirrorSize) {
+    fn sweep_logs(&mut self, now: Instant, chunks: &ChunkStore, surplus: ShardCacheSize) {
         while self.watchers.sweep_page() {}
         while self.continuous_watchers.sweep_page() {}
-        (self.sweep_time, self.size) = (Some(now), MirrorSize::default());
+        (self.sweep_time, self.size) = (Some(now), ShardCacheSize::default());
         for log_id in Vec::from_iter(self.logs.keys().copied()) {
             let has_watchers = self.has_watchers(log_id);
             let log = self.logs.get_mut(&log_id).expect("the key was just listed");
             let idle_limit = match surplus.metadata_bytes {
-                0 => if log.is_topic { TOPIC_LIMITS } else { TAIL_LIMITS }.mirrored,
+                0 => if log.is_topic { TOPIC_LIMITS } else { TAIL_LIMITS }.cached,
                 _ => SHORT_OF_MEMORY_LIMIT,
             };
             if !has_watchers && (log.use_time + idle_limit).max(log.retained_until) < now {
@@ -372,7 +372,7 @@ impl Mirror {
             if surplus.batch_bytes > 0 {
                 chunks.apply_changes(self.get_history(log_id), self.shard.release_batches(log_id));
             }
-            let (batch_bytes, list_bytes) = self.shard.measure_mirrored_log(log_id);
+            let (batch_bytes, list_bytes) = self.shard.measure_cached_log(log_id);
             self.size.batch_bytes += batch_bytes;
             self.size.metadata_bytes += list_bytes + LOG_MEMORY_BYTES;
         }

@@ -1,7 +1,7 @@
-//! Copies some logs of a shard into a *mirror*: a replay node's [`Shard`], on which every read runs
+//! Copies some logs of a shard into a *shard cache*: a replay node's [`Shard`], on which every read runs
 //! as it does on the leader. See `journal/decisions/replay-reads.md`.
 //!
-//! A mirror holds few batches. It lists the other records that no segment has yet as *provisional*
+//! A shard cache holds few batches. It lists the other records that no segment has yet as *provisional*
 //! chunks, until real chunks supersede them.
 
 use std::ops::Range;
@@ -47,7 +47,7 @@ impl LogSource {
     }
 }
 
-/// How much of a log a mirror has. It is valid within one term of one leader.
+/// How much of a log a shard cache has. It is valid within one term of one leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogCursor {
     sealed_end: i64,
@@ -65,7 +65,7 @@ impl LogCursor {
         self.sealed_end
     }
 
-    /// Whether a new segment can change the mirror's chunks.
+    /// Whether a new segment can change the shard cache's chunks.
     pub fn has_unsealed_records(&self) -> bool {
         self.sealed_end < self.end_offset
     }
@@ -117,10 +117,10 @@ impl LogDelta {
     }
 }
 
-/// What a change of a mirror means for the cache that holds its chunks.
+/// What a change of a shard cache means for the cache that holds its chunks.
 #[derive(Default)]
 pub struct ChunkChanges {
-    /// New provisional chunks, whose batches the mirror no longer holds.
+    /// New provisional chunks, whose batches the shard cache no longer holds.
     pub released: Vec<(Chunk, Vec<CachedBatch>)>,
     /// Each new real chunk that has records of provisional ones, with those.
     pub superseding: Vec<(Chunk, Vec<Chunk>)>,
@@ -158,7 +158,7 @@ impl LogState {
         let Some(&Chunk { end_offset: new_end, .. }) = chunks.last() else { return };
         self.release_open_chunk(changes);
         let provisional = self.chunks.remove_chunks_within(&(sealed_end..i64::MAX), usize::MAX);
-        // A manifest can also stand for chunks that the mirror has.
+        // A manifest can also stand for chunks that the shard cache has.
         self.chunks.remove_chunks_within(&(chunks[0].base_offset..i64::MAX), usize::MAX);
         for chunk in chunks {
             self.chunks.push(chunk);
@@ -274,7 +274,7 @@ impl Shard {
     }
 }
 
-/// The mirror's side. The logs of a source must be of one moment on the leader when it is read.
+/// The shard cache's side. The logs of a source must be of one moment on the leader when it is read.
 impl Shard {
     pub fn set_min_catalog_index(&mut self, min_catalog_index: u64) {
         self.counters.min_catalog_index = min_catalog_index;
@@ -288,7 +288,7 @@ impl Shard {
     pub fn apply_log_delta(&mut self, cursor: LogCursor, delta: LogDelta) -> ChunkChanges {
         let (log_id, mut changes) = (delta.log_id, ChunkChanges::default());
         let Some(content) = delta.content else {
-            self.remove_mirrored_log(log_id);
+            self.remove_cached_log(log_id);
             if delta.is_dropped {
                 self.closed_topics.insert(log_id.owner_id);
             }
@@ -315,7 +315,7 @@ impl Shard {
         changes
     }
 
-    pub fn remove_mirrored_log(&mut self, log_id: LogId) {
+    pub fn remove_cached_log(&mut self, log_id: LogId) {
         self.merge_lists.remove(log_id, &mut self.changes);
         let Some(owner) = self.owners.get_mut(&log_id.owner_id) else { return };
         owner.logs.retain(|(partition, _)| *partition != log_id.partition);
@@ -324,7 +324,7 @@ impl Shard {
         }
     }
 
-    /// Turns the batches that the mirror holds of a log into a provisional chunk.
+    /// Turns the batches that the shard cache holds of a log into a provisional chunk.
     pub fn release_batches(&mut self, log_id: LogId) -> ChunkChanges {
         let mut changes = ChunkChanges::default();
         if let Some(log) = find_log_mut(&mut self.owners, log_id) {
@@ -334,7 +334,7 @@ impl Shard {
     }
 
     /// Returns the memory of a log's batches, and that of its chunk list and merge list.
-    pub fn measure_mirrored_log(&self, log_id: LogId) -> (usize, usize) {
+    pub fn measure_cached_log(&self, log_id: LogId) -> (usize, usize) {
         let Some(state) = self.get_log(log_id).map(Log::get_state) else { return (0, 0) };
         let open_chunk = &state.open_chunk;
         let list_bytes = state.chunks.count_chunks() * size_of::<Chunk>()

@@ -1,4 +1,4 @@
-//! Answers the requests with which replay nodes keep their mirrors current.
+//! Answers the requests with which replay nodes keep their shard caches current.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_cluster::Result;
 use forklog_cluster::protocol::{
-    AwaitChange, ConfirmLeadership, HistoryId, MirrorRequest, ShardDelta, SubscriptionChanges,
-    SyncMirrors, respond,
+    AwaitChange, ConfirmLeadership, HistoryId, ShardCacheRequest, ShardDelta, SubscriptionChanges,
+    SyncShardCaches, respond,
 };
 use forklog_core::NodeId;
 use forklog_env::Pool;
@@ -16,10 +16,10 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::machine::ShardMachine;
-use crate::mirror_reads::{
+use crate::service::ShardService;
+use crate::shard_cache_reads::{
     list_uploaded_chunks, read_chunk_index, read_chunk_summaries, read_records,
 };
-use crate::service::ShardService;
 use crate::subscriptions::SyncContext;
 
 /// Bounds the time that one sync takes on the replication thread.
@@ -29,19 +29,20 @@ const MAX_SYNC_RECORD_BYTES: usize = 512 << 10;
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
 
-async fn sync_mirrors(
+async fn sync_shard_caches(
     service: &ShardService,
     node_id: NodeId,
-    SyncMirrors { sync_id, shards }: SyncMirrors,
+    SyncShardCaches { sync_id, shards }: SyncShardCaches,
 ) -> Result<Vec<Option<ShardDelta>>> {
     let mut context = SyncContext {
         node_id,
         sync_id,
-        signal: service.mirrors.get_signal(node_id),
+        signal: service.shard_caches.get_signal(node_id),
         remaining_items: MAX_SYNC_ITEM_COUNT,
         remaining_record_bytes: MAX_SYNC_RECORD_BYTES,
     };
-    let (process_id, sent_bytes) = (service.mirrors.process_id, service.mirrors.sent_bytes.clone());
+    let (process_id, sent_bytes) =
+        (service.shard_caches.process_id, service.shard_caches.sent_bytes.clone());
     let end_leases = service.end_leases.clone();
     let create_deltas = move |replicas: &mut Replicas<ShardMachine>| {
         context.signal.set_raised(false);
@@ -66,7 +67,7 @@ async fn confirm_leadership(
     service: &ShardService,
     ConfirmLeadership { shard_ids }: ConfirmLeadership,
 ) -> Result<Vec<Option<HistoryId>>> {
-    let process_id = service.mirrors.process_id;
+    let process_id = service.shard_caches.process_id;
     let confirm_shard = |shard_id| async move {
         let round = service.host.read_confirmed(Priority::Low, shard_id, |_, term| term);
         Some(HistoryId { process_id, term: timeout(QUORUM_TIMEOUT, round).await.ok()?.ok()? })
@@ -78,31 +79,31 @@ async fn confirm_leadership(
 async fn answer_request(
     service: &ShardService,
     peer: NodeId,
-    request: MirrorRequest,
+    request: ShardCacheRequest,
 ) -> (Bytes, &'static str) {
     match request {
-        MirrorRequest::SyncMirrors(request) => {
-            (respond(request, |request| sync_mirrors(service, peer, request)).await, "sync")
+        ShardCacheRequest::SyncShardCaches(request) => {
+            (respond(request, |request| sync_shard_caches(service, peer, request)).await, "sync")
         }
-        MirrorRequest::AwaitChange(request) => {
-            let signal = service.mirrors.get_signal(peer);
+        ShardCacheRequest::AwaitChange(request) => {
+            let signal = service.shard_caches.get_signal(peer);
             let change = timeout(CHANGE_TIMEOUT, signal.wait_until_raised());
             (respond(request, |AwaitChange| async { Ok(change.await.is_ok()) }).await, "wait")
         }
-        MirrorRequest::ConfirmLeadership(request) => {
+        ShardCacheRequest::ConfirmLeadership(request) => {
             (respond(request, |request| confirm_leadership(service, request)).await, "quorum")
         }
-        MirrorRequest::ReadRecords(request) => {
+        ShardCacheRequest::ReadRecords(request) => {
             (respond(request, |request| read_records(service, peer, request)).await, "records")
         }
-        MirrorRequest::ReadChunkIndex(request) => {
+        ShardCacheRequest::ReadChunkIndex(request) => {
             (respond(request, |request| read_chunk_index(service, peer, request)).await, "index")
         }
-        MirrorRequest::ListUploadedChunks(request) => {
+        ShardCacheRequest::ListUploadedChunks(request) => {
             let list = |request| list_uploaded_chunks(service, peer, request);
             (respond(request, list).await, "locations")
         }
-        MirrorRequest::ReadChunkSummaries(request) => {
+        ShardCacheRequest::ReadChunkSummaries(request) => {
             let read = |request| read_chunk_summaries(service, peer, request);
             (respond(request, read).await, "summaries")
         }
@@ -110,16 +111,18 @@ async fn answer_request(
 }
 
 impl ShardService {
-    pub async fn handle_mirror_request(
+    pub async fn handle_shard_cache_request(
         self: Arc<Self>,
         peer: NodeId,
-        request: MirrorRequest,
+        request: ShardCacheRequest,
     ) -> Bytes {
-        let (is_slow, environment) =
-            (matches!(request, MirrorRequest::ReadRecords(_)), self.cluster.environment.clone());
+        let (is_slow, environment) = (
+            matches!(request, ShardCacheRequest::ReadRecords(_)),
+            self.cluster.environment.clone(),
+        );
         let answer = async move {
             let (response, kind) = answer_request(&self, peer, request).await;
-            self.mirrors.requests.get_or_create(&[("kind", kind)]).inc();
+            self.shard_caches.requests.get_or_create(&[("kind", kind)]).inc();
             response
         };
         // The requests of a peer connection share one task.

@@ -16,10 +16,10 @@ use super::typing::define_requests;
 pub const END_LEASE_DURATION: Duration = Duration::from_millis(50);
 
 define_requests! {
-    pub enum MirrorRequest {
+    pub enum ShardCacheRequest {
         /// Changes the subscriptions, and returns what has changed in their logs. It waits for
         /// nothing. `None` is for a shard that the node does not lead, or whose subscription it lacks.
-        SyncMirrors { sync_id: u64, shards: Vec<SubscriptionChanges> } -> Vec<Option<ShardDelta>> = 0;
+        SyncShardCaches { sync_id: u64, shards: Vec<SubscriptionChanges> } -> Vec<Option<ShardDelta>> = 0;
         /// Returns `true` once a watched log has changed since the last sync, or `false` after a timeout.
         AwaitChange -> bool = 1;
         /// Takes a quorum round in each shard.
@@ -86,7 +86,7 @@ pub struct LogSubscription {
 #[derive(Serialize, Deserialize)]
 pub struct SubscriptionChanges {
     pub shard_id: ShardId,
-    /// The sync whose delta the mirror applied last. `None` starts a subscription without logs.
+    /// The sync whose delta the shard cache applied last. `None` starts a subscription without logs.
     pub previous_sync_id: Option<u64>,
     /// That of the cursors. A leader with another one ignores them.
     pub history_id: HistoryId,

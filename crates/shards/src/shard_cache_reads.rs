@@ -60,7 +60,7 @@ pub(crate) async fn read_records(
     let read = || collect_records(service, &reader, &request, byte_count, is_local_only);
     let (_permit, records) =
         read_with_permit(service.cluster.has_object_store(), reserve, read).await?;
-    service.mirrors.sent_bytes.inc_by(records.len() as u64);
+    service.shard_caches.sent_bytes.inc_by(records.len() as u64);
     Ok(records)
 }
 
@@ -71,7 +71,7 @@ async fn collect_records(
     byte_count: usize,
     is_local_only: bool,
 ) -> Result<Bytes> {
-    let (mut offsets, process_id) = (offsets.clone(), service.mirrors.process_id);
+    let (mut offsets, process_id) = (offsets.clone(), service.shard_caches.process_id);
     let mut records = Vec::with_capacity(byte_count);
     while !offsets.is_empty() && records.len() < byte_count {
         let (source, start, max_bytes) =

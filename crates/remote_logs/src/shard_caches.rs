@@ -1,4 +1,4 @@
-//! The mirrors of all shards, and the wait of a read until its mirror is fresh enough.
+//! The caches of all shards, and the wait of a read until its shard cache is fresh enough.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,21 +13,21 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-use crate::mirror::{Mirror, MirrorSize, Round};
+use crate::shard_cache::{Round, ShardCache, ShardCacheSize};
 
 /// Reads wait through an election. Once a shard has had no leader for longer they fail at once, so
 /// that it does not delay the other partitions of each fetch.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(2);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(crate) struct SharedMirror {
-    pub state: Mutex<Mirror>,
+pub(crate) struct SharedShardCache {
+    pub state: Mutex<ShardCache>,
     pub updated: Notify,
 }
 
-pub(crate) struct Mirrors {
+pub(crate) struct ShardCaches {
     environment: Environment,
-    by_shard: Mutex<BTreeMap<ShardId, Arc<SharedMirror>>>,
+    by_shard: Mutex<BTreeMap<ShardId, Arc<SharedShardCache>>>,
     last_ticket: AtomicU64,
     pub demand_added: Notify,
 }
@@ -36,27 +36,31 @@ pub(crate) fn create_unconfirmed_error(shard_id: ShardId) -> RequestError {
     RequestError::not_leader(format!("the replay node reaches no leader of shard {shard_id}"))
 }
 
-impl Mirrors {
+impl ShardCaches {
     pub fn new(environment: Environment) -> Self {
         // The sync IDs of this process must differ from those of an earlier one.
         let last_ticket = AtomicU64::new(environment.generate_random_u64() >> 24);
         Self { environment, by_shard: Mutex::default(), last_ticket, demand_added: Notify::new() }
     }
 
-    pub fn get_mirror(&self, shard_id: ShardId) -> Arc<SharedMirror> {
-        let create_mirror = || {
-            Arc::new(SharedMirror { state: Mirror::new(shard_id).into(), updated: Notify::new() })
+    pub fn get_shard_cache(&self, shard_id: ShardId) -> Arc<SharedShardCache> {
+        let create_shard_cache = || {
+            Arc::new(SharedShardCache {
+                state: ShardCache::new(shard_id).into(),
+                updated: Notify::new(),
+            })
         };
-        self.by_shard.lock().entry(shard_id).or_insert_with(create_mirror).clone()
+        self.by_shard.lock().entry(shard_id).or_insert_with(create_shard_cache).clone()
     }
 
-    pub fn list_mirrors(&self) -> Vec<Arc<SharedMirror>> {
+    pub fn list_shard_caches(&self) -> Vec<Arc<SharedShardCache>> {
         self.by_shard.lock().values().cloned().collect()
     }
 
-    pub fn measure_mirrors(&self) -> MirrorSize {
-        let mut total = MirrorSize::default();
-        for size in self.list_mirrors().iter().map(|mirror| mirror.state.lock().size) {
+    pub fn measure_shard_caches(&self) -> ShardCacheSize {
+        let mut total = ShardCacheSize::default();
+        for size in self.list_shard_caches().iter().map(|shard_cache| shard_cache.state.lock().size)
+        {
             total.batch_bytes += size.batch_bytes;
             total.metadata_bytes += size.metadata_bytes;
         }
@@ -78,35 +82,35 @@ impl Mirrors {
     }
 
     /// Runs `access` with the next round, and starts a sync if it has demanded one.
-    pub fn access_mirror<T>(
+    pub fn access_shard_cache<T>(
         &self,
         shard_id: ShardId,
-        access: impl FnOnce(&mut Mirror, Round) -> T,
+        access: impl FnOnce(&mut ShardCache, Round) -> T,
     ) -> T {
-        let shared = self.get_mirror(shard_id);
-        let mirror = &mut *shared.state.lock();
-        let had_demand = mirror.has_demand();
-        let result = access(mirror, self.peek_next_round());
-        if !had_demand && mirror.has_demand() {
+        let shared = self.get_shard_cache(shard_id);
+        let shard_cache = &mut *shared.state.lock();
+        let had_demand = shard_cache.has_demand();
+        let result = access(shard_cache, self.peek_next_round());
+        if !had_demand && shard_cache.has_demand() {
             self.demand_added.notify_one();
         }
         result
     }
 
-    /// Runs `try_read` after each update of the mirror, until it returns a value.
-    pub async fn wait_for_mirror<T>(
+    /// Runs `try_read` after each update of the shard cache, until it returns a value.
+    pub async fn wait_for_shard_cache<T>(
         &self,
         shard_id: ShardId,
-        mut try_read: impl FnMut(&mut Mirror, Round) -> Option<T>,
+        mut try_read: impl FnMut(&mut ShardCache, Round) -> Option<T>,
     ) -> Result<T> {
-        let (shared, start_time) = (self.get_mirror(shard_id), Instant::now());
+        let (shared, start_time) = (self.get_shard_cache(shard_id), Instant::now());
         loop {
             let updated = shared.updated.notified();
-            let read_or_demand = |mirror: &mut Mirror, next: Round| {
-                try_read(mirror, next)
-                    .ok_or_else(|| *mirror.demand_time.get_or_insert(next.start_time))
+            let read_or_demand = |shard_cache: &mut ShardCache, next: Round| {
+                try_read(shard_cache, next)
+                    .ok_or_else(|| *shard_cache.demand_time.get_or_insert(next.start_time))
             };
-            let deadline = match self.access_mirror(shard_id, read_or_demand) {
+            let deadline = match self.access_shard_cache(shard_id, read_or_demand) {
                 Ok(value) => return Ok(value),
                 Err(demand_time) => {
                     (demand_time + UNAVAILABLE_TIMEOUT).min(start_time + WAIT_TIMEOUT)
