@@ -101,7 +101,8 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
         fork: config.fork_threads,
         is_fork_priority_idle: !config.is_replay_node(),
     };
-    let environment = create_node_environment(thread_counts, ALLOCATOR_CONTROL)
+    let clock_offset_ms = config.clock_offset_ms.unwrap_or(0).into();
+    let environment = create_node_environment(thread_counts, ALLOCATOR_CONTROL, clock_offset_ms)
         .context("cannot start threads")?;
     // The main thread only waits for signals, so a node with stuck pools still ends on SIGTERM.
     block_on(async {

@@ -73,6 +73,10 @@ impl Host {
         self.state.lock().scheduling_profile = profile;
     }
 
+    pub fn get_clock_offset_ms(&self) -> i64 {
+        self.state.lock().clock_offset_ms
+    }
+
     /// Sets the difference between this host's wall clock and the true time.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
         self.state.lock().clock_offset_ms = offset_ms;

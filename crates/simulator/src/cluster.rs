@@ -75,6 +75,8 @@ impl Cluster {
                 storage_entries.iter().filter(|_| is_replay_node || settings.spare_node_count > 0);
             let host = simulation.add_host(&format!("node-{node_id}"));
             host.set_scheduling_profile(settings.scheduling_profile);
+            let offsets_ms = &settings.clock_offsets_ms;
+            host.set_clock_offset_ms(offsets_ms[(node_id as usize - 1) % offsets_ms.len()]);
             host.get_disk().set_latency(settings.disk_latency);
             let is_initial = node_id <= settings.node_count;
             let config = NodeConfig {

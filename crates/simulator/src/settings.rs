@@ -5,10 +5,14 @@ use std::time::Duration;
 
 use forklog_api::NodeConfig;
 use forklog_simenv::{Latency, NetworkProfile, SchedulingProfile};
+use forklog_verify::generate_clock_offsets_ms;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::nemesis::Fault;
+
+/// Of generated settings, with the spare nodes and the replay nodes.
+const MAX_NODE_COUNT: usize = 13;
 
 pub(crate) fn choose_value<T: Copy>(random: &mut impl Rng, values: &[T]) -> T {
     *values.choose(random).expect("`values` is not empty")
@@ -30,6 +34,8 @@ pub struct ClusterSettings {
     pub network_profile: NetworkProfile,
     pub disk_latency: Latency,
     pub scheduling_profile: SchedulingProfile,
+    /// The errors of the wall clocks, which the nodes take in turn.
+    pub clock_offsets_ms: Vec<i64>,
 }
 
 impl Default for ClusterSettings {
@@ -52,6 +58,7 @@ impl Default for ClusterSettings {
             network_profile: NetworkProfile::default(),
             disk_latency: Latency { delay_probability: 0.3, max_delay_ms: 2, ..Latency::default() },
             scheduling_profile: SchedulingProfile::default(),
+            clock_offsets_ms: vec![0],
         }
     }
 }
@@ -95,6 +102,7 @@ impl ClusterSettings {
                 requeue_probability: choose_value(random, &[0.0, 0.1, 0.5]),
                 latency: generate_latency(random, &[0.0, 0.01, 0.05], &[1, 3]),
             },
+            clock_offsets_ms: generate_clock_offsets_ms(random, MAX_NODE_COUNT),
         }
     }
 }

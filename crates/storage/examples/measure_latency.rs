@@ -84,6 +84,7 @@ fn main() -> io::Result<()> {
     let environment = create_node_environment(
         ThreadCounts { production: 1, background: 2, fork: 4, is_fork_priority_idle: true },
         forklog_env::system::AllocatorControl::NONE,
+        0,
     )?;
     let task_environment = environment.clone();
     let task = async move { run_measurements(task_environment, &path).await };

@@ -2,11 +2,13 @@
 //! [`History`], and [`check_history`] compares that history with a reference model.
 
 mod checker;
+mod clock_offsets;
 mod command;
 pub mod history;
 mod workload;
 
 pub use checker::{Promise, Report, Violation, check_history};
+pub use clock_offsets::generate_clock_offsets_ms;
 pub use command::{VerifyArguments, run_verify};
 pub use history::History;
 pub use workload::{

@@ -98,6 +98,8 @@ pub struct NodeConfig {
     pub max_protocol_version: Option<u32>,
     pub max_fork_lease_ms: i64,
     pub scrub_interval_ms: u64,
+    /// For tests on one machine: it is added to this node's wall clock.
+    pub clock_offset_ms: Option<i32>,
     /// For consumers with `group.protocol=consumer`, which cannot choose these themselves.
     pub group_consumer_heartbeat_interval_ms: u64,
     pub group_consumer_session_timeout_ms: u64,
@@ -160,6 +162,7 @@ impl Default for NodeConfig {
             max_protocol_version: None,
             max_fork_lease_ms: 24 * HOUR_MS as i64,
             scrub_interval_ms: 7 * 24 * HOUR_MS,
+            clock_offset_ms: None,
             group_consumer_heartbeat_interval_ms: 3_000,
             group_consumer_session_timeout_ms: 45_000,
             producer_idempotence_required: true,

@@ -31,8 +31,10 @@ impl AllocatorControl {
 pub fn create_node_environment(
     thread_counts: ThreadCounts,
     allocator: AllocatorControl,
+    clock_offset_ms: i64,
 ) -> io::Result<Environment> {
-    Ok(create_environment(runtime::SystemRuntime::start_pools(thread_counts, allocator)?))
+    let runtime = runtime::SystemRuntime::start_pools(thread_counts, allocator, clock_offset_ms)?;
+    Ok(create_environment(runtime))
 }
 
 /// Creates an environment whose pools are all the calling task's Tokio runtime, for clients.

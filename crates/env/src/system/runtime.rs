@@ -31,12 +31,14 @@ pub(super) struct SystemRuntime {
     background: Handle,
     fork: Handle,
     allocator: AllocatorControl,
+    clock_offset_ms: i64,
 }
 
 impl SystemRuntime {
     pub(super) fn start_pools(
         thread_counts: ThreadCounts,
         allocator: AllocatorControl,
+        clock_offset_ms: i64,
     ) -> io::Result<Self> {
         let idle_threads =
             thread_counts.is_fork_priority_idle.then(IdleThreads::start_monitor).transpose()?;
@@ -52,6 +54,7 @@ impl SystemRuntime {
             background: start_pool("background", thread_counts.background, || ())?,
             fork: start_pool("fork", thread_counts.fork, prepare_fork_thread)?,
             allocator,
+            clock_offset_ms,
         })
     }
 
@@ -63,6 +66,7 @@ impl SystemRuntime {
             background: handle.clone(),
             fork: handle,
             allocator: AllocatorControl::NONE,
+            clock_offset_ms: 0,
         }
     }
 }
@@ -110,6 +114,7 @@ impl Runtime for SystemRuntime {
 
     fn get_wall_time_us(&self) -> i64 {
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64
+            + self.clock_offset_ms * 1000
     }
 
     fn get_time_since_boot(&self) -> Duration {

@@ -153,9 +153,10 @@ impl<'a> Nemesis<'a> {
         let limit_ms = self.choose_value(&[2000, 60_000, 30 * DAY_MS, 3650 * DAY_MS]);
         let offset_ms = self.random.borrow_mut().random_range(-limit_ms..=limit_ms);
         tracing::warn!(offset_ms, "clock jumps");
+        let original_offset_ms = node.host.get_clock_offset_ms();
         node.host.set_clock_offset_ms(offset_ms);
         self.wait_for_fault_duration().await;
-        node.host.set_clock_offset_ms(0);
+        node.host.set_clock_offset_ms(original_offset_ms);
     }
 
     fn choose_value<T: Copy>(&self, values: &[T]) -> T {

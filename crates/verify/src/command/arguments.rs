@@ -33,7 +33,7 @@ pub struct VerifyArguments {
     #[arg(
         long,
         value_name = "HOST:PORT",
-        conflicts_with_all = ["nodes", "replay_nodes", "faults", "data_dir", "base_port", "settings", "server_binary"]
+        conflicts_with_all = ["nodes", "replay_nodes", "faults", "data_dir", "base_port", "settings", "server_binary", "same_clock"]
     )]
     pub bootstrap_server: Option<String>,
     /// Keeps the history in this file [default: kept after a failure or with --bootstrap-server].
@@ -58,6 +58,9 @@ pub struct VerifyArguments {
     /// The `forklog` binary of the local nodes [default: this one].
     #[arg(long, value_name = "FILE")]
     pub server_binary: Option<PathBuf>,
+    /// Gives the local nodes no clock offsets, as a --server-binary up to 0.3.0 requires.
+    #[arg(long)]
+    pub same_clock: bool,
     /// A setting for every local node.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,

@@ -29,7 +29,7 @@ use self::arguments::VerifyCommand;
 use self::faults::{FaultInjector, FaultKind, SCRUB_INTERVAL};
 use self::proxy::PeerProxy;
 use self::summary::{Summary, report_summaries};
-use crate::{Generator, Workload, WorkloadOptions};
+use crate::{Generator, Workload, WorkloadOptions, generate_clock_offsets_ms};
 
 const HISTORY_WRITE_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the wait for clients when the cluster is already known not to recover.
@@ -132,6 +132,7 @@ fn start_cluster(
     arguments: &VerifyArguments,
     directory: &Path,
     runtime: &Runtime,
+    seed: u64,
 ) -> anyhow::Result<(LocalCluster, Arc<PeerProxy>)> {
     let select_ports = |skipped_count| {
         let fixed = arguments.base_port.map(|port| PortSelection::Fixed(port + skipped_count));
@@ -147,7 +148,14 @@ fn start_cluster(
     options.settings.push(format!("scrub_interval_ms={}", SCRUB_INTERVAL.as_millis()));
     options.settings.extend(arguments.settings.iter().cloned());
     let redirector = proxy.clone();
-    options.customize_node = Some(Arc::new(move |config| redirector.redirect_peers(config)));
+    let clock_offsets_ms = (!arguments.same_clock)
+        .then(|| generate_clock_offsets_ms(&mut SmallRng::seed_from_u64(seed), node_count.into()));
+    options.customize_node = Some(Arc::new(move |config| {
+        redirector.redirect_peers(config);
+        if let Some(offsets_ms) = &clock_offsets_ms {
+            config.clock_offset_ms = Some(offsets_ms[config.node_id as usize - 1] as i32);
+        }
+    }));
     Ok((LocalCluster::start(&options)?, proxy))
 }
 
@@ -182,7 +190,7 @@ fn verify_local_cluster(arguments: &VerifyArguments, seed: u64) -> anyhow::Resul
 
     let runtime = Runtime::new()?;
     let _guard = runtime.enter();
-    let (mut cluster, proxy) = start_cluster(arguments, &directory, &runtime)?;
+    let (mut cluster, proxy) = start_cluster(arguments, &directory, &runtime, seed)?;
     let servers = cluster.get_bootstrap_servers().to_owned();
     let options = create_workload_options(arguments, seed);
     let finish_timeout = options.finish_timeout;
