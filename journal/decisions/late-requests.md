@@ -1,5 +1,7 @@
 # Late requests
 
+The wall-clock comparison and the record of refusals below were later [replaced](request-order.md).
+
 **Problem.** A request can wait in a link, in a paused node or between nodes, and run after its sender gave up. Release 0.1
 remembered only the IDs of successful catalog commands. Directed tests on `04265a5` showed a promotion that ran again and took
 an unreviewed record into production, a drop that followed its retry's "not found", and a stock DeleteTopics that deleted a recreated topic.

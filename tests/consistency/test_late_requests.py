@@ -2,29 +2,37 @@
 
 import contextlib
 import http.client
-import json
+import itertools
 import os
 import re
 import select
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import confluent_kafka
 import kafka
 import pytest
+from confluent_kafka.admin import (
+    AdminClient,
+    AlterConfigOpType,
+    ConfigEntry,
+    ConfigResource,
+    NewTopic,
+)
 from kafka.protocol.admin import DeleteTopicsRequest
 from kafka.protocol.metadata import ApiVersionsRequest, MetadataRequest
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, Node, run_cluster
-from support.http import HttpClient, get_records_path
+from support.http import HttpClient
 from support.proxy import HOST, run_proxy
 from support.raw import (
     Connection,
-    ErrorCode,
     RawClient,
     build_batch,
     build_metadata,
@@ -103,7 +111,7 @@ def test_deletion_that_timed_out_spares_the_recreated_topic(
         confluent.delete_topic(topic)
         confluent.create_topic(topic)
         api.append_values(topic, ["acknowledged"])
-        resource = confluent_kafka.admin.ConfigResource("broker", str(controller_id))
+        resource = ConfigResource("broker", str(controller_id))
         description = admin.describe_configs([resource])[resource]
         is_link_restored.set()
         # The refusal fails no other request of its connection.
@@ -118,7 +126,9 @@ def test_idle_administrators_can_delete_a_recreated_topic(
     with kafka.KafkaAdminClient(bootstrap_servers=cluster.bootstrap_servers) as admin:
         admin.delete_topics([topic])
         confluent.create_topic(topic)
-        # kafka-python repeats the request after NOT_CONTROLLER, and librdkafka does not.
+        # kafka-python discards a response that it reads together with the end of the stream.
+        with pytest.raises(kafka.errors.KafkaConnectionError):
+            admin.delete_topics([topic])
         admin.delete_topics([topic])
         admin.create_topics({topic: {"num_partitions": 1}})
     with pytest.raises(confluent_kafka.KafkaException, match="NOT_CONTROLLER"):
@@ -188,29 +198,31 @@ def open_idle_http_connection(node: Node) -> http.client.HTTPConnection:
     return connection
 
 
-@pytest.mark.parametrize("has_topic_traffic", [False, True])
+@pytest.mark.parametrize("topic_acks", [None, 0, -1])
 def test_late_append_without_acks_does_not_reach_a_newer_fork(
-    api: HttpClient, raw: RawClient, topic: str, fork: str, has_topic_traffic: bool
+    api: HttpClient, raw: RawClient, topic: str, fork: str, topic_acks: int | None
 ) -> None:
     api.create_fork(fork, topic)
     connection, producer_ids = raw.connect_leader(fork), [raw.allocate_producer_id() for _ in "ab"]
-    if has_topic_traffic:
-        batch = build_batch([b"kept"], producer_ids[0])
-        assert connection.produce_batch(topic, batch).error_code == 0
-    else:
+    if topic_acks is None:
         api.append_values(topic, ["kept"])
+    else:
+        batch = build_batch([b"kept"], producer_ids[0])
+        connection.send_requests(build_produce(topic, batch, acks=topic_acks))
+        if topic_acks:
+            connection.receive_response()
+        wait_until(lambda: api.read_values(topic) == ["kept"], "the topic's append")
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
     api.create_fork(fork, topic)
 
     def send_late_appends() -> bool:
         """Returns whether the node has ended the connection."""
         for producer_id in producer_ids:
-            batch = build_batch([b"late"], producer_id)
+            batch = build_batch([b"late"], producer_id, timestamps=[time.time_ns() // 1_000_000])
             connection.send_requests(build_produce(fork, batch, acks=0))
             time.sleep(0.1)
         return bool(select.select([connection.socket], [], [], 1)[0])
 
-    # Beside a topic, an append whose check takes over 25 ms is dropped, and ends no connection.
     wait_until(send_late_appends, "the end of the connection")
     assert api.read_values(fork) == ["kept"]
     assert connection.receive_frame() is None
@@ -219,41 +231,12 @@ def test_late_append_without_acks_does_not_reach_a_newer_fork(
     wait_until(lambda: api.read_values(fork) == ["kept", "new"], "the new connection's append")
 
 
-@pytest.mark.parametrize("first_lead_ms", [0, 3_600_000], ids=["current", "postdated"])
-def test_late_append_without_acks_to_a_fork_keeps_the_connection_of_a_topic(
-    api: HttpClient, raw: RawClient, topic: str, fork: str, first_lead_ms: int
-) -> None:
-    """The timestamp of an earlier record says nothing about the sender's clock."""
-
-    def read_clock_ms() -> int:
-        return time.time_ns() // 1_000_000
-
-    api.create_fork(fork, topic)
-    connection, producer_id = raw.connect_leader(fork), raw.allocate_producer_id()
-    batch = build_batch([b"kept"], producer_id, timestamps=[read_clock_ms() + first_lead_ms])
-    connection.send_requests(build_produce(topic, batch, acks=0))
-    wait_until(lambda: api.read_values(topic) == ["kept"], "the topic's append")
-    send_time_ms = read_clock_ms() - 100
-    api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    api.create_fork(fork, topic)
-
-    def append_to_fork(value: bytes, timestamp: int | None = None) -> list[str]:
-        timestamps = [timestamp or read_clock_ms()]
-        batch = build_batch([value], raw.allocate_producer_id(), timestamps=timestamps)
-        connection.send_requests(build_produce(fork, batch, acks=0))
-        return api.read_values(fork)[1:]
-
-    append_to_fork(b"late")
-    time.sleep(1.3)
-    append_to_fork(b"later", send_time_ms)
-    assert set(wait_until(lambda: append_to_fork(b"new"), "an append", interval_s=0.3)) == {"new"}
-    assert connection.produce_batch(topic, build_batch([b"next"], producer_id, 1)).error_code == 0
-
-
+@pytest.mark.parametrize("client_id", ["service", "kafka-python"])
 def test_deletion_behind_an_answered_request_spares_the_recreated_topic(
-    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str, client_id: str
 ) -> None:
-    with contextlib.closing(Connection(cluster.get_node().kafka_address)) as connection:
+    with contextlib.closing(Connection(cluster.get_node().kafka_address, client_id)) as connection:
+        connection.call(ApiVersionsRequest(version=2))
         connection.call(build_metadata(topic))
         confluent.delete_topic(topic)
         confluent.create_topic(topic)
@@ -265,15 +248,75 @@ def test_deletion_behind_an_answered_request_spares_the_recreated_topic(
     assert api.read_values(topic) == ["acknowledged"]
 
 
+def test_request_after_a_response_counts_as_recent(
+    api: HttpClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    idle_connection, answered_connection = raw.connect_leader(fork), raw.connect_leader(fork)
+    batch = build_batch([b"new"], raw.allocate_producer_id())
+    idle_connection.call(build_metadata(fork))
+    api.fetch_json("DELETE", f"/v1/forks/{fork}")
+    api.create_fork(fork, topic)
+    assert is_retriable(idle_connection.produce_batch(fork, batch).error_code)
+    answered_connection.call(build_metadata(fork))
+    assert answered_connection.produce_batch(fork, batch).error_code == 0
+
+
 def test_administrator_reuses_its_own_name_without_any_refusal(
     confluent: ConfluentClient, topic: str
 ) -> None:
-    # It connects to every node, and each names itself as the controller.
+    # It connects to every node.
     confluent.admin.list_consumer_groups().result(TIMEOUT_S)
     for _ in range(10):
         confluent.delete_topic(topic)
         confluent.create_topic(topic)
         confluent.admin.list_topics(timeout=TIMEOUT_S)
+
+
+def test_new_admin_client_is_not_refused_after_a_change_through_another_node(
+    cluster: Cluster, topic: str, fork: str
+) -> None:
+    client_indexes = itertools.count()
+
+    def create_admin() -> AdminClient:
+        # The client ID selects the node that takes its changes.
+        client_id = f"admin-{next(client_indexes)}"
+        return AdminClient({"bootstrap.servers": cluster.bootstrap_servers, "client.id": client_id})
+
+    entry = ConfigEntry("retention.ms", "3600000", incremental_operation=AlterConfigOpType.SET)
+    resource = ConfigResource("topic", topic, incremental_configs=[entry])
+    changes: list[Callable[[AdminClient], dict[Any, Future[Any]]]] = [
+        lambda admin: admin.create_topics([describe_fork(fork, topic)]),
+        lambda admin: admin.delete_topics([fork]),
+        lambda admin: admin.delete_topics([topic]),
+        lambda admin: admin.create_topics([NewTopic(topic, 1)]),
+        *[lambda admin: admin.incremental_alter_configs([resource])] * 2,
+    ]
+    for change in changes * 5:
+        admin = create_admin()
+        for future in change(admin).values():
+            future.result(TIMEOUT_S)
+
+
+def describe_fork(name: str, parent: str) -> NewTopic:
+    return NewTopic(name, -1, config={"fork.parent": parent})
+
+
+def test_agents_that_share_an_admin_client_reuse_their_names_without_any_refusal(
+    confluent: ConfluentClient, topic: str, fork: str
+) -> None:
+    admin = confluent.admin
+    # It connects to every node, so any of them can answer its next Metadata request.
+    admin.list_consumer_groups().result(TIMEOUT_S)
+
+    def run_agent(name: str) -> None:
+        for _ in range(10):
+            admin.create_topics([describe_fork(name, topic)])[name].result(TIMEOUT_S)
+            admin.list_topics(name, timeout=TIMEOUT_S)
+            admin.delete_topics([name])[name].result(TIMEOUT_S)
+
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(run_agent, [f"{fork}-{index}" for index in range(16)]))
 
 
 def test_requests_behind_a_refused_one_are_answered(
@@ -293,10 +336,12 @@ def test_requests_behind_a_refused_one_are_answered(
         assert connection.receive_frame() is None
 
 
+@pytest.mark.parametrize("client_id", ["service", "kafka-python"])
 def test_deletion_that_arrives_after_a_refusal_spares_the_recreated_topic(
-    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str, client_id: str
 ) -> None:
-    with contextlib.closing(Connection(cluster.get_node().kafka_address)) as connection:
+    with contextlib.closing(Connection(cluster.get_node().kafka_address, client_id)) as connection:
+        connection.call(ApiVersionsRequest(version=2))
         connection.call(build_metadata(topic))
         confluent.delete_topic(topic)
         confluent.create_topic(topic)
@@ -306,71 +351,6 @@ def test_deletion_that_arrives_after_a_refusal_spares_the_recreated_topic(
         assert connection.receive_frame() is None
         time.sleep(0.3)
     assert api.read_values(topic) == []
-
-
-def test_deletion_behind_a_refused_one_spares_the_recreated_topic(
-    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str
-) -> None:
-    """kafka-python keeps its connection."""
-    connection = Connection(cluster.get_node().kafka_address, "kafka-python")
-    with contextlib.closing(connection):
-        connection.call(ApiVersionsRequest(version=2))
-        connection.call(build_metadata(topic))
-        confluent.delete_topic(topic)
-        confluent.create_topic(topic)
-        for _ in range(2):
-            request = DeleteTopicsRequest(version=3, topic_names=[topic], timeout_ms=5000)
-            connection.send_requests(request)
-            time.sleep(0.1)
-        for _ in range(2):
-            assert is_retriable(connection.receive_response().responses[0].error_code)
-    assert api.read_values(topic) == []
-
-
-def set_size_limit(cluster: Cluster, topic: str, byte_count: int) -> None:
-    cluster.run_command("topic", "alter", topic, "--config", f"max.message.bytes={byte_count}")
-
-
-def test_append_does_not_follow_the_final_refusal_of_its_retry(
-    cluster: Cluster, api: HttpClient, raw: RawClient, topic: str
-) -> None:
-    batch = build_batch([b"x" * 5000], raw.allocate_producer_id())
-    connection = raw.connect_leader(topic)
-    connection.call(build_metadata(topic))
-    path, body = get_records_path(topic), {"records": [{"value": "x" * 5000}]}
-    headers, node = {"Idempotency-Key": "1"}, cluster.get_node()
-    with contextlib.closing(open_idle_http_connection(node)) as http_connection:
-        set_size_limit(cluster, topic, 1000)
-        retry = raw.connect_leader(topic).produce_batch(topic, batch)
-        assert retry.error_code == ErrorCode.MESSAGE_TOO_LARGE
-        assert HttpClient(node.http_address).send_request("POST", path, body, headers).status == 413
-        set_size_limit(cluster, topic, 10_000)
-        assert is_retriable(connection.produce_batch(topic, batch).error_code)
-        http_connection.request("POST", path, json.dumps(body), headers)
-        assert http_connection.getresponse().status == 503
-    assert api.read_values(topic) == []
-    assert connection.produce_batch(topic, batch).base_offset == 0
-
-
-def test_old_promotion_takes_no_record_that_may_have_followed_it(
-    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
-) -> None:
-    confluent.create_topic(name, 1, {"fork.promote.enable": "true"})
-    forks = [f"{fork}-changed", f"{fork}-unchanged"]
-    for fork_name in forks:
-        api.create_fork(fork_name, name)
-        api.append_values(fork_name, [fork_name])
-    # The clock of append times runs ahead by up to a report's lag.
-    time.sleep(0.5)
-    connections = [open_idle_http_connection(cluster.get_node()) for _ in forks]
-    time.sleep(1.2)
-    api.append_values(forks[0], ["unreviewed"])
-    for connection, fork_name, expected_status in zip(connections, forks, [503, 200], strict=True):
-        with contextlib.closing(connection):
-            connection.request("POST", f"/v1/forks/{fork_name}/promote")
-            assert connection.getresponse().status == expected_status
-    assert api.read_values(name) == forks[1:]
-    assert api.fetch_json("POST", f"/v1/forks/{forks[0]}/promote")["promoted_record_count"] == 2
 
 
 def test_refused_entry_does_not_make_the_client_repeat_the_whole_deletion(

@@ -1,9 +1,9 @@
 //! Appends one batch for a client that is not a Kafka producer. Any node forwards it to the leader.
 
 use bytes::Bytes;
-use forklog_cluster::protocol::{DirectAppend, DirectAppendWithAttempt, PartitionAddress};
+use forklog_cluster::protocol::{DirectAppend, PartitionAddress};
 use forklog_cluster::{RequestError, Result};
-use forklog_core::shard::{AppendAttempt, AppendCondition, AppendError, AppendItem, AppendResult};
+use forklog_core::shard::{AppendCondition, AppendError, AppendItem, AppendResult};
 use forklog_kafka::records::validate_batch;
 use forklog_logs::{FORK_WORK_TIMEOUT, ShardAppend, Target};
 use smallvec::smallvec;
@@ -25,7 +25,6 @@ impl LogAccess {
         partition: impl Into<i64>,
         batch: Bytes,
         condition: AppendCondition,
-        attempt: Option<AppendAttempt>,
     ) -> Result<AppendResult> {
         let partition = target.check_partition(partition)?;
         target.check_batch_size(&batch)?;
@@ -34,20 +33,13 @@ impl LogAccess {
         let address = principal.create_address(target, target.get_source(partition).into());
         let PartitionAddress { class, shard_id, .. } = address;
         let append = DirectAppend { address, batch, condition };
-        match attempt {
-            Some(attempt) => {
-                let request = DirectAppendWithAttempt { append, attempt };
-                self.cluster.call_shard_leader(class, shard_id, request).await
-            }
-            None => self.cluster.call_shard_leader(class, shard_id, append).await,
-        }
+        self.cluster.call_shard_leader(class, shard_id, append).await
     }
 }
 
 pub async fn handle_direct_append(
     access: &LogAccess,
     append: DirectAppend,
-    attempt: Option<AppendAttempt>,
 ) -> Result<AppendResult> {
     let DirectAppend { address, batch, condition } = append;
     let deadline = Instant::now() + FORK_WORK_TIMEOUT;
@@ -59,7 +51,6 @@ pub async fn handle_direct_append(
         batches: smallvec![batch],
         byte_count,
         condition: Some(condition),
-        attempt,
         ..ShardAppend::default()
     };
     let pending = access

@@ -10,7 +10,7 @@ use forklog_cluster::{
     Cluster, Identity, RequestError, Result, TrafficClass, get_role_of_client_id,
 };
 use forklog_core::TopicId;
-use forklog_core::catalog::{Branch, CatalogTime, ForkScope, RequestOrigin};
+use forklog_core::catalog::{Branch, ForkScope, RequestOrigin};
 use forklog_core::shard::LogSource;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
@@ -22,9 +22,9 @@ use crate::accounts::Account;
 pub struct RequestAttempt {
     /// Absent if the request cannot be late, or names its target by ID.
     pub origin: Option<RequestOrigin>,
-    /// Of the connection. Present if the request can have been pipelined behind one that is already
-    /// answered, and its sender gets a new connection after a refusal.
-    pub handshake_time: Option<CatalogTime>,
+    /// The catalog index of the connection's handshake, if the request alters or deletes a log. It can
+    /// have been pipelined, so no later response shows that it means the name's current log.
+    pub handshake_index: Option<u64>,
     /// The ID that the request's target must have, which for a creation is the parent.
     pub expected_id: Option<TopicId>,
     /// Whether an existing fork answers a creation only if the same request ID has created it.

@@ -75,7 +75,7 @@ impl Connection {
         body: &Bytes,
         stream: &mut (impl AsyncRead + Unpin),
     ) {
-        if self.origin_tracker.get_min_send_instant().elapsed() >= MIN_IDLE_DURATION
+        if self.origin_tracker.get_send_bound().instant.elapsed() >= MIN_IDLE_DURATION
             && is_unordered_change(header, body)
             && let Ok(Ok(None) | Err(_)) =
                 Box::pin(timeout(CLOSE_TIMEOUT, self.frames.peek_frame_size(stream))).await

@@ -9,12 +9,12 @@ use forklog_cluster::{ClientRoutes, RequestError, Result, TrafficClass};
 use forklog_core::{ShardId, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{FORK_WORK_TIMEOUT, Target};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::broker::Broker;
 use crate::deadlines::{SHARED_CONNECTION_TIMEOUT, SHARED_METADATA_TIMEOUT, finish_fork_work};
-use crate::responses::{LATE_REFUSAL_DELAY, encode_topic_id, is_refused_as_late};
+use crate::responses::{encode_topic_id, is_refused_as_late};
 
 /// Who is on a connection, and what it has been used for.
 #[derive(Clone)]
@@ -39,9 +39,8 @@ pub(crate) struct Client {
     /// Since when each of aiokafka's ListOffsets has named a partition that this node does not lead.
     pub misrouted_lookup_time: Option<Instant>,
     pub accept_time: Instant,
-    /// Set once a request was refused as late. It is absent for a library that needs its connection
-    /// for the retry.
-    pub late_refusal_flag: Option<Arc<AtomicBool>>,
+    /// Set once a request was refused as late.
+    pub late_refusal_flag: Arc<AtomicBool>,
     /// The last silent loss of a node that needs no further error on this connection.
     pub reported_loss_time: Option<Instant>,
     /// Likewise, the last version of the set of replay nodes.
@@ -114,10 +113,7 @@ impl Client {
 
     /// Call it for each target that a request changes by name.
     pub async fn check_name_not_reused(&self, target: &Target) -> Result<()> {
-        let check = async {
-            self.access.guards.check_name_not_reused(&self.principal, target).await?;
-            self.access.guards.check_pipelined_change(&self.principal, target).await
-        };
+        let check = self.access.guards.check_name_not_reused(&self.principal, target);
         if target.is_fork() {
             Box::pin(finish_fork_work(self.get_fork_deadline(), check)).await
         } else {
@@ -126,31 +122,15 @@ impl Client {
     }
 
     /// A late request that is further back in the link looks like a retry if it arrives after the
-    /// refusal. So the refusal ends the connection, or else waits for such requests.
-    ///
-    /// `start_time` is that of the whole request, so that its entries share one delay.
-    pub async fn handle_late_refusal<T>(
-        &self,
-        start_time: Instant,
-        result: Result<T>,
-    ) -> Result<T> {
-        if is_refused_as_late(&result) {
-            match &self.late_refusal_flag {
-                Some(flag) => flag.store(true, Ordering::Relaxed),
-                None => sleep_until(start_time + LATE_REFUSAL_DELAY).await,
-            }
-        }
+    /// refusal. So the refusal ends the connection.
+    pub fn handle_late_refusal<T>(&self, result: Result<T>) -> Result<T> {
+        self.late_refusal_flag.fetch_or(is_refused_as_late(&result), Ordering::Relaxed);
         result
-    }
-
-    /// The admin clients of Java and kafka-python wait for each response before the next request.
-    pub fn may_pipeline_changes(&self) -> bool {
-        !self.is_java_or_kafka_python && self.late_refusal_flag.is_some()
     }
 
     /// Whether the connection ends after the responses that are due.
     pub fn has_late_refusal(&self) -> bool {
-        self.late_refusal_flag.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed))
+        self.late_refusal_flag.load(Ordering::Relaxed)
     }
 
     pub fn encode_topic_id(&self, topic_id: TopicId) -> Uuid {

@@ -24,7 +24,6 @@ use forklog_kafka::protocol::messages::{
 use forklog_kafka::protocol::protocol::StrBytes;
 use forklog_logs::{Target, get_mode, list_inherited_partitions};
 use forklog_operations::{FIXED_CONFIGS, alter_topic, resolve_fork_points, summarize_fork};
-use tokio::time::Instant;
 
 use crate::call_memory::LISTING_BYTES;
 use crate::client::Client;
@@ -350,7 +349,7 @@ impl Client {
         &self,
         request: AlterConfigsRequest,
     ) -> AlterConfigsResponse {
-        let (mut response, start_time) = (AlterConfigsResponse::default(), Instant::now());
+        let mut response = AlterConfigsResponse::default();
         for resource in request.resources {
             let alter = async {
                 check_topic_resource(resource.resource_type)?;
@@ -371,7 +370,7 @@ impl Client {
             };
             let mut entry = alter_configs_response::AlterConfigsResourceResponse::default()
                 .with_resource_type(resource.resource_type);
-            let result = self.handle_late_refusal(start_time, alter.await).await;
+            let result = self.handle_late_refusal(alter.await);
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             response.responses.push(entry.with_resource_name(resource.resource_name));
         }
@@ -382,8 +381,7 @@ impl Client {
         &self,
         request: IncrementalAlterConfigsRequest,
     ) -> IncrementalAlterConfigsResponse {
-        let (mut response, start_time) =
-            (IncrementalAlterConfigsResponse::default(), Instant::now());
+        let mut response = IncrementalAlterConfigsResponse::default();
         for resource in request.resources {
             let alter = async {
                 check_topic_resource(resource.resource_type)?;
@@ -410,7 +408,7 @@ impl Client {
             let mut entry =
                 incremental_alter_configs_response::AlterConfigsResourceResponse::default()
                     .with_resource_type(resource.resource_type);
-            let result = self.handle_late_refusal(start_time, alter.await).await;
+            let result = self.handle_late_refusal(alter.await);
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             response.responses.push(entry.with_resource_name(resource.resource_name));
         }

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use forklog_access::OriginTracker;
 use forklog_admission::{ConnectionMemory, MemoryPermit, Replay, ReplayTurn};
 use forklog_cluster::TrafficClass;
-use forklog_core::catalog::CatalogTime;
 use forklog_env::HashSet;
 use forklog_groups::ConnectionLogs;
 use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
@@ -23,7 +22,6 @@ use futures::stream::FuturesOrdered;
 use tokio::time::Instant;
 
 use crate::client::Client;
-use crate::lost_positions::compute_client_digest;
 use crate::session::{FetchSession, ProduceOutcome, ProduceState};
 use crate::versions::is_supported;
 
@@ -52,8 +50,8 @@ pub(crate) struct Connection {
     pub shutdown_time: Option<Instant>,
     /// See [`Self::is_draining`].
     pub drain_deadline: Option<Instant>,
-    /// No request after the handshake was sent before it.
-    pub handshake_time: Option<CatalogTime>,
+    /// No request after the handshake was sent before this catalog index.
+    handshake_index: Option<u64>,
     /// The memory that `output` holds.
     pub response_permit: Option<MemoryPermit>,
     /// What its fetches have asked for since one last reached the end of all its partitions.
@@ -87,12 +85,9 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(client: Client, min_connect_time: CatalogTime) -> Self {
+    pub fn new(client: Client, catalog_index: u64) -> Self {
         Self {
-            origin_tracker: OriginTracker::new(
-                &client.access.cluster.environment,
-                min_connect_time,
-            ),
+            origin_tracker: OriginTracker::new(&client.access.cluster.environment, catalog_index),
             request_permit: None,
             call_permit: None,
             memory: ConnectionMemory::new(client.access.admission.memory.clone()),
@@ -104,7 +99,7 @@ impl Connection {
             has_own_password_reset: Arc::default(),
             shutdown_time: None,
             drain_deadline: None,
-            handshake_time: None,
+            handshake_index: None,
             response_permit: None,
             replayed_bytes: 0,
             unread_bytes: 0,
@@ -135,12 +130,7 @@ impl Connection {
     }
 
     pub(crate) fn record_handshake(&mut self) {
-        let Client { principal, client_id, remote_address, .. } = &mut self.client;
-        self.origin_tracker.set_client(compute_client_digest(principal, client_id, remote_address));
-        let origin = self.origin_tracker.get_catalog_origin();
-        // The first request can be decoded already.
-        principal.attempt.origin = Some(origin);
-        self.handshake_time = Some(origin.min_send_time);
+        self.handshake_index = Some(self.origin_tracker.get_origin().catalog_index);
     }
 
     pub(crate) fn decode_frame(
@@ -150,10 +140,9 @@ impl Connection {
         let mut frame = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
         let header = decode_request_header(&mut frame).map_err(create_protocol_error)?;
         self.client.set_client_id(header.client_id.as_deref().unwrap_or_default());
-        self.client.principal.attempt.origin = Some(self.origin_tracker.get_catalog_origin());
-        self.client.principal.attempt.handshake_time = self
-            .handshake_time
-            .filter(|_| is_log_administration(&header) && self.client.may_pipeline_changes());
+        self.client.principal.attempt.origin = Some(self.origin_tracker.get_origin());
+        self.client.principal.attempt.handshake_index =
+            self.handshake_index.filter(|_| is_log_administration(&header));
         Ok((header, frame))
     }
 
@@ -182,7 +171,7 @@ impl Connection {
     /// next is recent.
     pub(crate) fn record_response(&mut self) {
         if self.shutdown_time.is_none() && !self.client.has_late_refusal() {
-            self.origin_tracker.record_response(&self.client.access.cluster);
+            self.origin_tracker.record_response(self.client.access.cluster.get_catalog_index());
         }
     }
 

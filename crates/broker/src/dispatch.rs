@@ -182,7 +182,10 @@ impl Connection {
                 let (client, caller) = (&self.client, self.create_group_caller(version));
                 let (response, is_settled) = match is_proxied {
                     true => {
-                        Box::pin(proxy_request(client, &caller, request, lists_all_groups)).await
+                        let send_time = self.origin_tracker.get_send_bound().time_since_boot;
+                        let proxy =
+                            proxy_request(client, &caller, send_time, request, lists_all_groups);
+                        Box::pin(proxy).await
                     }
                     false => (request.coordinate(&caller).await, true),
                 };
@@ -210,7 +213,8 @@ impl Connection {
             client_id: &client.client_id,
             remote_address: &client.remote_address,
             origin: self.origin_tracker.get_origin(),
-            min_send_instant: self.origin_tracker.get_min_send_instant(),
+            connection_id: self.origin_tracker.get_connection_id(),
+            min_send_instant: self.origin_tracker.get_send_bound().instant,
             connection_logs: &self.group_logs,
             is_forklog_client: client.is_forklog_client,
             version,

@@ -7,10 +7,9 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use forklog_access::Principal;
 use forklog_admission::ForkWork;
-use forklog_cluster::protocol::ForwardGroupRequest;
+use forklog_cluster::protocol::{ForwardGroupRequest, ForwardedClient};
 use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_core::TopicId;
-use forklog_core::catalog::CatalogTime;
 use forklog_env::Pool;
 use forklog_groups::ConnectionLogs;
 use forklog_kafka::protocol::messages::ApiKey;
@@ -26,11 +25,18 @@ use crate::group_requests::{GroupRequest, match_group_request};
 /// The response's body, and the entries of the connection's logs that changed.
 type ForwardedResponse = (Bytes, BTreeMap<u64, TopicId>);
 
-/// Returns an instant that is not later than `time`.
-fn convert_to_instant(cluster: &Cluster, time: CatalogTime) -> Result<Instant> {
+/// Returns an instant before which the request of `client` was not sent.
+fn find_min_send_instant(cluster: &Cluster, client: &ForwardedClient) -> Result<Instant> {
     let now = Instant::now();
-    let age_us = cluster.get_change_time_us().saturating_sub(time.time_us).max(0);
-    now.checked_sub(Duration::from_micros(age_us as u64))
+    let age = match client.min_send_time {
+        Some(time) => cluster.get_elapsed_time(time),
+        // Beside nodes of release 0.3, only the sender's wall time is known.
+        None => {
+            let age_us = cluster.environment.get_wall_time_us() - client.origin.legacy_time_us;
+            Some(Duration::from_micros(age_us.max(0) as u64))
+        }
+    };
+    age.and_then(|age| now.checked_sub(age))
         .ok_or_else(|| RequestError::not_leader("the request's send time is unknown; retry"))
 }
 
@@ -67,7 +73,8 @@ impl Broker {
             client_id: &client.client_id,
             remote_address: &client.remote_address,
             origin: client.origin,
-            min_send_instant: convert_to_instant(cluster, client.origin.min_send_time)?,
+            connection_id: client.origin.exchange_id.0,
+            min_send_instant: find_min_send_instant(cluster, &client)?,
             connection_logs: &connection_logs,
             version,
             is_forklog_client: false,

@@ -15,7 +15,8 @@ pub(crate) struct GroupCaller<'request> {
     pub client_id: &'request str,
     pub remote_address: &'request str,
     pub origin: RequestOrigin,
-    /// The time of `origin` on this node's clock.
+    pub connection_id: u64,
+    /// The request was not sent before this time.
     pub min_send_instant: Instant,
     pub connection_logs: &'request Arc<ConnectionLogs>,
     pub version: i16,
@@ -36,7 +37,7 @@ impl GroupCaller<'_> {
             version: self.version,
             principal,
             origin: SendOrigin {
-                connection_id: self.origin.connection_id,
+                connection_id: self.connection_id,
                 min_send_instant: self.min_send_instant,
                 is_abandoned: self.connection_logs.has_flag(ConnectionFlag::Closed),
             },

@@ -5,14 +5,16 @@
 //! request that cannot be passed on, after which the client looks for its coordinator again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use forklog_cluster::protocol::{ForwardGroupRequest, ForwardedClient};
 use forklog_cluster::{ClientRoutes, Cluster, RequestError, Result, find_group_shard};
-use forklog_core::{NodeId, ShardId};
+use forklog_core::catalog::{ExchangeId, RequestOrigin};
+use forklog_core::{Feature, NodeId, ShardId};
 use forklog_groups::GroupKey;
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::protocol::messages::{self, GroupId};
+use forklog_kafka::protocol::messages::{self, ApiKey, GroupId};
 use forklog_kafka::protocol::protocol::Decodable;
 use forklog_replication::Channel;
 use futures::future::join_all;
@@ -21,6 +23,15 @@ use tokio::time::Instant;
 use crate::client::Client;
 use crate::group_caller::GroupCaller;
 use crate::group_requests::GroupRequest;
+
+/// The requests whose send time does not matter.
+const READ_KEYS: [ApiKey; 5] = [
+    ApiKey::Heartbeat,
+    ApiKey::OffsetFetch,
+    ApiKey::DescribeGroups,
+    ApiKey::ConsumerGroupDescribe,
+    ApiKey::ListGroups,
+];
 
 /// Where one principal's groups are.
 pub(crate) struct GroupLocator {
@@ -187,6 +198,7 @@ impl ProxiedRequest for messages::ListGroupsRequest {
 async fn forward_part<R: GroupRequest>(
     client: &Client,
     caller: &GroupCaller<'_>,
+    min_send_time: Duration,
     leader: Option<NodeId>,
     request: &R,
 ) -> Result<R::Response> {
@@ -195,28 +207,41 @@ async fn forward_part<R: GroupRequest>(
         leader.ok_or_else(|| RequestError::not_leader("the group's shard has no leader"))?;
     let (mut body, version) = (BytesMut::new(), caller.version);
     request.encode(&mut body, version).map_err(RequestError::invalid_request)?;
+    let cluster = &client.access.cluster;
+    // The coordinator identifies a connection by the whole ID.
+    let mut origin =
+        RequestOrigin::new(ExchangeId(caller.connection_id), caller.origin.catalog_index);
+    let mut peer_time = None;
+    if !cluster.map.load().supports(Feature::RequestOrder) {
+        let age = cluster.environment.get_time_since_boot() - min_send_time;
+        origin.legacy_time_us = cluster.environment.get_wall_time_us() - age.as_micros() as i64;
+    } else if !READ_KEYS.map(|key| key as i16).contains(&R::KEY) {
+        peer_time =
+            Some(cluster.convert_to_peer_time(leader, Channel::GroupRpc, min_send_time).await?);
+    }
     let request = ForwardGroupRequest {
         client: ForwardedClient {
             identity: caller.principal.identity.clone(),
             client_id: caller.client_id.into(),
             remote_address: caller.remote_address.into(),
-            origin: caller.origin,
+            origin,
+            min_send_time: peer_time,
             connection_logs: caller.connection_logs.list_entries(),
         },
         api_key: R::KEY,
         version,
         body: body.freeze(),
     };
-    let (mut body, changed_logs) =
-        client.access.cluster.peers.call(leader, Channel::GroupRpc, request).await?;
+    let (mut body, changed_logs) = cluster.peers.call(leader, Channel::GroupRpc, request).await?;
     caller.connection_logs.insert_entries(changed_logs);
     Decodable::decode(&mut body, version).map_err(RequestError::timed_out)
 }
 
-/// Also returns whether storage nodes have answered all parts.
+/// Also returns whether storage nodes have answered all parts. `min_send_time` is a time since boot.
 pub(crate) async fn proxy_request<R: ProxiedRequest>(
     client: &Client,
     caller: &GroupCaller<'_>,
+    min_send_time: Duration,
     request: R,
     lists_all_groups: bool,
 ) -> (R::Response, bool) {
@@ -231,7 +256,7 @@ pub(crate) async fn proxy_request<R: ProxiedRequest>(
         let (mut response, is_forwarded) = if leader == Some(locator.own_id) {
             (part.coordinate(caller).await, true)
         } else {
-            match forward_part(client, caller, leader, &part).await {
+            match forward_part(client, caller, min_send_time, leader, &part).await {
                 Ok(response) => (response, true),
                 Err(error) => {
                     tracing::debug!(error.message, "cannot forward a group request");

@@ -98,7 +98,7 @@ impl Connection {
             response,
         )
         .map_err(io::Error::other)?;
-        self.origin_tracker.record_response(&self.client.access.cluster);
+        self.record_response();
         self.output.write_to(stream).await
     }
 
@@ -115,7 +115,7 @@ impl Connection {
                     self.record_client_software(&header, body.clone());
                     self.handle_request(header, body).await?;
                     self.request_permit = None;
-                    self.origin_tracker.record_response(&self.client.access.cluster);
+                    self.record_response();
                     self.output.write_to(stream).await?;
                 }
                 Ok(ApiKey::SaslHandshake) => {
@@ -158,12 +158,6 @@ impl Connection {
         if &*request.client_software_name == PYTHON_PACKAGE_NAME {
             let fork_id = request.client_software_version.strip_prefix("fork-");
             self.produce_state.bound_fork_id = fork_id.and_then(|text| text.parse().ok());
-        }
-        // It repeats a refused request at once, and fails if it finds the connection closed.
-        let names =
-            [&*request.client_software_name, header.client_id.as_deref().unwrap_or_default()];
-        if names.iter().any(|name| name.starts_with("kafka-python")) {
-            self.client.late_refusal_flag = None;
         }
         self.produce_state.retries.library = ClientLibrary::identify(
             &request.client_software_name,

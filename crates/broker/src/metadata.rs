@@ -5,6 +5,7 @@ use std::io;
 use bytes::{BufMut, Bytes, BytesMut};
 use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
 use forklog_cluster::{ClientRoutes, TrafficClass, wait_for_reported_map};
+use forklog_core::compute_digest;
 use forklog_core::{LogId, NodeId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::describe_cluster_response::DescribeClusterBroker;
@@ -98,13 +99,15 @@ fn describe_partitions(target: &Target, routes: &ClientRoutes) -> Vec<MetadataRe
     (0..placement.partition_count).map(describe).collect()
 }
 
-/// Every node accepts the requests that clients send to the controller, so it is `own_id` if that
-/// is among the brokers.
-fn select_controller(routes: &ClientRoutes, own_id: NodeId) -> BrokerId {
-    let brokers = routes.list_brokers();
-    let own_index = brokers.iter().position(|broker| broker.node_id == own_id);
-    let index = own_index.or((own_id as usize).checked_rem(brokers.len()));
-    BrokerId(index.map_or(own_id, |index| brokers[index].node_id) as i32)
+/// Every node accepts the requests that clients send to the controller. All nodes name the same one to a
+/// client, so that its changes take one connection, where none makes the next look late.
+fn select_controller(routes: &ClientRoutes, client: &Client) -> BrokerId {
+    let host = client.remote_address.rsplit_once(':').map(|(host, _)| host);
+    let compute_rank =
+        |node_id: &NodeId| u64::from_le_bytes(compute_digest(&(&*client.client_id, host, node_id)));
+    let node_ids = routes.list_brokers().into_iter().map(|broker| broker.node_id);
+    let own_id = client.access.cluster.config.node_id;
+    BrokerId(node_ids.max_by_key(compute_rank).unwrap_or(own_id) as i32)
 }
 
 /// Encodes `response` with the partitions that `describe` returns for the index of each topic. They
@@ -209,8 +212,7 @@ impl Client {
         let mut response = MetadataResponse::default()
             .with_brokers(describe_brokers!(routes, MetadataResponseBroker, with_node_id))
             .with_cluster_id(Some(self.access.cluster.config.cluster_id.clone().into()))
-            // Every node accepts the requests that clients send to the controller.
-            .with_controller_id(select_controller(&routes, self.access.cluster.config.node_id))
+            .with_controller_id(select_controller(&routes, self))
             .with_topics(topics);
         if request.include_cluster_authorized_operations {
             response.cluster_authorized_operations = get_cluster_operations(&self.principal);
@@ -325,7 +327,7 @@ impl Client {
         }
         response
             .with_cluster_id(self.access.cluster.config.cluster_id.clone().into())
-            .with_controller_id(select_controller(&routes, self.access.cluster.config.node_id))
+            .with_controller_id(select_controller(&routes, self))
             .with_brokers(describe_brokers!(routes, DescribeClusterBroker, with_broker_id))
     }
 }

@@ -29,7 +29,6 @@ use forklog_kafka::records::RecordPosition;
 use forklog_logs::{PartitionReader, Target};
 use futures::StreamExt;
 use futures::future::try_join_all;
-use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::client::Client;
@@ -313,7 +312,6 @@ impl Client {
         &mut self,
         request: DeleteRecordsRequest,
     ) -> DeleteRecordsResponse {
-        let start_time = Instant::now();
         let topics = request
             .topics
             .iter()
@@ -333,7 +331,7 @@ impl Client {
                 && let Entry::Vacant(entry) = name_checks.entry(target.get_id())
             {
                 let result = self.check_name_not_reused(target).await;
-                entry.insert(self.handle_late_refusal(start_time, result).await);
+                entry.insert(self.handle_late_refusal(result));
             }
             is_relative |= partition.offset == LATEST;
             results.push(log.and_then(|log| {
@@ -368,7 +366,7 @@ impl Client {
         if commit.is_ok() && !starts.is_empty() {
             commit = self.access.appender.delete_records(guard, starts).await;
         }
-        let commit = self.handle_late_refusal(start_time, commit).await;
+        let commit = self.handle_late_refusal(commit);
         let commit = commit.map_err(|error| RequestError::timed_out(error.message));
         let mut results = results
             .into_iter()

@@ -7,7 +7,6 @@ use forklog_kafka::protocol::messages::create_partitions_request::CreatePartitio
 use forklog_kafka::protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use forklog_kafka::protocol::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
 use forklog_operations::add_partitions;
-use tokio::time::Instant;
 
 use crate::client::Client;
 use crate::responses::{prevent_whole_retry, split_admin_error};
@@ -31,10 +30,10 @@ impl Client {
         &self,
         request: CreatePartitionsRequest,
     ) -> CreatePartitionsResponse {
-        let (mut response, start_time) = (CreatePartitionsResponse::default(), Instant::now());
+        let mut response = CreatePartitionsResponse::default();
         for topic in request.topics {
             let result = self.grow_topic(&topic, request.validate_only).await;
-            let result = self.handle_late_refusal(start_time, result).await;
+            let result = self.handle_late_refusal(result);
             let mut entry = CreatePartitionsTopicResult::default().with_name(topic.name);
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             response.results.push(entry);

@@ -9,7 +9,6 @@ use forklog_access::ConnectionSlot;
 use forklog_admission::{ForkWork, MemoryUse};
 use forklog_api::ADMIN_API_KEY;
 use forklog_cluster::TrafficClass;
-use forklog_core::catalog::CatalogTime;
 use forklog_env::{Pool, Stream};
 use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
 use forklog_kafka::wire::OutputBuffer;
@@ -39,7 +38,7 @@ impl Broker {
         self: &Arc<Self>,
         stream: Box<dyn Stream>,
         remote_address: String,
-        min_connect_time: CatalogTime,
+        catalog_index: u64,
     ) {
         let access = &self.operations.access;
         let Some(slot) = ConnectionSlot::reserve(&access.security) else { return };
@@ -58,12 +57,12 @@ impl Broker {
             is_fetch_only: true,
             misrouted_lookup_time: None,
             accept_time: Instant::now(),
-            late_refusal_flag: Some(Arc::default()),
+            late_refusal_flag: Arc::default(),
             reported_loss_time: access.cluster.gossip.get_view().silent_loss_time,
             reported_replay_version: access.cluster.map.load().replay.version,
         };
         // The first request decides the pool, so that agents' connections never reach production.
-        let connection = Connection::new(client, min_connect_time);
+        let connection = Connection::new(client, catalog_index);
         access.cluster.environment.spawn(Pool::Background, connection.start(stream, slot));
     }
 }

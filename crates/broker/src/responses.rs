@@ -1,16 +1,11 @@
 //! The parts that several responses share.
 
-use std::time::Duration;
-
 use forklog_cluster::{BrokerEntry, ClientRoutes, Cluster, Result};
 use forklog_core::TopicId;
 use forklog_core::catalog::CatalogError;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::protocol::StrBytes;
 use uuid::Uuid;
-
-/// Several retransmission timeouts of TCP.
-pub(crate) const LATE_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 
 /// Each broker's ID, host, port and rack.
 pub(crate) fn list_brokers(routes: &ClientRoutes) -> Vec<(i32, StrBytes, i32, Option<StrBytes>)> {

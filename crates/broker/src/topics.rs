@@ -18,7 +18,6 @@ use forklog_kafka::protocol::messages::{
 };
 use forklog_operations::{Operations, create_fork, create_topic, drop_topic_or_fork};
 use futures::StreamExt;
-use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::client::Client;
@@ -103,7 +102,6 @@ async fn create(
 
 impl Client {
     pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
-        let start_time = Instant::now();
         let mut name_counts = BTreeMap::<_, usize>::new();
         for topic in &request.topics {
             *name_counts.entry(topic.name.clone()).or_default() += 1;
@@ -138,10 +136,6 @@ impl Client {
                     || Box::pin(create(&operations, principal.clone(), topic.clone(), is_dry_run));
                 let result =
                     access.confirmer.run_on_confirmed_map(&principal, dependence, attempt).await;
-                let new_name = principal.create_log_subject(&topic.name).filter(|_| !is_dry_run);
-                let refusal =
-                    access.guards.commit_refused_creation(&principal, class, new_name, result);
-                let result = Box::pin(refusal).await;
                 Box::pin(access.guards.commit_refusal(&principal, class, None, result)).await
             };
             let result = client
@@ -150,7 +144,7 @@ impl Client {
                 .environment
                 .spawn_with_handle(class.get_worker_pool(), creation)
                 .await;
-            let result = client.handle_late_refusal(start_time, result).await;
+            let result = client.handle_late_refusal(result);
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             if let Ok((topic_id, partition_count)) = result {
                 entry.topic_id =
@@ -170,7 +164,6 @@ impl Client {
     }
 
     pub(crate) async fn delete_topics(&self, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
-        let start_time = Instant::now();
         let named = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
         let topics: Vec<_> = request
             .topics
@@ -203,7 +196,7 @@ impl Client {
                 .spawn_with_handle(if is_topic { Pool::Background } else { Pool::Fork }, deletion)
                 .await;
             let mut entry = DeletableTopicResult::default().with_name(name).with_topic_id(uuid);
-            let result = client.handle_late_refusal(start_time, result).await;
+            let result = client.handle_late_refusal(result);
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             if let Ok(target) = result {
                 (entry.name, entry.topic_id) = (

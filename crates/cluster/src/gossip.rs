@@ -26,7 +26,7 @@ pub struct Gossip {
     /// Wakes all waiters after each new view.
     pub view_changed: Notify,
     pub map_changed: Notify,
-    /// The highest catalog index that the controller has returned for a client's request.
+    /// The highest catalog index that this node has had from the controller itself.
     pub request_catalog_index: AtomicU64,
 }
 

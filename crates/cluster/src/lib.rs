@@ -3,7 +3,7 @@
 
 mod calls;
 mod catalog_changes;
-mod catalog_time;
+mod catalog_index;
 mod clock;
 mod cluster;
 mod error;
@@ -20,6 +20,7 @@ mod pauses;
 mod peer_verification;
 mod peers;
 mod probes;
+mod process_time;
 pub mod protocol;
 mod reports;
 mod routes;
@@ -52,6 +53,7 @@ pub use self::node_files::{
 };
 pub use self::peer_verification::{PeerVerification, describe_duplicate};
 pub use self::peers::get_pool;
+pub use self::process_time::ProcessTime;
 pub use self::reports::create_node_report;
 pub use self::routes::{BrokerEntry, ClientRoutes};
 pub use self::status::{describe_cluster, query_replica_health};

@@ -15,7 +15,7 @@ use crate::protocol::{AwaitMap, GetMap};
 use crate::traffic_class::TrafficClass;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Adopts `map` if it is newer than this node's, and its cluster has formed.
 pub fn publish_map(cluster: &Cluster, map: Arc<ClusterMap>) {

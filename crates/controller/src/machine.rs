@@ -57,6 +57,7 @@ impl StateMachine for CatalogMachine {
             map_version: self.catalog.get_map().version,
             catalog_index: self.catalog.get_index(),
             has_proposed_starts,
+            has_superseded_requests: self.catalog.has_superseded_requests(),
         }
     }
 

@@ -32,7 +32,9 @@ pub(crate) async fn maintain_catalog(replica: Arc<CatalogReplica>) {
             open_shards.clear();
             continue;
         }
-        let map = replica.read_local(|catalog| catalog.get_map().clone()).await;
+        let (map, index) =
+            replica.read_local(|catalog| (catalog.get_map().clone(), catalog.get_index())).await;
+        replica.cluster.record_catalog_index(index);
         publish_map(&replica.cluster, map.clone());
         if map.topology.shards.is_empty() {
             let _ = bootstrap_cluster(&replica).await;

@@ -42,4 +42,7 @@ define_features! {
 
     /// Values can have tagged fields.
     TaggedFields since 6,
+    /// A connection's earlier request never makes its later one late, and nodes exchange catalog
+    /// indexes and monotonic times.
+    RequestOrder since 6,
 }

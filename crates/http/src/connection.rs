@@ -14,8 +14,7 @@ use forklog_api::AdminError;
 use forklog_env::{Environment, Pool, Stream};
 use forklog_security::NodeTls;
 use forklog_server::{
-    BacklogMonitor, CatalogTime, Listener, NodeHandle, OriginTracker, Principal, PrincipalSlot,
-    TrafficClass,
+    BacklogMonitor, Listener, NodeHandle, OriginTracker, Principal, PrincipalSlot, TrafficClass,
 };
 use futures::future::{BoxFuture, poll_fn};
 use futures::{FutureExt, TryFutureExt};
@@ -98,22 +97,22 @@ pub(crate) async fn accept_connections(
 ) -> Infallible {
     let mut slots =
         ConnectionSlots::new(Listener::Http.get_connection_limit(max_connections) as usize);
-    let get_time = move || node.get().map(NodeHandle::get_catalog_time).unwrap_or_default();
-    let mut backlog = BacklogMonitor::new(Instant::now(), get_time.clone());
+    let get_index = move || node.get().map(NodeHandle::get_catalog_index).unwrap_or_default();
+    let mut backlog = BacklogMonitor::new(Instant::now(), get_index.clone());
     loop {
-        let (result, min_send_time) = backlog.observe_accept(listener.accept()).await;
+        let (result, catalog_index) = backlog.observe_accept(listener.accept()).await;
         match result {
             Ok((stream, _)) => {
                 let _ = stream.set_nodelay(true);
-                let origin = OriginTracker::new(&environment, min_send_time);
+                let origin = OriginTracker::new(&environment, catalog_index);
                 // Further connections wait in the listener's backlog.
                 let slot = Arc::new(slots.acquire_slot().await);
-                let (tls, router, get_time, task_environment) =
-                    (tls.clone(), router.clone(), get_time.clone(), environment.clone());
+                let (tls, router, get_index, task_environment) =
+                    (tls.clone(), router.clone(), get_index.clone(), environment.clone());
                 environment.spawn(Pool::Background, async move {
                     let handshake = accept_tls(tls, Box::new(stream));
                     if let Some(Some(stream)) = slot.run_until_evicted(handshake).await {
-                        serve_connection(task_environment, stream, slot, router, origin, get_time);
+                        serve_connection(task_environment, stream, slot, router, origin, get_index);
                     }
                 });
             }
@@ -138,7 +137,7 @@ fn serve_connection(
     slot: Arc<ConnectionSlot>,
     router: Router,
     origin: OriginTracker,
-    get_time: impl Fn() -> CatalogTime + Clone + Send + 'static,
+    get_index: impl Fn() -> u64 + Clone + Send + 'static,
 ) {
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_TIMEOUT));
@@ -153,12 +152,10 @@ fn serve_connection(
     let extension = connection_use.clone();
     let service = service_fn(move |mut request: Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(extension.clone());
-        request
-            .extensions_mut()
-            .insert(origin.lock().expect("no holder panics").get_catalog_origin());
-        let (origin, get_time) = (origin.clone(), get_time.clone());
+        request.extensions_mut().insert(origin.lock().expect("no holder panics").get_origin());
+        let (origin, get_index) = (origin.clone(), get_index.clone());
         router.clone().call(request).map_ok(move |mut response| {
-            origin.lock().expect("no holder panics").record_response_time(get_time());
+            origin.lock().expect("no holder panics").record_response(get_index());
             // On this connection, a request that is still in the link would look like the retry.
             if response.status() == StatusCode::SERVICE_UNAVAILABLE {
                 response

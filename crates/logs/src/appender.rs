@@ -8,9 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::catalog::RequestGuard;
-use forklog_core::shard::{
-    AppendAttempt, AppendCondition, AppendItem, AppendResult, BatchEvidence, ShardOutput,
-};
+use forklog_core::shard::{AppendCondition, AppendItem, AppendResult, BatchEvidence, ShardOutput};
 use forklog_core::{LogId, ShardId};
 use forklog_replication::ReplicaError;
 use smallvec::SmallVec;
@@ -36,8 +34,6 @@ pub struct ShardAppend {
     pub condition: Option<AppendCondition>,
     /// The client connection that sent the batches.
     pub connection_id: u64,
-    /// Absent below protocol version 5.
-    pub attempt: Option<AppendAttempt>,
     /// If present, only the leader of this term proposes the entry.
     pub term: Option<u64>,
 }

@@ -58,7 +58,10 @@ async fn resolve_managed_target(
     let resolve = || access.names.resolve(principal, key.clone(), Permission::Manage);
     let result = access.confirmer.run_on_confirmed_map(principal, dependence, resolve).await;
     let target = access.guards.commit_refusal(principal, TrafficClass::Fork, name, result).await?;
-    access.guards.check_pipelined_change(principal, &target).await?;
+    // The command itself is checked against the connection's last response.
+    if principal.attempt.handshake_index.is_some() {
+        access.guards.check_name_not_reused(principal, &target).await?;
+    }
     Ok(target)
 }
 

@@ -66,7 +66,7 @@ impl AppendReceiver {
         let AppendSender { connection_id, class, principal_key } = message.sender;
         let guard = self.lock_sender(&message).await?;
         for entry in message.appends {
-            let ForwardedAppend { shard_id, term, byte_count, condition, attempt, .. } = entry;
+            let ForwardedAppend { shard_id, term, byte_count, condition, .. } = entry;
             let append = ShardAppend {
                 items: entry.items.into(),
                 batches: entry.batches.into(),
@@ -74,7 +74,6 @@ impl AppendReceiver {
                 byte_count,
                 condition,
                 connection_id,
-                attempt,
                 term: Some(term),
             };
             let deadline = arrival_time + entry.admission_timeout;

@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use forklog_admission::{ByteBudget, BytePermit};
-use forklog_cluster::protocol::{
-    AppendSender, ForwardAppends, ForwardAppendsWithAttempts, ForwardedAppend, ForwardedResult,
-};
+use forklog_cluster::protocol::{AppendSender, ForwardAppends, ForwardedAppend, ForwardedResult};
 use forklog_cluster::{Cluster, Result, TrafficClass};
 use forklog_core::{NodeId, ShardId};
 use forklog_env::Pool;
@@ -52,12 +50,8 @@ impl Message {
             && let entry = &mut self.entries[index]
             && entry.term == append.term
             && entry.condition.or(append.condition).is_none()
-            && entry.attempt.is_some() == append.attempt.is_some()
             && entry.byte_count + append.byte_count <= MAX_FORK_ENTRY_SIZE
         {
-            if let Some((first, last)) = entry.attempt.as_mut().zip(append.attempt) {
-                first.receive_time_us = first.receive_time_us.max(last.receive_time_us);
-            }
             entry.items.extend(append.items);
             entry.batches.extend(append.batches);
             entry.evidence.extend(append.evidence);
@@ -104,16 +98,9 @@ async fn send_messages(
             metrics.entries.inc_by(appends.len() as u64);
             metrics.messages.inc();
             sequence += 1;
-            let attempts = Vec::from_iter(appends.iter().map(|append| append.attempt));
             let message = ForwardAppends { stream_id, sequence, sender, appends };
             calls.push(async move {
-                let response = if attempts.iter().any(Option::is_some) {
-                    let request = ForwardAppendsWithAttempts { message, attempts };
-                    cluster.peers.call(leader, Channel::AppendRpc, request).await
-                } else {
-                    cluster.peers.call(leader, Channel::AppendRpc, message).await
-                };
-                match response {
+                match cluster.peers.call(leader, Channel::AppendRpc, message).await {
                     Ok(results) => {
                         let entries = waiters.into_iter().zip(results);
                         entries.for_each(|(waiters, results)| send_results(waiters, results));
@@ -150,16 +137,8 @@ impl AppendStream {
         deadline: Instant,
         permit: Option<BytePermit>,
     ) -> PendingAppend {
-        let ShardAppend {
-            items,
-            batches,
-            evidence,
-            byte_count,
-            condition,
-            connection_id,
-            attempt,
-            term,
-        } = append;
+        let ShardAppend { items, batches, evidence, byte_count, condition, connection_id, term } =
+            append;
         let (reply, results) = oneshot::channel();
         let waiter = Waiter { batch_count: items.len(), reply, _permit: permit };
         let append = ForwardedAppend {
@@ -171,7 +150,6 @@ impl AppendStream {
             evidence: evidence.into_vec(),
             byte_count,
             condition,
-            attempt,
         };
         let _ =
             self.queue.send((AppendSender { connection_id, class, principal_key }, append, waiter));
@@ -210,7 +188,6 @@ mod tests {
                 evidence,
                 byte_count,
                 condition,
-                attempt: None,
             };
             let (reply, receiver) = oneshot::channel();
             message.add_append(append, Waiter { batch_count: 1, reply, _permit: None });

@@ -105,7 +105,7 @@ impl ReplayMembership {
                 cluster_uid: cluster.map.load().cluster_uid,
                 node_id: cluster.config.node_id,
                 requires_authentication: cluster.config.is_authentication_required(),
-                catalog_index: cluster.get_catalog_time().index,
+                catalog_index: cluster.get_catalog_index(),
                 is_stopping: self.is_stopping.load(Relaxed),
                 report: ReplayReport { release: env!("CARGO_PKG_VERSION").into(), statistics },
                 load,

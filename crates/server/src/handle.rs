@@ -8,7 +8,6 @@ use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
 use forklog_api::{AdminError, AdminRequest, AdminResponse};
 use forklog_cluster::protocol::TopicKey;
 use forklog_cluster::{Cluster, TrafficClass};
-use forklog_core::catalog::CatalogTime;
 use forklog_core::membership::NodeState;
 use forklog_logs::Target;
 use forklog_membership::check_readiness;
@@ -84,9 +83,9 @@ impl NodeHandle {
         execute_admin(&self.0.operations, principal, request).await
     }
 
-    /// Returns a time that is not too late, for a [`RequestOrigin`](crate::RequestOrigin).
-    pub fn get_catalog_time(&self) -> CatalogTime {
-        self.0.cluster.get_catalog_time()
+    /// Returns a committed index, for a [`RequestOrigin`](crate::RequestOrigin).
+    pub fn get_catalog_index(&self) -> u64 {
+        self.0.cluster.get_catalog_index()
     }
 
     /// Whether an append to `name`, or an unfiltered read of it, is in the production class.

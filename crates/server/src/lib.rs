@@ -18,7 +18,7 @@ pub use forklog_access::{
 };
 pub use forklog_admission::{ForkWork, MAX_UNRESERVED_BYTES, MemoryPermit, MemoryUse};
 pub use forklog_cluster::TrafficClass;
-pub use forklog_core::catalog::{CatalogTime, RequestOrigin};
+pub use forklog_core::catalog::RequestOrigin;
 pub use forklog_logs::UseGuard;
 pub use forklog_objects::check_store;
 pub use forklog_security::NodeTls;

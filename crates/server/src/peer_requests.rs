@@ -92,6 +92,13 @@ impl RpcHandler for Services {
             Request::AwaitMap(request) => {
                 respond(request, |AwaitMap { version }| wait_for_map(cluster, version)).await
             }
+            Request::RecordCatalogIndex(request) => respond_now(request, |request| {
+                cluster.record_catalog_index(request.index);
+                Ok(())
+            }),
+            Request::GetProcessTime(request) => {
+                respond_now(request, |_| Ok(cluster.get_process_time()))
+            }
             Request::GetMap(request) => respond_now(request, |GetMap| Ok(cluster.map.load_full())),
             Request::GetMapState(request) => respond_now(request, |_| Ok(cluster.get_map_state())),
             Request::GetTraffic(request) => respond_now(request, |GetTraffic { after_ms }| {

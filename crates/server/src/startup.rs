@@ -66,13 +66,13 @@ pub async fn start_node(
         wait_for_later_members(&storage.membership).await;
     }
     let (broker, cluster) = (services.broker.clone(), services.cluster.clone());
-    let mut backlog = BacklogMonitor::new(bind_time, move || cluster.get_catalog_time());
+    let mut backlog = BacklogMonitor::new(bind_time, move || cluster.get_catalog_index());
     environment.spawn(Pool::Background, async move {
         let _directory_lock = directory_lock;
         loop {
-            let ((stream, address), min_connect_time) =
+            let ((stream, address), catalog_index) =
                 backlog.observe_accept(accept_connection(&mut kafka_listener)).await;
-            broker.serve_client(stream, address, min_connect_time);
+            broker.serve_client(stream, address, catalog_index);
         }
     });
     Ok(NodeHandle(services))

@@ -8,7 +8,7 @@ use forklog_cluster::protocol::ForkUse;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::catalog::RequestGuard;
-use forklog_core::shard::{EntryOrigin, ShardCommand, encode_with_batches, encode_with_origin};
+use forklog_core::shard::{ShardCommand, encode_with_batches};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{
@@ -145,11 +145,7 @@ fn queue_append(
             ShardCommand::AppendAt { append_time_ms, item: append.items.remove(0), condition }
         }
     };
-    let is_fork_work = class == TrafficClass::Fork;
-    let entry = match append.attempt.map(|attempt| EntryOrigin { attempt, is_fork_work }) {
-        Some(origin) => encode_with_origin(origin, &command, &append.batches),
-        None => encode_with_batches(&command, &append.batches),
-    };
+    let entry = encode_with_batches(&command, &append.batches);
     let (reply, proposal) = oneshot::channel();
     let end_leases = (class == TrafficClass::Fork).then(|| service.end_leases.clone());
     service.host.run(class.get_priority(), move |replicas| {

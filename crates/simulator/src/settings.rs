@@ -58,7 +58,7 @@ impl Default for ClusterSettings {
             network_profile: NetworkProfile::default(),
             disk_latency: Latency { delay_probability: 0.3, max_delay_ms: 2, ..Latency::default() },
             scheduling_profile: SchedulingProfile::default(),
-            clock_offsets_ms: vec![0],
+            clock_offsets_ms: vec![3, -20, 35, -47, 12],
         }
     }
 }

@@ -5,7 +5,9 @@
 use forklog_api::{CONFIG_ADMIN_NAME, Secret};
 use forklog_cluster::protocol::{CheckAdminLogin, RELEASE_0_3_VERSION};
 use forklog_cluster::{Cluster, Identity, Result, TrafficClass, commit_command};
-use forklog_core::catalog::{CatalogCommand, CatalogError, RequestGuard, RequestOrigin, Subject};
+use forklog_core::catalog::{
+    CatalogCommand, CatalogError, ExchangeId, RequestGuard, RequestOrigin, Subject,
+};
 use forklog_core::compute_digest;
 
 use crate::principal::Principal;
@@ -30,8 +32,7 @@ async fn query_login(
 
 async fn commit_digest(cluster: &Cluster, digest: u64) -> Result<()> {
     let guard = RequestGuard {
-        origin: Some(RequestOrigin { connection_id: digest, ..Default::default() }),
-        time_us: cluster.get_change_time_us(),
+        origin: Some(RequestOrigin::new(ExchangeId(digest), 0)),
         is_production: true,
         ..Default::default()
     };

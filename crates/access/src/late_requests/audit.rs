@@ -10,7 +10,7 @@ use crate::principal::Principal;
 /// Keeps one client from pushing many events out of the log with a few long ones.
 const MAX_FIELD_LENGTH: usize = 1000;
 
-pub(super) fn truncate_field(text: &str) -> &str {
+fn truncate_field(text: &str) -> &str {
     &text[..text.floor_char_boundary(MAX_FIELD_LENGTH)]
 }
 

@@ -14,8 +14,6 @@ pub struct GuardedRequest {
     pub class: TrafficClass,
     /// The name that must exist.
     pub name: Option<Subject>,
-    /// The name that it creates.
-    pub new_name: Option<Subject>,
     /// False if the result of its command cannot answer a repetition.
     is_deduplicated: bool,
 }
@@ -70,13 +68,7 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
         | DescribeUser { .. }
         | ListAuditEvents { .. } => return None,
     };
-    let new_name = match request {
-        CreateFork(ForkRequest { name, .. }) => name_log(name),
-        CreateBranch(options) => name_branch(&options.name),
-        CreateUser { settings, .. } => name_user(&settings.name),
-        _ => None,
-    };
-    Some(GuardedRequest { class, name, new_name, is_deduplicated })
+    Some(GuardedRequest { class, name, is_deduplicated })
 }
 
 /// An invalid name never exists, and can be too long for the catalog's log.
@@ -108,6 +100,8 @@ impl Principal {
         let mut principal = self.clone();
         principal.attempt.digest = digest.map(u64::from_le_bytes);
         principal.attempt.is_deduplicated = true;
+        // The catalog answers a request with an ID from the outcome of its retry.
+        principal.attempt.handshake_index.take_if(|_| digest.is_some());
         principal
     }
 }

@@ -4,17 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::{AdminError, AdminErrorKind};
-use forklog_cluster::protocol::{CheckNameNotReused, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::{CheckNameNotReused, RELEASE_0_2_VERSION};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
-use forklog_core::TopicId;
-use forklog_core::catalog::{
-    CatalogCommand, CatalogError, CatalogResult, RequestGuard, RequestOrigin, Subject,
-};
+use forklog_core::catalog::{CatalogCommand, CatalogError, CatalogResult, RequestGuard, Subject};
 use forklog_logs::Target;
 use tokio::time::timeout;
 
-use super::refused_appends::RefusedAppends;
-use super::refused_creations::RecentRefusals;
 use crate::principal::Principal;
 
 /// After this long without the controller, a request for a topic is refused. Its retry needs no check.
@@ -22,13 +17,11 @@ const TOPIC_CHECK_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub struct RequestGuards {
     pub(crate) cluster: Arc<Cluster>,
-    pub(super) refused_appends: [RefusedAppends; 2],
-    pub(super) refused_creations: [RecentRefusals; 2],
 }
 
 impl RequestGuards {
     pub(crate) fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, refused_appends: Default::default(), refused_creations: Default::default() }
+        Self { cluster }
     }
 
     pub fn guards_requests(&self) -> bool {
@@ -41,8 +34,8 @@ impl RequestGuards {
             origin: principal.attempt.origin,
             is_bound_to_id: principal.attempt.expected_id.is_some(),
             request_digest: principal.attempt.digest,
-            time_us: self.cluster.get_change_time_us(),
             is_production: class == TrafficClass::Production,
+            ..RequestGuard::default()
         })
     }
 
@@ -92,93 +85,37 @@ impl RequestGuards {
         result
     }
 
-    /// For a request that changes `target` outside the catalog. It asks the controller only about a
-    /// target that is newer than the connection's last response.
+    /// Fails if another connection may have reused the name of `target` after the request was sent.
     pub async fn check_name_not_reused(
         &self,
         principal: &Principal,
         target: &Target,
     ) -> Result<()> {
-        match principal.attempt.origin.filter(|origin| self.is_target_newer(target, origin)) {
-            Some(origin) if self.guards_requests() => {
-                let class = principal.get_class(target);
-                let time_limit = (class == TrafficClass::Production).then_some(TOPIC_CHECK_TIMEOUT);
-                Box::pin(self.query_name_reuse(class, origin, target, time_limit)).await
-            }
-            Some(_) if self.has_peer_with_newer_map() => {
-                Err(RequestError::not_leader("this node's cluster map is outdated; retry"))
-            }
-            _ => Ok(()),
+        let Some(mut origin) = principal.attempt.origin else { return Ok(()) };
+        origin.catalog_index = principal.attempt.handshake_index.unwrap_or(origin.catalog_index);
+        if !target.may_have_predecessor() || self.is_known_at(target, origin.catalog_index) {
+            return Ok(());
         }
-    }
-
-    /// Fails if another client has reused the name of `target` since `attempt.handshake_time`. The
-    /// connection's later responses do not show that a pipelined request was sent after them.
-    pub async fn check_pipelined_change(
-        &self,
-        principal: &Principal,
-        target: &Target,
-    ) -> Result<()> {
-        let origin = (principal.attempt.origin.zip(principal.attempt.handshake_time))
-            // The catalog answers a request with an ID from the outcome of its retry.
-            .filter(|_| principal.attempt.digest.is_none())
-            .map(|(origin, handshake_time)| origin.to_client_origin(handshake_time));
-        match origin.filter(|origin| self.is_target_newer(target, origin)) {
-            // An earlier controller would count the client's own creations against it.
-            Some(origin) if self.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION => {
-                Box::pin(self.query_name_reuse(principal.get_class(target), origin, target, None))
-                    .await
-            }
-            _ => Ok(()),
-        }
-    }
-
-    fn is_target_newer(
-        &self,
-        target: &Target,
-        RequestOrigin { min_send_time, .. }: &RequestOrigin,
-    ) -> bool {
-        match target {
-            // Reusing a name raises its epoch base.
-            Target::Topic(topic) => {
-                topic.epoch_base > 0
-                    && topic.created_at_ms >= min_send_time.time_us / 1000
-                    && !self.is_topic_known_at(topic.placement.root_id, min_send_time.index)
-            }
-            Target::Fork { descriptor, .. } => {
-                descriptor.epoch_base > 0
-                    && descriptor.created_at_ms >= min_send_time.time_us / 1000
-            }
-        }
-    }
-
-    /// That map can have a higher protocol version.
-    fn has_peer_with_newer_map(&self) -> bool {
-        let version = self.cluster.map.load().version;
-        self.cluster.gossip.get_view().live_nodes.values().any(|node| node.map_version > version)
-    }
-
-    /// Whether this node's map shows that the topic existed at the catalog index `index`.
-    fn is_topic_known_at(&self, topic_id: TopicId, index: u64) -> bool {
-        let map = self.cluster.map.load();
-        map.version <= index && map.get_topic_by_id(topic_id).is_some()
-    }
-
-    async fn query_name_reuse(
-        &self,
-        class: TrafficClass,
-        origin: RequestOrigin,
-        target: &Target,
-        time_limit: Option<Duration>,
-    ) -> Result<()> {
+        let class = principal.get_class(target);
         let query = CheckNameNotReused { origin, name: target.get_name().into() };
-        let call = self.cluster.call_controller(class, query);
-        let response: Result<(Result<(), CatalogError>, u64)> = match time_limit {
-            Some(time_limit) => async { timeout(time_limit, call).await? }.await,
-            None => call.await,
+        let call = Box::pin(self.cluster.call_controller(class, query));
+        let is_data_path =
+            class == TrafficClass::Production && principal.attempt.handshake_index.is_none();
+        let response: Result<(Result<(), CatalogError>, u64)> = match is_data_path {
+            true => Box::pin(async { timeout(TOPIC_CHECK_TIMEOUT, call).await? }).await,
+            false => call.await,
         };
         let (result, index) = response.map_err(|error| RequestError::not_leader(error.message))?;
         self.cluster.record_catalog_index(index);
         Ok(result?)
+    }
+
+    /// Whether this node knows that `target` existed at the catalog index `index`.
+    fn is_known_at(&self, target: &Target, index: u64) -> bool {
+        if target.is_fork() {
+            return target.get_catalog_index() <= index;
+        }
+        let map = self.cluster.map.load();
+        map.version <= index && map.get_topic_by_id(target.get_id()).is_some()
     }
 }

@@ -28,13 +28,9 @@ use uuid::Uuid;
 use super::sources::ResolvedSources;
 use crate::client::Client;
 use crate::connection::{Connection, Outcome};
-use crate::responses::{LATE_REFUSAL_DELAY, is_refused_as_late};
-use crate::session::ProduceState;
 use crate::session::{PartitionAppend, ProduceOutcome, RetryHistory, TrackedBatch};
 
 const MAX_CHECKED_ID_COUNT: usize = 256;
-/// A producer whose timestamps stay older than a recreated fork needs a new connection.
-const MAX_SILENT_REFUSAL_DURATION: Duration = Duration::from_secs(10);
 
 /// The batches of one request that one shard appends in one entry.
 #[derive(Default)]
@@ -100,20 +96,17 @@ impl Connection {
                 targets.iter().flat_map(|(_, target)| target).filter(|target| !target.is_fork());
             self.produce_state.unanswered_topic_ids.extend(topics.map(Target::get_id));
         }
-        for ((name, result), topic) in targets.iter_mut().zip(&request.topic_data) {
+        for (name, result) in &mut targets {
             if let (Ok(target), Some(fork_id)) = (&*result, self.produce_state.bound_fork_id)
                 && let Err(error) = check_bound_fork(name, target, fork_id)
             {
                 *result = Err(error);
             }
-            let check = match result {
-                Ok(target) if request.acks == 0 => {
-                    self.check_unanswered_append(target, topic).await
-                }
-                Ok(target) => self.client.check_name_not_reused(target).await,
-                Err(_) => continue,
-            };
-            if let Err(error) = check {
+            if let Ok(target) = &*result
+                && let Err(error) = self.check_name_not_reused(target).await
+            {
+                // Without a response, only a new connection makes the next request more recent.
+                self.produce_state.has_late_append |= request.acks == 0;
                 *result = Err(error);
             }
         }
@@ -137,45 +130,18 @@ impl Connection {
         Ok(())
     }
 
-    /// With `acks=0` no response makes the connection's next request more recent. So a target is
-    /// checked once, and after a refusal the client needs a new connection. A fork must not cost a
-    /// topic its records, so beside those its own count as recent once their timestamps are.
-    async fn check_unanswered_append(
-        &mut self,
-        target: &Target,
-        topic: &TopicProduceData,
-    ) -> Result<()> {
-        let ProduceState { checked_ids, refusal_times, unanswered_topic_ids, .. } =
-            &mut self.produce_state;
-        if checked_ids.contains(&target.get_id()) {
+    /// A target is checked once, since the connection's later requests are no older.
+    async fn check_name_not_reused(&mut self, target: &Target) -> Result<()> {
+        let checked_ids = &mut self.produce_state.checked_ids;
+        if !target.may_have_predecessor() || checked_ids.contains(&target.get_id()) {
             return Ok(());
         }
-        let mut result = self.client.check_name_not_reused(target).await;
-        let mut is_refusal_permanent = !target.is_fork() || is_refused_as_late(&result);
-        if let Target::Fork { descriptor, .. } = target
-            && !unanswered_topic_ids.is_empty()
-            && is_refused_as_late(&result)
-        {
-            if refusal_times.len() >= MAX_CHECKED_ID_COUNT {
-                refusal_times.clear();
-            }
-            let refusal_time = refusal_times.entry(target.get_id()).or_insert_with(Instant::now);
-            if refusal_time.elapsed() >= LATE_REFUSAL_DELAY
-                && are_batches_newer(topic, descriptor.created_at_ms)
-            {
-                result = Ok(());
-            }
-            is_refusal_permanent = refusal_time.elapsed() >= MAX_SILENT_REFUSAL_DURATION;
+        self.client.check_name_not_reused(target).await?;
+        if checked_ids.len() >= MAX_CHECKED_ID_COUNT {
+            checked_ids.clear();
         }
-        if result.is_ok() {
-            if checked_ids.len() >= MAX_CHECKED_ID_COUNT {
-                checked_ids.clear();
-            }
-            checked_ids.insert(target.get_id());
-        } else if is_refusal_permanent {
-            self.produce_state.has_late_append = true;
-        }
-        result
+        checked_ids.insert(target.get_id());
+        Ok(())
     }
 
     /// Returns once the batches are queued in their shards, which fixes their order.
@@ -247,15 +213,8 @@ impl Connection {
                     check_request(request.acks, request.transactional_id.is_some())?;
                     route_check.clone().transpose()?;
                     // Only an idempotent producer keeps its order across a retry.
-                    if let Some(header) = header.filter(|header| header.producer_id >= 0) {
+                    if header.is_some_and(|header| header.producer_id >= 0) {
                         metadata_check.take().transpose()?;
-                        if request.acks != 0 {
-                            let source = (topic.name.as_str(), partition, header.producer_id);
-                            client
-                                .access
-                                .guards
-                                .check_append_not_refused(&client.principal, source)?;
-                        }
                     }
                     let target = &topics[topic_index].1;
                     let PreparedBatch { key, item, batch, content, refusal } = client
@@ -290,12 +249,7 @@ impl Connection {
             .into_iter()
             .flat_map(|(key, entries)| entries.into_iter().map(move |entry| (key, entry)))
         {
-            let origin = self.origin_tracker.get_origin();
-            append.connection_id = origin.connection_id;
-            if is_response_expected {
-                let has_refusal = append.items.iter().any(AppendItem::is_lookup);
-                append.attempt = client.access.guards.create_append_attempt(origin, has_refusal);
-            }
+            append.connection_id = self.origin_tracker.get_connection_id();
             let proposal = client
                 .access
                 .appender
@@ -377,14 +331,6 @@ impl PartitionAppend {
 fn iter_batch_headers(topic: &TopicProduceData) -> impl Iterator<Item = BatchHeader> {
     let batches = topic.partition_data.iter().filter_map(|data| data.records.as_ref());
     batches.flat_map(|batch| BatchHeader::parse(batch))
-}
-
-/// Whether the first record of each batch has a later timestamp than `time_ms`.
-fn are_batches_newer(topic: &TopicProduceData, time_ms: i64) -> bool {
-    let batches = topic.partition_data.iter().filter_map(|data| data.records.as_ref());
-    batches
-        .flat_map(|batch| BatchHeader::parse(batch))
-        .all(|header| header.base_timestamp > time_ms)
 }
 
 /// IDs only rise, so a lower one is from an outdated lookup.

@@ -20,12 +20,6 @@ use crate::session::{ClientLibrary, ProduceOutcome, TrackedBatch};
 
 /// A client that never reads does not notice a shutdown of the node's direction.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
-/// Final errors whose cause is a config, a quota or a grant, and can end.
-const TRANSIENT_REFUSALS: [ResponseError; 3] = [
-    ResponseError::MessageTooLarge,
-    ResponseError::PolicyViolation,
-    ResponseError::TopicAuthorizationFailed,
-];
 
 /// After OUT_OF_ORDER_SEQUENCE_NUMBER for such a batch, librdkafka sends it again in a new epoch.
 fn is_ahead_of_log(header: BatchHeader, shard_error: Option<AppendError>) -> bool {
@@ -130,15 +124,6 @@ impl Connection {
                 }
                 Err(error) => {
                     metrics.append_errors.record_error(&error);
-                    if let Some(header) = append.header.filter(|header| header.producer_id >= 0)
-                        && TRANSIENT_REFUSALS.iter().any(|&code| error.is(code))
-                    {
-                        let source = (name.as_str(), append.partition, header.producer_id);
-                        self.client
-                            .access
-                            .guards
-                            .record_refused_append(&self.client.principal, source);
-                    }
                     if error.is(ResponseError::RequestTimedOut) {
                         self.produce_state.session_id = None;
                     }

@@ -37,13 +37,11 @@ pub(crate) struct ProduceOutcome {
 pub(crate) struct ProduceState {
     /// Forks that were validated after all buffered requests had arrived.
     pub targets: HashMap<String, Target>,
-    /// The targets of appends with `acks=0` that have passed the check for a reused name.
+    /// The targets that have passed the check for a reused name.
     pub checked_ids: HashSet<TopicId>,
-    /// When each fork that has not was first refused, if a topic shares the connection.
-    pub refusal_times: HashMap<TopicId, Instant>,
     /// The topics that have received records with `acks=0`, which a reconnection can lose.
     pub unanswered_topic_ids: HashSet<TopicId>,
-    /// A topic has failed the check for a reused name, or a fork has for long, which ends the connection.
+    /// An append with `acks=0` has failed the check for a reused name, which ends the connection.
     pub has_late_append: bool,
     /// The only log that the client means, whatever has its name by now.
     pub bound_fork_id: Option<TopicId>,

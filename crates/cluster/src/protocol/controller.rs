@@ -135,6 +135,9 @@ pub struct Committed {
     /// The command's forks exist with the start offsets that it proposed. Sent like `catalog_index`.
     #[serde(skip)]
     pub has_proposed_starts: bool,
+    /// See [`forklog_core::catalog::Catalog::has_superseded_requests`]. It is never sent.
+    #[serde(skip)]
+    pub has_superseded_requests: bool,
 }
 
 #[derive(Serialize, Deserialize)]

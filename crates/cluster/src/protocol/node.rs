@@ -73,11 +73,15 @@ define_requests! {
         /// The exact positions behind the node's own copies, or `None` for one that has ended. Since
         /// protocol version 5.
         GetReaderStates { keys: Vec<PositionKey> } -> Vec<Option<ReaderState>> = 19;
-        /// `attempts` has an element for each append of `message`. Since protocol version 5.
+        /// Only release 0.3 sends it. `attempts` is ignored.
         ForwardAppendsWithAttempts {
             message: ForwardAppends,
             attempts: Vec<Option<AppendAttempt>>,
         } -> Vec<crate::Result<Vec<super::ForwardedResult>>> = 20;
+        /// The controller has committed `index`. It needs `Feature::RequestOrder`.
+        RecordCatalogIndex { index: u64 } -> () = 60;
+        /// It needs `Feature::RequestOrder`.
+        GetProcessTime -> crate::ProcessTime = 61;
     }
 }
 

@@ -69,8 +69,7 @@ pub enum Fencing {
     Check { start_index: u64 } = 0,
     /// Before the tasks run, the attempts that started up to this catalog index are fenced.
     Raise { catalog_index: u64 } = 1,
-    /// For the check of an attempt that may have been sent at this time. A partition whose pending
-    /// records include a later one answers NOT_CONTROLLER. Since protocol version 5.
+    /// Only release 0.3 sends it. It is ignored.
     RefuseLaterRecords { send_time_ms: i64 } = 2,
 }
 

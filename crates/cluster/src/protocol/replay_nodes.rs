@@ -8,9 +8,7 @@ use bytes::Bytes;
 use forklog_api::ReplayStatistics;
 use forklog_core::catalog::RequestOrigin;
 use forklog_core::replay::{ReadLoad, ReplayAddresses};
-use forklog_core::shard::{
-    AppendAttempt, AppendCondition, AppendItem, AppendResult, Appended, BatchEvidence,
-};
+use forklog_core::shard::{AppendCondition, AppendItem, AppendResult, Appended, BatchEvidence};
 use forklog_core::{NodeId, ShardId, TopicId};
 use serde::{Deserialize, Serialize};
 
@@ -47,8 +45,12 @@ pub struct ReplayReport {
 }
 
 /// The state of a client's connection that its group's coordinator needs.
-#[derive(Serialize, Deserialize)]
+#[forklog_encoding::wire_format]
 pub struct ForwardedClient {
+    /// The request was not sent before this time of the coordinator. It is absent for a read, and
+    /// until `Feature::RequestOrder`.
+    #[tag(60)]
+    pub min_send_time: Option<crate::ProcessTime>,
     pub identity: Identity,
     pub client_id: String,
     pub remote_address: String,
@@ -77,9 +79,6 @@ pub struct ForwardedAppend {
     pub evidence: Vec<Option<BatchEvidence>>,
     pub byte_count: usize,
     pub condition: Option<AppendCondition>,
-    /// It is sent in a [`super::ForwardAppendsWithAttempts`].
-    #[serde(skip)]
-    pub attempt: Option<AppendAttempt>,
 }
 
 /// An [`AppendResult`] with the fields that its encoding lacks.

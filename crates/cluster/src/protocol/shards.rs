@@ -108,7 +108,7 @@ define_requests! {
             header: Bytes,
             session_id: SessionId,
         } -> Vec<EarlierBatch> = 29;
-        /// Since protocol version 5.
+        /// Only release 0.3 sends it. `attempt` is ignored.
         DirectAppendWithAttempt { append: DirectAppend, attempt: AppendAttempt } -> AppendResult = 30;
     }
 }

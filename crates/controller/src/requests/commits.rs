@@ -2,7 +2,7 @@
 
 use forklog_admission::check_fork_memory;
 use forklog_cluster::protocol::{Commit, CommitGuarded, Committed, ResponseTo};
-use forklog_cluster::{RequestError, Result};
+use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::catalog::CatalogCommand;
 use forklog_kafka::protocol::ResponseError;
 
@@ -20,6 +20,10 @@ pub(super) async fn commit_guarded(
     CommitGuarded { command, is_fork_work }: CommitGuarded,
 ) -> ResponseTo<CommitGuarded> {
     let committed = controller.commit_command(command, is_fork_work).await?;
+    if committed.has_superseded_requests {
+        let class = if is_fork_work { TrafficClass::Fork } else { TrafficClass::Production };
+        controller.replica.cluster.broadcast_catalog_index(class, committed.catalog_index).await;
+    }
     Ok((committed.catalog_index, committed.has_proposed_starts, committed))
 }
 

@@ -1,17 +1,17 @@
 //! Refuses a client's command if its sender may have given up: the request has had its final answer,
 //! or another connection has since reused the name or changed the setting that it acts on.
-//! See `journal/decisions/late-requests.md`.
+//! See `journal/decisions/request-order.md`.
 
 use forklog_api::AdminErrorKind;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
-use super::request_history::{CatalogTime, Event, HistoryEntry, RequestOrigin, Subject};
+use super::request_history::{Event, HistoryEntry, RequestOrigin, Subject};
 use super::{Catalog, CatalogCommand, CatalogError, CatalogResult};
 use crate::membership::TopologyCommand;
-use crate::{Feature, TopicId};
+use crate::{Feature, TopicId, compute_digest};
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RequestGuard {
     /// Absent if the request cannot be late.
     pub origin: Option<RequestOrigin>,
@@ -19,9 +19,21 @@ pub struct RequestGuard {
     pub is_bound_to_id: bool,
     /// The same for all attempts of a request with an ID.
     pub request_digest: Option<u64>,
-    /// The cluster's time at which the command was built.
-    pub time_us: i64,
+    /// See [`RequestOrigin::legacy_time_us`]. The default follows every request.
+    pub legacy_time_us: i64,
     pub is_production: bool,
+}
+
+impl Default for RequestGuard {
+    fn default() -> Self {
+        Self {
+            origin: None,
+            is_bound_to_id: false,
+            request_digest: None,
+            legacy_time_us: i64::MAX,
+            is_production: false,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -55,8 +67,9 @@ impl Catalog {
     ) {
         let (key, index) = (subject.compute_key(), self.counters.index);
         let event = Event {
-            connection_id: guard.origin.map_or(0, |origin| origin.connection_id),
-            time: CatalogTime { index, time_us: guard.time_us },
+            exchange_id: guard.origin.unwrap_or_default().exchange_id,
+            catalog_index: index,
+            legacy_time_us: guard.legacy_time_us,
         };
         let history = &mut self.request_history;
         let evicted_key =
@@ -175,16 +188,16 @@ impl Catalog {
         subject: &Subject,
     ) -> bool {
         if !self.map.supports(Feature::EvictionChecks)
-            || !self.request_history.may_have_evicted_since(origin.min_send_time.index)
+            || !self.request_history.may_have_evicted_since(origin.catalog_index)
         {
             return false;
         }
-        let entry = self.find_history(subject).filter(|entry| entry.change.time.index > 0);
+        let entry = self.find_history(subject).filter(|entry| entry.change.catalog_index > 0);
         match (effect, entry) {
             (Effect::Create { is_name_free: false }, _) => false,
             (_, None) => true,
             // A creation after the eviction of its name does not count as a reuse.
-            (Effect::Use, Some(entry)) => entry.change.supersedes(origin),
+            (Effect::Use, Some(entry)) => entry.change.supersedes(origin, &self.map),
             (Effect::Create { .. } | Effect::Change, Some(_)) => false,
         }
     }
@@ -195,10 +208,12 @@ impl Catalog {
         (effect, subject): &(Effect, Subject),
     ) -> Result<(), CatalogError> {
         let is_superseded = self.find_history(subject).is_some_and(|entry| match effect {
-            Effect::Use => entry.reuse.supersedes(origin),
+            Effect::Use => entry.reuse.supersedes(origin, &self.map),
             // The command itself refuses a name that is taken.
-            Effect::Create { is_name_free } => *is_name_free && entry.change.supersedes(origin),
-            Effect::Change => entry.change.supersedes(origin),
+            Effect::Create { is_name_free } => {
+                *is_name_free && entry.change.supersedes(origin, &self.map)
+            }
+            Effect::Change => entry.change.supersedes(origin, &self.map),
         });
         let is_superseded = is_superseded || self.may_have_evicted_event(origin, *effect, subject);
         if is_superseded { Err(CatalogError::Superseded) } else { Ok(()) }
@@ -220,11 +235,12 @@ impl Catalog {
     /// Returns the digest in [`Subject::AdminLogin`], and whether it can have changed since `origin`.
     pub fn check_admin_login(&self, origin: Option<RequestOrigin>) -> (u64, bool) {
         let effect = (Effect::Change, Subject::AdminLogin);
-        let digest = self.find_admin_login_event().map_or(0, |event| event.connection_id);
+        let digest = self.find_admin_login_event().map_or(0, |event| event.exchange_id.0);
         (digest, origin.is_some_and(|origin| self.check_effect(&origin, &effect).is_err()))
     }
 
-    /// Fails if another connection of the command's principal was refused one of its new names.
+    /// Replicas of release 0.3 refuse a creation after another attempt's refusal, so all must do so
+    /// until [`Feature::RequestOrder`].
     fn check_creation_not_refused(
         &self,
         origin: &RequestOrigin,
@@ -236,7 +252,8 @@ impl Catalog {
             .iter()
             .filter(|(effect, _)| matches!(effect, Effect::Create { is_name_free: true }));
         creations
-            .map(|(_, name)| name.to_refused_creation(principal_name))
+            .map(|(_, name)| u64::from_le_bytes(compute_digest(&(principal_name, name))))
+            .map(Subject::RefusedCreation)
             .try_for_each(|refusals| self.check_effect(origin, &(Effect::Change, refusals)))
     }
 
@@ -265,8 +282,7 @@ impl Catalog {
                 .iter()
                 .filter(is_checked)
                 .try_for_each(|effect| self.check_effect(origin, effect))?;
-            // A request with an ID is closed by its own refusal, and by no other.
-            if guard.request_digest.is_none() {
+            if guard.request_digest.is_none() && !self.map.supports(Feature::RequestOrder) {
                 self.check_creation_not_refused(origin, &command, &effects)?;
             }
         }
@@ -276,23 +292,34 @@ impl Catalog {
                 Effect::Use => self.record_name(&guard, &subject),
                 // Also after "already exists", so that no earlier attempt follows a drop.
                 Effect::Create { is_name_free } if self.is_name_taken(&subject) => {
-                    let is_reuse = is_name_free && self.find_history(&subject).is_some();
+                    let entry = self.find_history(&subject);
+                    let is_reuse = is_name_free && entry.is_some();
+                    // A node repeats a creation whose name is dropped meanwhile, so a late one must
+                    // not replace the event that supersedes it.
+                    let is_late = (entry.zip(guard.origin))
+                        .is_some_and(|(entry, origin)| entry.change.supersedes(&origin, &self.map));
                     self.update_history(&guard, &subject, |entry, event| {
-                        // A node repeats a creation whose name is dropped meanwhile, so a late one
-                        // must not replace the event that supersedes it.
-                        if !guard.origin.is_some_and(|origin| entry.change.supersedes(&origin)) {
-                            entry.change = event;
-                        }
+                        entry.change = if is_late { entry.change } else { event };
                         entry.reuse = if is_reuse { event } else { entry.reuse };
                     });
+                    if is_reuse {
+                        self.request_history.last_superseding_index = self.counters.index;
+                    }
                 }
                 Effect::Change if result != Err(CatalogError::Conflict) => {
                     self.update_history(&guard, &subject, |entry, event| entry.change = event);
+                    self.request_history.last_superseding_index = self.counters.index;
                 }
                 Effect::Create { .. } | Effect::Change => {}
             }
         }
         result
+    }
+
+    /// Whether the last command has reused a name or changed a setting, so that requests are refused
+    /// on a node that lacks its index.
+    pub fn has_superseded_requests(&self) -> bool {
+        self.request_history.last_superseding_index == self.counters.index
     }
 
     /// Returns the catalog's index if `subject` had an entry, and otherwise 0.

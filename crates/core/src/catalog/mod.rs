@@ -45,7 +45,7 @@ pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand};
 pub use self::pins::{CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range};
 pub use self::promotions::{PromotionStart, StartedPromotion};
 pub use self::quotas::TailUsage;
-pub use self::request_history::{CatalogTime, RequestOrigin, Subject};
+pub use self::request_history::{ExchangeId, RequestOrigin, Subject};
 pub use self::rewind::{RECOVERY_DROP_ACTION, ShardRewind};
 pub use self::topic_config::{INHERITED_LOCAL_RETENTION, TopicConfig};
 pub use self::usage::{ForkBytes, ShardHoldings, ShardPass, UsageTable};

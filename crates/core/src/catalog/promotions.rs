@@ -94,7 +94,7 @@ impl Catalog {
         after_index: u64,
     ) -> Vec<(u64, StartedPromotion)> {
         let user_version = match sender_name {
-            CONFIG_ADMIN_NAME => self.find_admin_login_event().map(|event| event.time.index),
+            CONFIG_ADMIN_NAME => self.find_admin_login_event().map(|event| event.catalog_index),
             _ => self.map.users.get(sender_name).map(|user| user.version),
         };
         let user_version = user_version.unwrap_or(u64::MAX);

@@ -7,43 +7,42 @@ use forklog_encoding::wire_format;
 use forklog_env::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{LogId, NodeId, TopicId, compute_digest};
+use super::ClusterMap;
+use crate::{Feature, LogId, NodeId, TopicId, compute_digest};
 
 /// For fork work and for the rest, so that a burst of forks cannot evict the entry of a topic.
 const MAX_ENTRY_COUNT: usize = 65_536;
 
-/// The bits of a connection ID that all Kafka connections of one client share.
-const CLIENT_MASK: u64 = 0xffff_0000;
+/// A connection, and how many responses it had been sent before a request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExchangeId(pub u64);
 
-/// A point in time on two clocks. A node's index can lag, and wall clocks differ, so one time
-/// precedes another if either clock says so.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct CatalogTime {
-    pub index: u64,
-    pub time_us: i64,
+impl ExchangeId {
+    pub fn new(connection_id: u32, response_count: u32) -> Self {
+        Self(u64::from(response_count) << 32 | u64::from(connection_id))
+    }
+
+    /// Whether both are of one connection, and this one is earlier. The count can wrap.
+    fn precedes(self, other: Self) -> bool {
+        let distance = other.0.wrapping_sub(self.0);
+        distance as u32 == 0 && distance as i64 > 0
+    }
 }
 
-/// A connection, and a time before which its current request was not sent.
+/// Where a request comes from, and what had happened before it was sent.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RequestOrigin {
-    pub connection_id: u64,
-    pub min_send_time: CatalogTime,
+    pub exchange_id: ExchangeId,
+    /// The catalog had committed this index before the request was sent.
+    pub catalog_index: u64,
+    /// Release 0.3 also ordered requests by wall time, and its entries must keep their results. In
+    /// later entries it is 0, which precedes every event.
+    pub legacy_time_us: i64,
 }
 
 impl RequestOrigin {
-    pub fn set_client(&mut self, client_digest: u64) {
-        let client_bits = (client_digest & CLIENT_MASK).max(1 << CLIENT_MASK.trailing_zeros());
-        self.connection_id = self.connection_id & !CLIENT_MASK | client_bits;
-    }
-
-    /// An origin that only the events of other clients supersede. Its ID has only the client's bits.
-    pub fn to_client_origin(self, min_send_time: CatalogTime) -> Self {
-        Self { connection_id: self.connection_id & CLIENT_MASK, min_send_time }
-    }
-
-    fn includes_connection(&self, connection_id: u64) -> bool {
-        self.connection_id == connection_id
-            || (self.connection_id != 0 && self.connection_id == connection_id & CLIENT_MASK)
+    pub fn new(exchange_id: ExchangeId, catalog_index: u64) -> Self {
+        Self { exchange_id, catalog_index, legacy_time_us: 0 }
     }
 }
 
@@ -65,19 +64,14 @@ pub enum Subject {
     /// The digest of a request with an ID.
     Request(u64) = 9,
     /// The failed logins of the configured administrator, whose hash only the nodes have. In place of
-    /// a connection ID, the event has the digest of the refusing node's hash, or 0 once a node with
+    /// an exchange ID, the event has the digest of the refusing node's hash, or 0 once a node with
     /// another hash has taken note of it. Since protocol version 5.
     AdminLogin = 10,
-    /// See [`Subject::to_refused_creation`]. Since protocol version 5.
+    /// The digest of a principal and a name. Only release 0.3 records it.
     RefusedCreation(u64) = 11,
 }
 
 impl Subject {
-    /// The refusals of one principal's requests to create this name. They affect no other principal.
-    pub fn to_refused_creation(&self, principal_name: &str) -> Self {
-        Self::RefusedCreation(u64::from_le_bytes(compute_digest(&(principal_name, self))))
-    }
-
     pub(super) fn compute_key(&self) -> u64 {
         u64::from_le_bytes(compute_digest(self))
     }
@@ -85,16 +79,21 @@ impl Subject {
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Event {
-    pub connection_id: u64,
-    pub time: CatalogTime,
+    pub exchange_id: ExchangeId,
+    pub catalog_index: u64,
+    pub legacy_time_us: i64,
 }
 
 impl Event {
-    /// Pipelined requests share a `connection_id` and run in order, so none supersedes a later one.
-    pub fn supersedes(&self, origin: &RequestOrigin) -> bool {
-        !origin.includes_connection(self.connection_id)
-            && self.time.index > origin.min_send_time.index
-            && self.time.time_us >= origin.min_send_time.time_us
+    /// Whether the request of `origin` can have been sent before this event. A connection's own
+    /// requests are in order, but a command that outlived its response precedes the later ones.
+    pub fn supersedes(&self, origin: &RequestOrigin, map: &ClusterMap) -> bool {
+        let is_own_earlier_request = self.exchange_id == origin.exchange_id
+            || (map.supports(Feature::RequestOrder)
+                && self.exchange_id.precedes(origin.exchange_id));
+        !is_own_earlier_request
+            && self.catalog_index > origin.catalog_index
+            && self.legacy_time_us >= origin.legacy_time_us
     }
 }
 
@@ -117,6 +116,8 @@ pub(super) struct RequestHistory {
     entries: HashMap<u64, Box<HistoryEntry>>,
     /// (update index, key), by `is_production`.
     eviction_queues: [BTreeSet<(u64, u64)>; 2],
+    /// See [`super::Catalog::has_superseded_requests`]. Checkpoints lack it.
+    pub last_superseding_index: u64,
 }
 
 impl RequestHistory {

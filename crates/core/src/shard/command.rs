@@ -5,7 +5,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use forklog_encoding::wire_format;
 use forklog_groups::GroupCommand;
-use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::{
@@ -164,8 +163,7 @@ pub enum ShardCommand {
         items: SmallVec<[AppendItem; 2]>,
         evidence: SmallVec<[Option<BatchEvidence>; 2]>,
     } = 16,
-    /// Precedes an `AppendAt` or a `ProduceKeepingFirstRecord` in its entry. Their refusals are then
-    /// recorded, and refuse earlier attempts. See [`encode_with_origin`]. Since protocol version 5.
+    /// Precedes an `AppendAt` or a `ProduceKeepingFirstRecord` in an entry of release 0.3.
     Origin(EntryOrigin) = 17,
 }
 
@@ -186,19 +184,10 @@ impl AppendCondition {
 
 /// Encodes a command that is followed by its batches. The cache keeps slices of this buffer.
 pub fn encode_with_batches(command: &ShardCommand, batches: &[Bytes]) -> Bytes {
-    encode_entry(command, batches)
-}
-
-/// Like [`encode_with_batches`], after a [`ShardCommand::Origin`].
-pub fn encode_with_origin(origin: EntryOrigin, command: &ShardCommand, batches: &[Bytes]) -> Bytes {
-    encode_entry(&(ShardCommand::Origin(origin), command), batches)
-}
-
-fn encode_entry(header: &impl Serialize, batches: &[Bytes]) -> Bytes {
     let header_size =
-        postcard::experimental::serialized_size(header).expect("a command is serializable");
+        postcard::experimental::serialized_size(command).expect("a command is serializable");
     let entry = Vec::with_capacity(header_size + batches.iter().map(Bytes::len).sum::<usize>());
-    let mut entry = postcard::to_extend(header, entry).expect("a command is serializable");
+    let mut entry = postcard::to_extend(command, entry).expect("a command is serializable");
     batches.iter().for_each(|batch| entry.extend_from_slice(batch));
     entry.into()
 }

@@ -9,6 +9,7 @@ mod chunks;
 mod command;
 mod deletion;
 mod idempotency;
+mod legacy_refusals;
 mod live_chunks;
 mod local_copies;
 mod log;
@@ -19,7 +20,6 @@ mod producer;
 mod producer_ids;
 mod promotion;
 mod read;
-mod refusals;
 mod retention;
 mod shard_cache;
 mod stops;
@@ -36,13 +36,13 @@ pub use self::cache::{CachedBatch, SealedChunks};
 pub use self::chunks::Chunk;
 pub use self::command::{
     AppendCondition, AppendError, AppendItem, AppendResult, Appended, FirstSequence, PinnedRanges,
-    ShardCommand, ShardOutput, TailOrigin, encode_with_batches, encode_with_origin,
-    find_topic_batches,
+    ShardCommand, ShardOutput, TailOrigin, encode_with_batches, find_topic_batches,
 };
 pub use self::idempotency::{
     IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
     MIN_IDEMPOTENCY_KEY_LIFETIME_MS,
 };
+pub use self::legacy_refusals::{AppendAttempt, EntryOrigin, MAX_REFUSAL_COUNT};
 pub use self::live_chunks::LiveChunks;
 use self::local_copies::LocalCopies;
 pub use self::log::Log;
@@ -55,7 +55,6 @@ pub use self::promotion::{
     MAX_PROMOTION_COUNT, Promotion, PromotionCommand, list_appended_batches,
 };
 pub use self::read::{Location, LogSource, ReadError};
-pub use self::refusals::{AppendAttempt, EntryOrigin, MAX_REFUSAL_COUNT};
 pub use self::retention::{HeldChunk, RetentionPoint};
 pub use self::shard_cache::{ChunkChanges, LogCursor, LogDelta};
 pub use self::stops::StopTable;
@@ -102,7 +101,7 @@ pub struct Shard {
     counters: Counters,
     groups: GroupStore,
     idempotency_keys: idempotency::IdempotencyKeys,
-    refusals: refusals::Refusals,
+    refusals: legacy_refusals::Refusals,
     merge_lists: MergeLists,
     stops: StopTable,
     /// Since the shard was restored.

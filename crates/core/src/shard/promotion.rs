@@ -104,14 +104,6 @@ impl Shard {
         self.promotions.get(&fork_log_id).map_or(&[], Vec::as_slice)
     }
 
-    /// When a fork received its last record, unless that is promoted.
-    pub fn get_last_unpromoted_time_ms(&self, fork_log_id: LogId) -> Option<i64> {
-        let offsets = self.get_unpromoted_offsets(fork_log_id).filter(|range| !range.is_empty())?;
-        let state = self.get_log(fork_log_id)?.get_state();
-        let sealed = state.chunks.find_chunk(offsets.end - 1).map(|chunk| chunk.max_append_time_ms);
-        state.open_chunk.batches.last().map(|cached| cached.append_time_ms).or(sealed)
-    }
-
     /// The own offsets of a fork's records that are not promoted yet, or `None` without a tail.
     pub fn get_unpromoted_offsets(&self, fork_log_id: LogId) -> Option<Range<i64>> {
         let log = self.get_log(fork_log_id)?;

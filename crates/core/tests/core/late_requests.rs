@@ -1,16 +1,16 @@
 //! The catalog's history of names, beyond its capacity.
 
 use forklog_core::catalog::{
-    CatalogCommand, CatalogError, CatalogTime, MAX_TICK_MS, NewFork, PromotionStart, RequestGuard,
-    RequestOrigin, Subject,
+    CatalogCommand, CatalogError, CatalogResult, ExchangeId, MAX_TICK_MS, NewFork, PromotionStart,
+    RequestGuard, RequestOrigin, Subject,
 };
 
 use crate::cluster::{Cluster, describe_fork};
 
 #[test]
-fn reuse_is_detected_after_a_burst_of_fork_requests_and_by_either_clock() {
+fn reuse_is_detected_after_a_burst_of_fork_requests() {
     let (mut cluster, topic_id) = Cluster::with_chunks(0);
-    let guard = RequestGuard { time_us: 1000, ..RequestGuard::default() };
+    let guard = RequestGuard { legacy_time_us: 1000, ..RequestGuard::default() };
     let create_fork = |name| {
         let fork = NewFork { lease_ms: 1000, ..describe_fork(name, topic_id, &[]) };
         CatalogCommand::Guarded {
@@ -34,15 +34,14 @@ fn reuse_is_detected_after_a_burst_of_fork_requests_and_by_either_clock() {
     }
     cluster.restart_catalog();
 
-    let check_name = |name: &str, index, time_us| {
-        let origin =
-            RequestOrigin { connection_id: 1, min_send_time: CatalogTime { index, time_us } };
+    let check_name = |name: &str, index, legacy_time_us| {
+        let origin = RequestOrigin { legacy_time_us, ..RequestOrigin::new(ExchangeId(1), index) };
         cluster.catalog.check_name_not_reused(&origin, name.into())
     };
     for name in ["expired", "deleted-topic"] {
         assert_eq!(check_name(name, 0, 0), Err(CatalogError::Superseded));
         assert_eq!(check_name(name, cluster.catalog.get_index(), 0), Ok(()));
-        assert_eq!(check_name(name, 0, 1001), Ok(()));
+        assert_eq!(check_name(name, 0, 1001), Ok(()), "as in an entry of release 0.3");
     }
     assert_eq!(check_name("fork-0", 0, 0), Ok(()), "the history is bounded");
 
@@ -52,10 +51,7 @@ fn reuse_is_detected_after_a_burst_of_fork_requests_and_by_either_clock() {
         for (index, expected) in
             [(0, Err(CatalogError::Superseded)), (current_index - 1000, Ok(()))]
         {
-            let origin = RequestOrigin {
-                connection_id: 1,
-                min_send_time: CatalogTime { index, time_us: 0 },
-            };
+            let origin = RequestOrigin::new(ExchangeId(1), index);
             assert_eq!(cluster.catalog.check_name_not_reused(&origin, name.into()), expected);
         }
     }
@@ -65,7 +61,7 @@ fn reuse_is_detected_after_a_burst_of_fork_requests_and_by_either_clock() {
 fn late_creation_that_found_the_name_taken_stays_refused_after_a_drop() {
     let (mut cluster, topic_id) = Cluster::with_chunks(0);
     let create_fork = |connection_id| {
-        let origin = Some(RequestOrigin { connection_id, min_send_time: CatalogTime::default() });
+        let origin = Some(RequestOrigin::new(ExchangeId::new(connection_id, 0), 0));
         let fork = Box::new(describe_fork("what-if", topic_id, &[]));
         CatalogCommand::Guarded {
             guard: RequestGuard { origin, ..RequestGuard::default() },
@@ -76,6 +72,33 @@ fn late_creation_that_found_the_name_taken_stays_refused_after_a_drop() {
     assert_eq!(cluster.commit(create_fork(1)), Err(CatalogError::AlreadyExists));
     cluster.commit(CatalogCommand::Drop { name: "what-if".into(), expected_id: None }).unwrap();
     assert_eq!(cluster.commit(create_fork(1)), Err(CatalogError::Superseded));
+}
+
+#[test]
+fn change_supersedes_the_earlier_requests_of_its_connection_but_not_the_later_ones() {
+    const LATE: CatalogResult = Err(CatalogError::Superseded);
+    for (version, connection_id, response_count, expected) in [
+        (6, 1, u32::MAX - 1, LATE),
+        (6, 1, u32::MAX, Ok(0)),
+        (6, 1, 0, Ok(0)),
+        (6, 2, 0, LATE),
+        // A replica of release 0.3 takes it for another connection's.
+        (5, 1, 0, LATE),
+    ] {
+        let (mut cluster, topic_id) = Cluster::with_chunks(0);
+        cluster.commit(CatalogCommand::RaiseProtocolVersion { version }).unwrap();
+        let fork = Box::new(describe_fork("what-if", topic_id, &[]));
+        let fork_id = cluster.commit(CatalogCommand::CreateFork(fork)).unwrap();
+        let mut renew_fork = |exchange_id| {
+            let origin = Some(RequestOrigin::new(exchange_id, 0));
+            let command =
+                CatalogCommand::RenewForks { fork_ids: vec![fork_id], lease_ms: Some(5000) };
+            let guard = RequestGuard { origin, ..RequestGuard::default() };
+            cluster.commit(CatalogCommand::Guarded { guard, command: Box::new(command) })
+        };
+        renew_fork(ExchangeId::new(1, u32::MAX)).unwrap();
+        assert_eq!(renew_fork(ExchangeId::new(connection_id, response_count)), expected);
+    }
 }
 
 #[test]
@@ -96,7 +119,7 @@ fn failed_admin_login_revokes_only_the_promotions_that_started_before_its_event(
         fork_id
     };
     let earlier_fork_id = start_promotion(&mut cluster, "earlier");
-    let origin = Some(RequestOrigin { connection_id: 7, ..RequestOrigin::default() });
+    let origin = Some(RequestOrigin::new(ExchangeId(7), 0));
     let guard = RequestGuard { origin, ..RequestGuard::default() };
     let subject = Some(Subject::AdminLogin);
     cluster.commit(CatalogCommand::CloseRequest { guard, subject, outcome: Ok(()) }).unwrap();

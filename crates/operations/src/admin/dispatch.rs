@@ -76,27 +76,10 @@ pub async fn execute_admin(
             .run_on_confirmed_map(principal, MapDependence::Refusal, check_role)
             .await?;
     }
-    let append_source = match &request {
-        AdminRequest::AppendRecords(append) => {
-            Some((&append.name, append.partition, &append.idempotency_key, append.expected_offset))
-        }
-        _ => None,
-    };
-    if let Some(source) = append_source {
-        access.guards.check_append_not_refused(principal, source)?;
-    }
     let guarded_request = classify_request(principal, &request);
     let attempt = || Box::pin(dispatch_request(operations, principal, request.clone()));
     let result = access.confirmer.run_on_confirmed_map(principal, dependence, attempt).await;
-    // No attempt can succeed once the partition has passed its `expected_offset`.
-    if let (Some(source @ (.., expected_offset)), Err(error)) = (append_source, &result)
-        && !error.kind.is_retriable()
-        && error.end_offset <= expected_offset
-    {
-        access.guards.record_refused_append(principal, source);
-    }
-    let Some(GuardedRequest { class, name, new_name, .. }) = guarded_request else { return result };
-    let result = access.guards.commit_refused_creation(principal, class, new_name, result).await;
+    let Some(GuardedRequest { class, name, .. }) = guarded_request else { return result };
     access.guards.commit_refusal(principal, class, name, result).await
 }
 

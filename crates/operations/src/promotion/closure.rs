@@ -154,7 +154,7 @@ impl Coordinator<'_> {
 
     async fn fence_partitions(&mut self, partitions: Vec<u32>) -> Result<()> {
         self.fencing =
-            Some(Fencing::Raise { catalog_index: self.access.cluster.get_catalog_time().index });
+            Some(Fencing::Raise { catalog_index: self.access.cluster.get_catalog_index() });
         // An own end of 0 promotes nothing, and reads no record.
         let selection = partitions.into_iter().map(|partition| (partition, Some(0))).collect();
         self.query_with_retries(selection).await

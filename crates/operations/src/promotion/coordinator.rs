@@ -34,8 +34,6 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const FINAL_STEPS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A superseded request waits this long for the other one to promote the same records.
 const CONCURRENT_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// A more recent request is not compared with its records, so a busy fork cannot refuse every retry.
-const MAX_RECENT_REQUEST_AGE_US: i64 = 1_000_000;
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 /// More bytes of key hashes are sent only for partitions that have records to examine.
 const MAX_UNREQUESTED_HASH_BYTES: usize = 256 << 10;
@@ -183,21 +181,11 @@ pub(crate) async fn promote_fork(
 }
 
 impl Coordinator<'_> {
-    /// Without `expected_record_count`, a delayed request would take records that its sender never saw.
-    fn create_age_check(&self) -> Option<Fencing> {
-        let cluster = &self.access.cluster;
-        let send_time_us = self.principal.attempt.origin?.min_send_time.time_us;
-        let is_checked = !self.request.is_dry_run
-            && self.request.expected_record_count.is_none()
-            && cluster.get_catalog_time().time_us - send_time_us > MAX_RECENT_REQUEST_AGE_US;
-        is_checked.then_some(Fencing::RefuseLaterRecords { send_time_ms: send_time_us / 1000 })
-    }
-
     /// Returns what forbids the promotion although no single partition does.
     async fn check_partitions(&mut self) -> Result<Option<String>> {
         self.results.clear();
         self.results_before_repeated_search = None;
-        self.fencing = self.create_age_check();
+        self.fencing = None;
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
         self.checked_promoted_count = self.count_promoted_records();

@@ -10,9 +10,7 @@ use forklog_api::{
 };
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::compute_digest;
-use forklog_core::shard::{
-    AppendAttempt, AppendCondition, AppendError, IdempotencyKey, KeyRouting,
-};
+use forklog_core::shard::{AppendCondition, AppendError, IdempotencyKey, KeyRouting};
 use forklog_kafka::partitioner::select_partition;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, RecordHeader};
@@ -154,16 +152,12 @@ async fn append_with_retries(
     (target, partition): (&Target, u32),
     batch: &Bytes,
     condition: AppendCondition,
-    attempt: Option<AppendAttempt>,
 ) -> Result<Result<i64, AppendError>> {
     let append = |target: Target| async move {
         if is_selection_outdated(&access.cluster, (&target, partition), condition)? {
             return Ok(Ok(Err(AppendError::KeyFenced)));
         }
-        match access
-            .append_batch(principal, &target, partition, batch.clone(), condition, attempt)
-            .await
-        {
+        match access.append_batch(principal, &target, partition, batch.clone(), condition).await {
             // Without a key, a second attempt could report its predecessor as a conflict.
             Err(error)
                 if error.is(ResponseError::RequestTimedOut)
@@ -189,9 +183,7 @@ async fn fence_key(
 ) -> Result<Option<i64>, AdminError> {
     let condition = AppendCondition { expected_offset: None, idempotency_key: Some(key) };
     let batch = build_placeholder_batch();
-    match append_with_retries(access, principal, (target, partition), &batch, condition, None)
-        .await?
-    {
+    match append_with_retries(access, principal, (target, partition), &batch, condition).await? {
         Ok(base_offset) => Ok(Some(base_offset)),
         Err(AppendError::KeyFenced) => Ok(None),
         Err(error) => Err(convert_refusal(error)),
@@ -205,13 +197,12 @@ async fn look_up_earlier_attempt(
     principal: &Principal,
     destination: (&Target, u32),
     condition: AppendCondition,
-    attempt: Option<AppendAttempt>,
     refusal: RequestError,
 ) -> Result<Result<i64, AppendError>> {
     let lookup =
         AppendCondition { expected_offset: Some(AppendCondition::LOOKUP_OFFSET), ..condition };
     let batch = build_placeholder_batch();
-    match append_with_retries(access, principal, destination, &batch, lookup, attempt).await? {
+    match append_with_retries(access, principal, destination, &batch, lookup).await? {
         Err(AppendError::UnexpectedOffset { end_offset, .. }) => match condition.expected_offset {
             Some(expected_offset) if expected_offset != end_offset => {
                 Ok(Err(AppendError::UnexpectedOffset { expected_offset, end_offset }))
@@ -300,20 +291,10 @@ async fn attempt_append(
     if admission.is_ok() && request.partition.is_none() {
         admission = Box::pin(check_key_history(access, principal, destination, records)).await;
     }
-    let identity = (&principal.name, idempotency_key, request_digest);
-    let attempt = (principal.attempt.origin)
-        .and_then(|origin| access.guards.create_append_attempt(origin, true))
-        .map(|attempt| AppendAttempt {
-            request_digest: u64::from_le_bytes(compute_digest(&identity)),
-            ..attempt
-        });
     let result = match admission {
-        Ok(()) => {
-            append_with_retries(access, principal, destination, &batch, condition, attempt).await?
-        }
+        Ok(()) => append_with_retries(access, principal, destination, &batch, condition).await?,
         Err(refusal) => {
-            look_up_earlier_attempt(access, principal, destination, condition, attempt, refusal)
-                .await?
+            look_up_earlier_attempt(access, principal, destination, condition, refusal).await?
         }
     };
     Ok((partition, result))

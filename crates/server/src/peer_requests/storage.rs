@@ -49,11 +49,11 @@ impl Services {
     ) -> Bytes {
         match request {
             Request::Shard(ShardRequest::DirectAppend(request)) => {
-                respond(request, |request| handle_direct_append(&self.access, request, None)).await
+                respond(request, |request| handle_direct_append(&self.access, request)).await
             }
             Request::Shard(ShardRequest::DirectAppendWithAttempt(request)) => {
-                respond(request, |DirectAppendWithAttempt { append, attempt }| {
-                    handle_direct_append(&self.access, append, Some(attempt))
+                respond(request, |DirectAppendWithAttempt { append, .. }| {
+                    handle_direct_append(&self.access, append)
                 })
                 .await
             }
@@ -71,10 +71,7 @@ impl Services {
                 respond(request, |message| receiver.append_message(appender, message)).await
             }
             Request::ForwardAppendsWithAttempts(request) => {
-                respond(request, |ForwardAppendsWithAttempts { mut message, attempts }| {
-                    for (append, attempt) in message.appends.iter_mut().zip(attempts) {
-                        append.attempt = attempt;
-                    }
+                respond(request, |ForwardAppendsWithAttempts { message, .. }| {
                     storage.append_receiver.append_message(&self.access.appender, message)
                 })
                 .await
@@ -99,6 +96,8 @@ impl Services {
             | Request::AwaitMap(_)
             | Request::GetMap(_)
             | Request::GetMapState(_)
+            | Request::RecordCatalogIndex(_)
+            | Request::GetProcessTime(_)
             | Request::GetTraffic(_)
             | Request::RevokeLeases(_)
             | Request::ExchangeOpenPositions(_)

@@ -42,7 +42,6 @@ struct TailState {
     pending_offsets: Range<i64>,
     /// The parent's offsets of each promotion.
     promoted_offsets: Vec<Range<i64>>,
-    last_pending_time_ms: Option<i64>,
 }
 
 pub(super) struct PartitionWork<'a> {
@@ -68,13 +67,8 @@ fn read_tail(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Op
     let promotions = shard.get_promotions(source.log_id);
     let tail = shard.get_unpromoted_offsets(source.log_id);
     let tail = tail.filter(|offsets| !offsets.is_empty() || !promotions.is_empty());
-    let last_pending_time_ms = shard.get_last_unpromoted_time_ms(source.log_id);
     let promoted_offsets = promotions.iter().map(|p| p.parent_offsets.clone()).collect();
-    Ok(tail.map(|pending_offsets| TailState {
-        pending_offsets,
-        promoted_offsets,
-        last_pending_time_ms,
-    }))
+    Ok(tail.map(|pending_offsets| TailState { pending_offsets, promoted_offsets }))
 }
 
 fn convert_offsets(offsets: &Range<i64>) -> OffsetRange {
@@ -194,15 +188,6 @@ impl<'a> PartitionWork<'a> {
     }
 
     async fn run(&self, tail: TailState) -> Result<PartitionResult> {
-        if let Some(Fencing::RefuseLaterRecords { send_time_ms }) = self.query.fencing
-            && tail.last_pending_time_ms > Some(send_time_ms)
-        {
-            return Err(RequestError::new(
-                ResponseError::NotController,
-                "the promotion may be outdated: the fork has received records since this \
-                 connection's last response; send it again to confirm",
-            ));
-        }
         let Range { start, end } = tail.pending_offsets;
         let own_offsets = start..self.task.own_end.unwrap_or(end).max(start);
         let mut report = PartitionPromotion {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use forklog_api::{AdminError, AdminErrorKind, FORK_PARENT, FORK_TIMESTAMP, ForkMode};
 use forklog_client::{BatchBuilder, Client, Compression, ForkOptions, OffsetQuery, TopicPartition};
-use forklog_simulator::Node;
+use forklog_simulator::{ClusterSettings, Node};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -287,7 +287,8 @@ async fn create_topic_of_node(scenario: &Scenario, node: &Node) -> Result<String
 
 #[test]
 fn pause_moves_no_relative_time_or_default_timestamp() {
-    run_scenario(async |scenario| {
+    let settings = ClusterSettings { clock_offsets_ms: vec![0], ..ClusterSettings::default() };
+    run_scenario_with(&settings, async |scenario| {
         for (node, pause_ms) in scenario.cluster.nodes.iter().zip([2500, 4000, 20_000]) {
             let topic = create_topic_of_node(scenario, node).await?;
             sleep(Duration::from_secs(10)).await;

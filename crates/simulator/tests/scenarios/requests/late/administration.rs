@@ -103,39 +103,6 @@ fn late_administration_request_of_any_kind_is_refused_until_it_is_repeated() {
 }
 
 #[test]
-fn late_creation_is_refused_after_the_refusal_of_its_own_principal_and_of_no_other() {
-    run_scenario(async |scenario| {
-        let nodes = &scenario.cluster.nodes;
-        let other = scenario.create_user("other", json!({"role": "service"})).await?;
-        // Each request is refused until the topic has that record.
-        for offset in 1..=4 {
-            let (name, is_own_retry) = (format!("{FORK}-{offset}"), offset <= 2);
-            let offsets = json!({"0": offset});
-            let request = match offset % 2 {
-                0 => json!({"create_fork": {"name": name, "parent": TOPIC, "offsets": offsets}}),
-                _ => {
-                    let offsets = json!({TOPIC: offsets});
-                    json!({"create_branch": {"name": name, "topics": [TOPIC], "offsets": offsets}})
-                }
-            };
-            let send = async |connection: &_| send_json(connection, &request).await.map(drop);
-            let sender = Sender::connect(scenario, &nodes[0]).await?;
-            let later_steps = async {
-                let caller = if is_own_retry { scenario } else { &other };
-                let retry = Sender::connect(caller, &nodes[1]).await?;
-                assert!(!send(&retry.connection).await.unwrap_err().is_retriable());
-                scenario.append_records(TOPIC, offset - 1..offset).await
-            };
-            match is_own_retry {
-                true => sender.expect_one_refusal(send, later_steps).await?,
-                false => sender.deliver_after(send, later_steps).await??,
-            }
-        }
-        Ok(())
-    });
-}
-
-#[test]
 fn late_acceptance_does_not_cover_a_newer_fork() {
     run_scenario(async |scenario| {
         let operator = scenario.create_user("operator", json!({"role": "admin"})).await?;

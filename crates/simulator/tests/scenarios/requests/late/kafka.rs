@@ -26,7 +26,10 @@ const GROUP_CHANGES: [ApiKey; 3] =
     [ApiKey::OffsetCommit, ApiKey::OffsetDelete, ApiKey::DeleteGroups];
 
 /// Makes one attempt of a request that changes [`TOPIC`] or [`GROUP`].
-async fn send_change(connection: &Connection, key: ApiKey) -> forklog_client::Result<()> {
+pub(super) async fn send_change(
+    connection: &Connection,
+    key: ApiKey,
+) -> forklog_client::Result<()> {
     let (name, group_id) = (create_topic_name(TOPIC), GroupId(GROUP.into()));
     let error_code = match key {
         ApiKey::CreateTopics => return connection.create_topic(TOPIC, 1, &[]).await.map(drop),
@@ -203,18 +206,20 @@ fn late_kafka_request_of_any_kind_undoes_nothing_that_followed_its_retry() {
 }
 
 #[test]
-fn late_kafka_creation_does_not_follow_the_final_refusal_of_its_retry() {
+fn refused_creation_closes_the_attempts_with_its_request_id_and_no_others() {
     run_scenario(async |scenario| {
         let configs = [("fork.parent".to_owned(), "later".to_owned())];
         let send = async |c: &Connection| c.create_topic(FORK, -1, &configs).await.map(drop);
-        let sender = Sender::connect(scenario, &scenario.cluster.nodes[0]).await?;
-        let later_steps = async {
-            let retry = Sender::connect(scenario, &scenario.cluster.nodes[1]).await?;
-            assert!(send(&retry.connection).await.unwrap_err().is_unknown_topic());
-            scenario.client.create_topic("later", 1, &[]).await?;
-            Ok(())
+        let connect = async |index: usize| {
+            anyhow::Ok(Sender::connect(scenario, &scenario.cluster.nodes[index]).await?.connection)
         };
-        sender.expect_one_refusal(send, later_steps).await
+        let (attempt, other_client) = (connect(0).await?.with_request_id(1), connect(0).await?);
+        for retry in [connect(1).await?.with_request_id(1), connect(1).await?] {
+            assert!(send(&retry).await.unwrap_err().is_unknown_topic());
+        }
+        scenario.client.create_topic("later", 1, &[]).await?;
+        assert!(send(&attempt).await.unwrap_err().is_unknown_topic());
+        Ok(send(&other_client).await?)
     });
 }
 

@@ -1,6 +1,7 @@
 //! Requests that arrive after their sender gave up.
 
 mod administration;
+mod clock_offsets;
 mod empty_node;
 mod kafka;
 mod lost_responses;

@@ -1,6 +1,6 @@
-//! The appends that were refused for a cause which can end, such as a quota. Every attempt passes its
-//! shard, so an earlier one that was delayed is refused too, whichever node receives it.
-//! See `journal/bugs/late-requests/append-after-its-refusal.md`.
+//! Applies the entries that a leader of release 0.3 proposed with an [`EntryOrigin`]. That release
+//! refused an append after the refusal of another attempt. No later leader writes an origin, but a
+//! replica that ignored one would store a batch that the others refused, and shift all later offsets.
 
 use std::collections::{BTreeMap, BTreeSet};
 

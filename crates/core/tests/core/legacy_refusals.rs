@@ -1,9 +1,9 @@
-//! Appends that reach their shard after the refusal of a later attempt.
+//! Entries of release 0.3 that reach their shard after the refusal of a later attempt.
 
 use forklog_core::LogId;
 use forklog_core::shard::{
     AppendAttempt, AppendCondition, AppendError, AppendItem, EntryOrigin, MAX_REFUSAL_COUNT,
-    ShardCommand, ShardOutput, encode_with_origin, list_appended_batches,
+    ShardCommand, ShardOutput, encode_with_batches, list_appended_batches,
 };
 use forklog_kafka::records::ProducerStamp;
 
@@ -41,7 +41,11 @@ fn append_record(
         },
         condition: AppendCondition { expected_offset, idempotency_key: None },
     };
-    let entry = encode_with_origin(origin, &command, &batches);
+    let parts = [
+        encode_with_batches(&ShardCommand::Origin(origin), &[]),
+        encode_with_batches(&command, &batches),
+    ];
+    let entry = parts.concat().into();
     assert_eq!(list_appended_batches(&entry, |_| true), Some(batches.to_vec()));
     match replica.apply(&entry) {
         ShardOutput::Appended(results) => results[0].map(|appended| appended.base_offset),

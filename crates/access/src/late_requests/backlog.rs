@@ -1,0 +1,46 @@
+//! Finds the catalog index that precedes a new connection. The kernel completes connections while the
+//! process is paused, so one can be older than its accept.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::{Instant, timeout};
+
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A listener that has not seen its backlog empty for this long was paused or is saturated.
+const MAX_BACKLOG_AGE: Duration = Duration::from_millis(250);
+
+pub struct BacklogMonitor<F> {
+    get_catalog_index: F,
+    /// When the backlog was last empty, and the catalog index then.
+    empty_at: (Instant, u64),
+}
+
+impl<F: Fn() -> u64> BacklogMonitor<F> {
+    /// The listener exists since `bind_time`.
+    pub fn new(bind_time: Instant, get_catalog_index: F) -> Self {
+        Self { get_catalog_index, empty_at: (bind_time, 0) }
+    }
+
+    fn take_sample(&self) -> (Instant, u64) {
+        (Instant::now(), (self.get_catalog_index)())
+    }
+
+    /// Returns the result of `accept`, and a catalog index from before that connection.
+    pub async fn observe_accept<T>(&mut self, accept: impl Future<Output = T>) -> (T, u64) {
+        let (mut accept, mut start) =
+            (pin!(tokio::task::unconstrained(accept)), self.take_sample());
+        let mut connection = accept.as_mut().now_or_never();
+        let connection = loop {
+            if let Some(connection) = connection {
+                break connection;
+            }
+            // After a pause a timer can fire before I/O is polled, so only the wait's start counts.
+            self.empty_at = std::mem::replace(&mut start, self.take_sample());
+            connection = timeout(BACKLOG_CHECK_INTERVAL, &mut accept).await.ok();
+        };
+        let (index, (empty_instant, empty_index)) = ((self.get_catalog_index)(), self.empty_at);
+        (connection, if empty_instant.elapsed() > MAX_BACKLOG_AGE { empty_index } else { index })
+    }
+}
