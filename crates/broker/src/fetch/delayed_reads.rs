@@ -12,7 +12,7 @@ use futures::future::RemoteHandle;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::pass::{Content, Pass, count_bytes};
+use super::pass::{Pass, count_bytes};
 use crate::connection::Connection;
 use crate::session::FetchSession;
 
@@ -77,30 +77,6 @@ impl FetchSession {
             self.find_delayed_read(slot_index).and_then(|read| read.outcome.get()).cloned();
         self.delayed_reads.by_slot.remove(&slot_index);
         outcome
-    }
-
-    /// Another slot's error can end a fetch without records. Its delayed slots then get an error too,
-    /// since a client can take an empty response for the end of the log.
-    pub(super) fn fail_delayed_slots(&mut self, pass: &mut Pass) {
-        if self.delayed_reads.by_slot.is_empty()
-            || pass.contents.iter().any(|(_, content)| content.count_bytes() > 0)
-        {
-            return;
-        }
-        for (slot_index, content) in &mut pass.contents {
-            if matches!(content, Content::Batches(_))
-                && self.find_delayed_read(*slot_index).is_some()
-            {
-                *content = Content::Failed(create_delay_error());
-            }
-        }
-        for slot_index in std::mem::take(&mut self.dirty_slots) {
-            if pass.has_failure_or_surplus && self.is_slot_delayed(slot_index) {
-                pass.add_failure(slot_index, create_delay_error());
-            } else {
-                self.dirty_slots.push_back(slot_index);
-            }
-        }
     }
 }
 

@@ -42,9 +42,9 @@ impl Connection {
     fn predict_reads(&self) -> Vec<(PartitionAddress, std::ops::Range<i64>, usize)> {
         let session = &self.fetch_session;
         // A client without a session lists its partitions in about the same order again.
-        let (first, second) = match session.id {
-            0 => (&session.full_request[..], &[][..]),
-            _ => session.dirty_slots.as_slices(),
+        let (first, second) = match session.follows_request_order && session.id == 0 {
+            true => (&session.full_request[..], &[][..]),
+            false => session.dirty_slots.as_slices(),
         };
         let predict_read = |&slot_index: &u32| {
             let slot = &session.slots[slot_index as usize];

@@ -50,7 +50,7 @@ impl Connection {
         self.fetch_session.check_name_bytes().map_err(create_protocol_error)?;
         let deadline =
             Instant::now() + Duration::from_millis(request.max_wait_ms.max(0) as u64).min(MAX_WAIT);
-        let (max_bytes, mut min_bytes) =
+        let (requested_bytes, mut min_bytes) =
             (request.max_bytes.max(0) as usize, request.min_bytes.max(0) as usize);
         drop(request);
         let pool_class = self.client.get_class();
@@ -61,13 +61,14 @@ impl Connection {
             self.reserve_memory(self.fetch_session.count_partitions())?;
         }
         self.open_announcer();
-        let mut max_bytes = max_bytes.min(match self.client.get_class() {
+        let mut max_bytes = requested_bytes.min(match self.client.get_class() {
             TrafficClass::Production => MAX_PRODUCTION_RESPONSE_BYTES,
             TrafficClass::Fork => self.choose_fork_response_bytes(),
         });
 
         self.fetch_session.check_leases(&self.client.access.cluster.environment);
         self.fetch_session.check_change_flags();
+        self.fetch_session.order_dirty_slots(is_full, max_bytes < requested_bytes);
         let mut context = FetchContext {
             subscriber: self.fetch_session.subscriber.clone(),
             remaining_bytes: max_bytes,
@@ -124,7 +125,6 @@ impl Connection {
             }
             self.read_planned_batches(&mut pass, max_bytes).await;
             if !self.release_if_delayed(&pass) {
-                self.fetch_session.fail_delayed_slots(&mut pass);
                 break;
             }
             // With `min_bytes` of 0, the next pass would not wait for the delayed reads.
@@ -158,7 +158,12 @@ impl Connection {
         let failed = Vec::from_iter(
             unchanged.extract_if(.., |(_, content)| matches!(content, Content::Failed(_))),
         );
-        self.requeue_slots(&unchanged);
+        // Their records were not sent, so they stay ahead of the deferred slots.
+        for (slot_index, content) in unchanged.iter().rev() {
+            if !matches!(content, Content::Empty) {
+                self.fetch_session.dirty_slots.push_front(*slot_index);
+            }
+        }
         pass = self.read_dirty_slots(context).await;
         // Offsets that an earlier pass learned are still news to the client.
         unchanged.retain(|(_, content)| matches!(content, Content::Empty));
@@ -205,13 +210,18 @@ impl Connection {
     /// Slots that are still dirty go behind those that were not served, which is fair to all.
     fn requeue_slots(&mut self, contents: &[(u32, Content)]) {
         let session = &mut self.fetch_session;
+        session.response_count += 1;
         for (slot_index, content) in contents {
             match content {
                 Content::Empty => {}
                 Content::Batches(batches) if batches.is_empty() => {
                     session.dirty_slots.push_front(*slot_index)
                 }
-                _ => session.dirty_slots.push_back(*slot_index),
+                _ => {
+                    session.slots[*slot_index as usize].last_response_number =
+                        session.response_count;
+                    session.dirty_slots.push_back(*slot_index)
+                }
             }
         }
     }

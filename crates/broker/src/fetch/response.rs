@@ -1,6 +1,8 @@
 //! Encodes what a fetch has read.
 
-use forklog_cluster::TrafficClass;
+use std::collections::BTreeSet;
+
+use forklog_cluster::{RequestError, TrafficClass};
 use forklog_core::catalog::ClusterMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::fetch_response::NodeEndpoint;
@@ -100,14 +102,26 @@ impl Connection {
         for (_, content) in valid_contents.take(max_count) {
             *content = Content::Failed(error.clone());
         }
-        // In a response without records, a delayed or postponed read would look like the end of its log.
-        if contents.iter().all(|(_, content)| content.count_bytes() == 0) {
-            for (_, content) in contents {
-                if matches!(content, Content::Batches(_)) {
-                    *content = Content::Failed(error.clone());
-                }
-            }
+    }
+
+    /// A client can take a response without records for the end of each log that has no error. So
+    /// each slot that was deferred, delayed or not admitted then gets a retriable one. Call it after
+    /// every step that can replace records with an error.
+    fn fail_unread_slots(&self, contents: &mut Vec<(u32, Content)>) {
+        let dirty_slots = &self.fetch_session.dirty_slots;
+        if dirty_slots.is_empty() || contents.iter().any(|(_, content)| content.count_bytes() > 0) {
+            return;
         }
+        let mut unread = BTreeSet::from_iter(dirty_slots.iter().copied());
+        contents.retain(|(slot_index, content)| {
+            if matches!(content, Content::Failed(_)) {
+                unread.remove(slot_index);
+            }
+            !unread.contains(slot_index)
+        });
+        let error =
+            RequestError::not_leader("the fetch ended before this partition was read; retry");
+        contents.extend(unread.into_iter().map(|index| (index, Content::Failed(error.clone()))));
     }
 
     /// A full response lists every partition; an incremental one, those with news.
@@ -119,6 +133,7 @@ impl Connection {
         mut contents: Vec<(u32, Content)>,
     ) {
         self.request_metadata_refresh(&mut contents);
+        self.fail_unread_slots(&mut contents);
         if is_full {
             let mut by_slot: forklog_env::HashMap<_, _> = contents.drain(..).collect();
             let members = self.fetch_session.full_request.iter();

@@ -77,6 +77,8 @@ pub(crate) struct Slot {
     pub tail: Option<VecDeque<StoredBatch>>,
     /// It may have news. A dirty member is in the session's queue, or is being read.
     pub is_dirty: bool,
+    /// The session's `response_count` when the slot last had records or an error.
+    pub last_response_number: u64,
 }
 
 fn hash_name(name: &str) -> u64 {
@@ -132,6 +134,9 @@ pub(crate) struct FetchSession {
     pub(crate) id: i32,
     next_epoch: i32,
     pub(crate) sent_bytes: usize,
+    pub(crate) response_count: u64,
+    /// The last request was a full one, and its own `max_bytes` limited the response.
+    pub(crate) follows_request_order: bool,
     /// The last request had [`EPOCH_CHECK_TAG`].
     pub(crate) checks_epochs: bool,
     pub(crate) topics: Vec<SessionTopic>,
@@ -164,6 +169,8 @@ impl Default for FetchSession {
             id: 0,
             next_epoch: 1,
             sent_bytes: 0,
+            response_count: 0,
+            follows_request_order: false,
             checks_epochs: false,
             topics,
             topic_indexes,
@@ -291,6 +298,7 @@ impl FetchSession {
                 watch_token: Arc::new(()),
                 tail: None,
                 is_dirty: true,
+                last_response_number: 0,
             });
             self.slots.len() as u32 - 1
         })
@@ -327,6 +335,16 @@ impl FetchSession {
             slot.reported_offsets = None;
         }
         self.dirty_slots.retain(|&slot_index| self.slots[slot_index as usize].is_member);
+    }
+
+    /// A client rotates the partitions of its full requests as its own `max_bytes` requires. It cannot
+    /// know of a lower limit of the node, under which the least recently served slots come first.
+    pub(crate) fn order_dirty_slots(&mut self, is_full: bool, has_node_limit: bool) {
+        self.follows_request_order = is_full && !has_node_limit;
+        if is_full && has_node_limit {
+            let get_number = |&index: &u32| self.slots[index as usize].last_response_number;
+            self.dirty_slots.make_contiguous().sort_by_key(get_number);
+        }
     }
 
     pub(crate) fn mark_dirty(&mut self, slot_index: u32) {

@@ -9,6 +9,7 @@ mod continuous_forks;
 mod controller;
 mod disks;
 mod failover;
+mod fetch_limits;
 mod fetch_sessions;
 mod fork_times;
 mod forks;

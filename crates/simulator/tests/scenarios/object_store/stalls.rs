@@ -57,16 +57,19 @@ async fn read_record(node: &Node, name: &str, offset: i64) -> Result<()> {
     Ok(())
 }
 
-/// Fetches both topics from offset 0, and returns the bytes of [`LOCAL_TOPIC`].
-async fn fetch_both_topics(connection: &Connection, max_bytes: i32) -> Result<usize> {
+fn create_fetch_of_both_topics(max_bytes: i32) -> FetchRequest {
     let partition = FetchPartition::default().with_partition_max_bytes(1 << 20);
     let topics = [TOPIC, LOCAL_TOPIC].map(|name| {
         let topic = FetchTopic::default().with_topic(create_topic_name(name));
         topic.with_partitions(vec![partition.clone()])
     });
     let request = FetchRequest::default().with_max_wait_ms(500).with_min_bytes(1);
-    let request = request.with_max_bytes(max_bytes).with_topics(topics.into());
-    let response = connection.send(&request.with_session_epoch(-1)).await?;
+    request.with_max_bytes(max_bytes).with_topics(topics.into()).with_session_epoch(-1)
+}
+
+/// Fetches both topics from offset 0, and returns the bytes of [`LOCAL_TOPIC`].
+async fn fetch_both_topics(connection: &Connection, max_bytes: i32) -> Result<usize> {
+    let response = connection.send(&create_fetch_of_both_topics(max_bytes)).await?;
     Ok(response.responses[1].partitions[0].records.as_ref().map_or(0, |records| records.len()))
 }
 
@@ -301,6 +304,21 @@ fn delayed_partition_is_not_empty_beside_a_metadata_refresh() {
         follower.host.set_paused(false);
         let has_error = |index: usize| response.responses[index].partitions[0].error_code != 0;
         assert_eq!([0, 1].map(has_error), [true; 2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn partition_that_an_earlier_fetch_has_delayed_is_not_empty_beside_a_metadata_refresh() {
+    run_store_scenario(async |scenario| {
+        let connection = scenario.connect(prepare_outage(scenario).await?).await?;
+        let (_, [follower, _]) = scenario.get_roles().await?;
+        assert!(fetch_both_topics(&connection, 8 << 20).await? > 0);
+        follower.host.set_paused(true);
+        sleep(Duration::from_secs(5)).await;
+        let response = connection.send(&create_fetch_of_both_topics(8 << 20)).await?;
+        follower.host.set_paused(false);
+        assert!(response.responses.iter().all(|topic| topic.partitions[0].error_code != 0));
         Ok(())
     });
 }
