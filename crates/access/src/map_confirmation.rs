@@ -10,6 +10,7 @@ use std::time::Duration;
 use forklog_api::{AdminError, AdminErrorKind, AdminRequest};
 use forklog_cluster::protocol::{GetMapVersion, GetReport};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, wait_for_map};
+use forklog_logs::Target;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot};
@@ -162,6 +163,20 @@ impl MapConfirmer {
             }
         }
         true
+    }
+
+    /// Returns the current target. Only the result of `resolve` shows whether it rests on the map,
+    /// which can change during the call, or on a fork's descriptor lease.
+    pub async fn resolve_on_confirmed_map<F: Future<Output = Result<Target>>>(
+        &self,
+        principal: &Principal,
+        resolve: impl Fn() -> F,
+    ) -> Result<Target> {
+        let target = self.run_on_confirmed_map(principal, MapDependence::Refusal, &resolve).await?;
+        if target.is_fork() {
+            return Ok(target);
+        }
+        self.run_on_confirmed_map(principal, MapDependence::AnyOutcome, resolve).await
     }
 
     /// Runs `attempt`, and once more if it gave a refusal from a map that proves to be old.

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use forklog_access::{
-    AuditedAction, LogAccess, MapDependence, Permission, Principal, check_reference,
-};
+use forklog_access::{AuditedAction, LogAccess, Permission, Principal, check_reference};
 use forklog_api::{RETENTION_BYTES, RETENTION_MS};
 use forklog_cluster::protocol::TopicKey;
 use forklog_cluster::{
@@ -50,13 +48,8 @@ async fn resolve_managed_target(
         TopicKey::Name(name) => principal.create_log_subject(name),
         TopicKey::Id(_) => None,
     };
-    // The controller resolves a name that the map lacks.
-    let dependence = match access.directory.find_topic(&key) {
-        Some(_) => MapDependence::AnyOutcome,
-        None => MapDependence::Refusal,
-    };
     let resolve = || access.names.resolve(principal, key.clone(), Permission::Manage);
-    let result = access.confirmer.run_on_confirmed_map(principal, dependence, resolve).await;
+    let result = access.confirmer.resolve_on_confirmed_map(principal, resolve).await;
     let target = access.guards.commit_refusal(principal, TrafficClass::Fork, name, result).await?;
     // The command itself is checked against the connection's last response.
     if principal.attempt.handshake_index.is_some() {
