@@ -33,16 +33,24 @@ type Measurement = Arc<[(TopicId, ForkBytes)]>;
 #[derive(Default)]
 pub(crate) struct UsageCache(Mutex<Option<(Measurement, Instant)>>);
 
-fn find_bytes(measurement: &Measurement, fork_id: TopicId) -> ForkBytes {
-    let index = measurement.binary_search_by_key(&fork_id, |(id, _)| *id);
-    index.map_or_else(|_| ForkBytes::default(), |index| measurement[index].1)
+/// Returns `None` for a fork that is newer than `measurement`.
+fn find_bytes(measurement: &Measurement, fork_id: TopicId) -> Option<ForkBytes> {
+    let index = measurement.binary_search_by_key(&fork_id, |(id, _)| *id).ok()?;
+    Some(measurement[index].1)
 }
 
-async fn measure_all(cluster: &Cluster, cache: &UsageCache, forks: &Forks) -> Result<Measurement> {
+/// Reuses only a measurement that has `required_id`.
+async fn measure_all(
+    cluster: &Cluster,
+    cache: &UsageCache,
+    forks: &Forks,
+    required_id: Option<TopicId>,
+) -> Result<Measurement> {
     let mut cached = cache.0.lock().await;
     if let Some((measurement, expiry_time)) = &*cached
         && forks.len() >= MIN_REUSED_FORK_COUNT
         && Instant::now() < *expiry_time
+        && required_id.is_none_or(|fork_id| find_bytes(measurement, fork_id).is_some())
     {
         return Ok(measurement.clone());
     }
@@ -113,7 +121,8 @@ async fn measure_one(
     let shard_ids = fork.placement.iter_shard_ids().collect();
     let mut bytes = measure_forks(cluster, &family, shard_ids, Some(fork.id)).await?[0];
     if bytes.pinned_bytes > 0 {
-        let overall = find_bytes(&measure_all(cluster, cache, forks).await?, fork.id);
+        let measurement = measure_all(cluster, cache, forks, Some(fork.id)).await?;
+        let overall = find_bytes(&measurement, fork.id).expect("`forks` has `fork`");
         bytes.exclusive_bytes = bytes.exclusive_bytes.min(overall.exclusive_bytes);
     }
     Ok(bytes)
@@ -135,8 +144,8 @@ pub(crate) async fn list_usage(
             .iter()
             .filter(|fork| fork_id.is_none_or(|id| id == fork.id) && scope.contains_fork(fork));
         let mut usages: Vec<_> = if fork_id.is_none() {
-            let measurement = measure_all(&cluster, &cache, &forks).await?;
-            selected.map(|fork| (fork, find_bytes(&measurement, fork.id))).collect()
+            let measurement = measure_all(&cluster, &cache, &forks, None).await?;
+            selected.filter_map(|fork| Some((fork, find_bytes(&measurement, fork.id)?))).collect()
         } else if let Some(fork) = selected.next() {
             vec![(fork, measure_one(&cluster, &cache, &forks, fork).await?)]
         } else {

@@ -77,7 +77,10 @@ function createTiles(status, samples) {
   const [last, recent] = [samples.at(-1), samples.slice(-30)];
   const formatLast = (field) => (last ? formatRate(getRate(field)(last)) : "–");
   const createdCount = recent.reduce((sum, sample) => sum + sample.created_fork_count, 0);
-  const sumNodes = (field) => formatBytes(status.nodes.reduce((sum, node) => sum + node[field], 0));
+  // A node that has never reported has no figures.
+  const sumPrefix = status.nodes.every((node) => node.release) ? "" : "≥ ";
+  const sumNodes = (field) =>
+    sumPrefix + formatBytes(status.nodes.reduce((sum, node) => sum + node[field], 0));
   const latency = last?.production_append_p99_us;
   const tiles = [
     ["production", "Append p99", latency ? formatLatency(latency) : "–", "Synced on a majority"],

@@ -1,6 +1,6 @@
 //! Consumer lag: the records between a group's committed offsets and the ends of their logs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -97,14 +97,25 @@ async fn measure_groups(
         let Some(topic) = access.cluster.map.load().get_topic_by_id(topic_id).cloned() else {
             continue;
         };
-        let partitions = BTreeSet::from_iter(groups.values().flatten().map(|(index, _)| *index));
         let target = Target::Topic(topic.clone());
-        let ranges = query_offsets(access, &principal, &target, partitions);
+        let ranges = query_offsets(access, &principal, &target, 0..topic.placement.partition_count);
         let Ok(ranges) = ranges.await else { continue };
-        lags.extend(groups.into_iter().map(|(group_id, offsets)| {
-            let counts =
-                offsets.iter().map(|(index, offset)| count_unread_records(*offset, &ranges[index]));
-            TopicLag { group_id, topic: topic.name.clone(), record_count: counts.sum() }
+        let count_records = |range: &Range<i64>| count_unread_records(range.start, range);
+        let total_count: u64 = ranges.values().map(count_records).sum();
+        lags.extend(groups.into_iter().filter_map(|(group_id, offsets)| {
+            let (mut record_count, mut unknown_record_count) = (0, total_count);
+            for (index, offset) in offsets {
+                // An old map can lack the partition.
+                let range = ranges.get(&index)?;
+                record_count += count_unread_records(offset, range);
+                unknown_record_count -= count_records(range);
+            }
+            Some(TopicLag {
+                group_id,
+                topic: topic.name.clone(),
+                record_count,
+                unknown_record_count,
+            })
         }));
     }
     lags

@@ -48,7 +48,10 @@ pub(crate) async fn get_holdings(
                     let mut offsets =
                         start..if is_dropped { i64::MAX } else { log.get_start_offset() };
                     budget = budget.saturating_sub(1);
-                    held_logs.push((log_id, log.list_held_chunks(&mut offsets, &mut budget)));
+                    let chunks = log.list_held_chunks(&mut offsets, &mut budget);
+                    let remainder =
+                        log.find_held_remainder(offsets.end).filter(|_| offsets.is_empty());
+                    held_logs.push((log_id, chunks.chain(remainder)));
                     if !offsets.is_empty() {
                         return (tail_bytes, held_logs, Some((log_id, offsets.start)));
                     }

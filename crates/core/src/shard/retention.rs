@@ -82,6 +82,23 @@ impl Log {
         let chunks = self.get_state().chunks.share_chunks(offsets, page_budget);
         chunks.map(|c| HeldChunk { offsets: c.base_offset..c.end_offset, byte_count: c.byte_count })
     }
+
+    /// The records below `end_offset` that [`Self::list_held_chunks`] omits, since they are unsealed or
+    /// their chunk ends later. Its size assumes that a chunk's records have equal sizes.
+    pub fn find_held_remainder(&self, end_offset: i64) -> Option<HeldChunk> {
+        let state = self.get_state();
+        let (offsets, byte_count) = match state.chunks.find_chunk(end_offset) {
+            Some(chunk) => (chunk.base_offset..chunk.end_offset, chunk.byte_count),
+            None => {
+                let base_offset = state.open_chunk.batches.first()?.batch.base_offset;
+                (base_offset..self.end_offset, state.open_chunk.byte_count)
+            }
+        };
+        let held = offsets.start..end_offset.min(offsets.end);
+        let share = (held.end - held.start) as f64 / (offsets.end - offsets.start) as f64;
+        let byte_count = (f64::from(byte_count) * share).ceil() as u32;
+        (!held.is_empty()).then_some(HeldChunk { offsets: held, byte_count })
+    }
 }
 
 impl Shard {

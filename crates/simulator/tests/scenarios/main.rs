@@ -11,6 +11,7 @@ mod disks;
 mod failover;
 mod fetch_limits;
 mod fetch_sessions;
+mod figures;
 mod fork_times;
 mod forks;
 mod formats;
