@@ -39,6 +39,7 @@ const COMPACT_STRING_VERSION: i16 = 4;
 const TOPIC_RESOURCE: i8 = 2;
 const BROKER_RESOURCE: i8 = 4;
 const DYNAMIC_TOPIC_SOURCE: i8 = 1;
+const STATIC_BROKER_SOURCE: i8 = 4;
 const DEFAULT_SOURCE: i8 = 5;
 const SET_OPERATION: i8 = 0;
 const DELETE_OPERATION: i8 = 1;
@@ -80,6 +81,9 @@ async fn describe_fork(
     let parent_name =
         access.names.get_visible_parent_name(principal, (fork.id, &fork.owner), parent);
     configs.push((FORK_PARENT.into(), parent_name.await?));
+    if !target.accepts_promotions() {
+        configs.push((FORK_PROMOTE_ENABLE.into(), false.to_string()));
+    }
     configs.push((FORK_MODE.into(), get_mode(fork).to_string()));
     if is_requested(keys, FORK_OFFSETS) {
         let offsets = resolve_fork_points(access, principal, target, partitions).await?;
@@ -106,6 +110,11 @@ async fn describe_topic(
     let target = access.names.resolve_name(&principal, &name, Permission::Inspect).await?;
     let idempotence = target.get_idempotence_override();
     let is_required = idempotence.unwrap_or(access.cluster.config.producer_idempotence_required);
+    let is_set = |name: &str| match &target {
+        Target::Topic(topic) if name == MAX_MESSAGE_BYTES => topic.config.max_batch_bytes.is_some(),
+        Target::Topic(topic) => topic.config.explicit_defaults.contains(name),
+        Target::Fork { descriptor, .. } => descriptor.configs.iter().any(|(key, _)| key == name),
+    };
     let mut entries = vec![
         create_entry(
             PRODUCER_IDEMPOTENCE_REQUIRED,
@@ -116,11 +125,12 @@ async fn describe_topic(
         create_entry(
             MAX_MESSAGE_BYTES,
             target.get_max_batch_size(),
-            !matches!(&target, Target::Topic(topic) if topic.config.max_batch_bytes.is_some()),
+            !is_set(MAX_MESSAGE_BYTES),
             target.is_fork(),
         ),
     ];
-    entries.extend(FIXED_CONFIGS.map(|(name, value)| create_entry(name, value, true, true)));
+    entries
+        .extend(FIXED_CONFIGS.map(|(name, value)| create_entry(name, value, !is_set(name), true)));
     match &target {
         Target::Topic(topic) => {
             let config = &topic.config;
@@ -140,7 +150,7 @@ async fn describe_topic(
             entries.push(create_entry(
                 FORK_PROMOTE_ENABLE,
                 accepts_promotions,
-                !accepts_promotions,
+                !accepts_promotions && !is_set(FORK_PROMOTE_ENABLE),
                 false,
             ));
             entries.push(create_entry(
@@ -169,12 +179,14 @@ fn describe_broker(config: &NodeConfig, name: &str) -> Result<Vec<DescribeConfig
         let message = format!("node {} cannot describe the broker {name:.20}", config.node_id);
         return Err(RequestError::invalid_request(message));
     }
-    let entries = [
-        ("advertised.http.address", config.get_advertised_http_address()),
-        ("auto.create.topics.enable", false.to_string()),
-        ("broker.id", config.node_id.to_string()),
-    ];
-    Ok(entries.map(|(name, value)| create_entry(name, value, true, true)).into())
+    let create_static_entry = |name, value| {
+        create_entry(name, value, false, true).with_config_source(STATIC_BROKER_SOURCE)
+    };
+    Ok(vec![
+        create_static_entry("advertised.http.address", config.get_advertised_http_address()),
+        create_entry("auto.create.topics.enable", false, true, true),
+        create_static_entry("broker.id", config.node_id.to_string()),
+    ])
 }
 
 /// Kafka refuses a null value with `error`, which depends on the API.

@@ -40,6 +40,8 @@ define_features! {
     /// Drops leave tombstones, and ID allocation avoids equal epochs.
     Tombstones since 5,
 
+    /// A topic stores which configs were set to their defaults.
+    ExplicitDefaults since 6,
     /// Values can have tagged fields.
     TaggedFields since 6,
     /// A connection's earlier request never makes its later one late, and nodes exchange catalog

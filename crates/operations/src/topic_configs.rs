@@ -41,6 +41,13 @@ fn parse_batch_limit(value: &str) -> Result<u32> {
     })
 }
 
+fn set_explicit_default(config: &mut TopicConfig, name: &str, is_explicit: bool) {
+    match is_explicit {
+        true => config.explicit_defaults.insert(name.into()),
+        false => config.explicit_defaults.remove(name),
+    };
+}
+
 /// A `value` of `None` restores the default.
 pub(crate) fn set_config(config: &mut TopicConfig, name: &str, value: Option<&str>) -> Result<()> {
     match name {
@@ -61,11 +68,15 @@ pub(crate) fn set_config(config: &mut TopicConfig, name: &str, value: Option<&st
         }
         FORK_PROMOTE_ENABLE => {
             config.accepts_promotions =
-                value.map_or(Ok(false), |value| parse_boolean(name, value))?
+                value.map_or(Ok(false), |value| parse_boolean(name, value))?;
+            let is_explicit = value.is_some() && !config.accepts_promotions;
+            set_explicit_default(config, name, is_explicit)
         }
         MAX_MESSAGE_BYTES => config.max_batch_bytes = value.map(parse_batch_limit).transpose()?,
         _ => match FIXED_CONFIGS.iter().find(|(fixed_name, _)| *fixed_name == name) {
-            Some((_, fixed)) if value.is_none_or(|value| value.trim() == *fixed) => {}
+            Some((_, fixed)) if value.is_none_or(|value| value.trim() == *fixed) => {
+                set_explicit_default(config, name, value.is_some())
+            }
             Some((_, fixed)) => {
                 return Err(RequestError::invalid_config(format!(
                     "only {name}={fixed} is supported"

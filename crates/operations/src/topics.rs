@@ -10,8 +10,8 @@ use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, find_side_without_map,
     wait_for_map_everywhere, wait_for_replay_leases,
 };
-use forklog_core::TopicId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, TopicConfig};
+use forklog_core::{Feature, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use tokio::time::{sleep, timeout};
@@ -58,6 +58,13 @@ async fn resolve_managed_target(
     Ok(target)
 }
 
+/// Until the upgrade is complete, a config that is set to its default reads back as unset.
+fn omit_unsupported_fields(cluster: &Cluster, config: &mut TopicConfig) {
+    if !cluster.supports(Feature::ExplicitDefaults) {
+        config.explicit_defaults.clear();
+    }
+}
+
 /// Returns the topic's ID, which is 0 with `is_dry_run`.
 pub async fn create_topic(
     access: &LogAccess,
@@ -73,6 +80,7 @@ pub async fn create_topic(
     check_partition_count(partition_count)?;
     let mut config = TopicConfig::default();
     configs.iter().try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
+    omit_unsupported_fields(&access.cluster, &mut config);
     if is_dry_run {
         return Ok(0);
     }
@@ -124,6 +132,7 @@ pub async fn alter_topic(
     };
     let mut config = if is_incremental { topic.config.clone() } else { TopicConfig::default() };
     changes.iter().try_for_each(|(name, value)| set_config(&mut config, name, *value))?;
+    omit_unsupported_fields(&access.cluster, &mut config);
     if !is_dry_run {
         let (topic_id, expected) = (topic.placement.root_id, topic.config.clone());
         let action = AuditedAction::new("topic.alter", name).with_detail(format!("{config:?}"));

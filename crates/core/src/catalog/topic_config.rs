@@ -1,5 +1,6 @@
 //! A topic's configs. Without a config of a later release, they have the encoding of release 0.1.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use forklog_api::NodeConfig;
@@ -36,6 +37,9 @@ pub struct TopicConfig {
     pub max_batch_bytes: Option<u32>,
     #[serde(skip)]
     pub local_retention_ms: Option<i64>,
+    /// The configs that were set, but whose default is their only value or has no `None` here.
+    #[tag(110)]
+    pub explicit_defaults: BTreeSet<String>,
 }
 
 type BaseFields = (Option<i64>, Option<i64>, Option<bool>, u8, Option<u32>);
