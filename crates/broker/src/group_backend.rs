@@ -239,13 +239,18 @@ impl GroupBackend for Backend {
         &self,
         shard_id: u32,
         term: u64,
-        command: GroupCommand,
+        mut command: GroupCommand,
     ) -> BoxFuture<'static, Result<(), BackendError>> {
         let view = self.access.cluster.gossip.get_view();
         let time_ms = match command {
             GroupCommand::ExpireGroups => view.clock.get_expiry_time_ms().unwrap_or(0),
             _ => view.clock.get_append_time_ms(),
         };
+        if let GroupCommand::CommitOffsets { offsets, .. } = &mut command
+            && !self.access.cluster.supports(forklog_core::Feature::ShortOffsetRetention)
+        {
+            offsets.iter_mut().for_each(|(_, offset)| offset.retention_ms = None);
+        }
         let command = ShardCommand::Group { time_ms, command };
         self.storage.commit_command(self.class, shard_id, term, &command)
     }

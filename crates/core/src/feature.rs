@@ -42,6 +42,8 @@ define_features! {
 
     /// A topic stores which configs were set to their defaults.
     ExplicitDefaults since 6,
+    /// A committed offset can have a retention below the default.
+    ShortOffsetRetention since 6,
     /// Values can have tagged fields.
     TaggedFields since 6,
     /// A connection's earlier request never makes its later one late, and nodes exchange catalog

@@ -66,6 +66,9 @@ pub struct CommittedOffset {
     pub offset: i64,
     pub leader_epoch: i32,
     pub metadata: String,
+    /// The offset expires once its group has been idle for this long, which is below the default.
+    #[tag(110)]
+    pub retention_ms: Option<u32>,
 }
 
 /// An assignment strategy that a member supports, with the member's input to it.
@@ -132,7 +135,8 @@ pub enum GroupCommand {
     DeleteGroup {
         key: GroupKey,
     } = 3,
-    /// Deletes a bounded number of groups that have had no member and no commit for 7 days.
+    /// Deletes a bounded number of groups that have had no member and no commit for 7 days, or their
+    /// offsets with a shorter retention.
     ExpireGroups = 4,
     /// Changes members of `scope` that use the consumer protocol.
     StoreConsumers {

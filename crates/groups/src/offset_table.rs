@@ -9,6 +9,7 @@ const PARTITIONS_PER_PAGE: u32 = 256;
 /// A page with one offset, and its group's entries in the store's indexes.
 const PAGE_BYTES: usize = 768;
 const METADATA_ENTRY_BYTES: usize = 48;
+const RETENTION_ENTRY_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Entry {
@@ -23,6 +24,8 @@ struct Page {
     entries: Vec<Entry>,
     /// By partition, unless it is empty.
     metadata: BTreeMap<u32, Arc<str>>,
+    /// By partition, unless it is the default.
+    retentions_ms: BTreeMap<u32, u32>,
 }
 
 impl Page {
@@ -33,7 +36,8 @@ impl Page {
     fn get_offset(&self, index: u32) -> Option<CommittedOffset> {
         let Entry { leader_epoch, offset, .. } = self.entries[self.find_position(index).ok()?];
         let metadata = self.metadata.get(&index).map(Arc::to_string).unwrap_or_default();
-        Some(CommittedOffset { offset, leader_epoch, metadata })
+        let retention_ms = self.retentions_ms.get(&index).copied();
+        Some(CommittedOffset { offset, leader_epoch, metadata, retention_ms })
     }
 }
 
@@ -75,6 +79,8 @@ impl OffsetUsage {
 pub struct OffsetTable {
     pages: BTreeMap<PartitionId, Arc<Page>>,
     usage: OffsetUsage,
+    /// The number of offsets with each value of `retention_ms`.
+    retention_counts: BTreeMap<u32, u32>,
 }
 
 impl OffsetTable {
@@ -129,7 +135,7 @@ impl OffsetTable {
     }
 
     pub fn insert_offset(&mut self, partition: PartitionId, committed: CommittedOffset) {
-        let (index, CommittedOffset { offset, leader_epoch, metadata }) =
+        let (index, CommittedOffset { offset, leader_epoch, metadata, retention_ms }) =
             (partition.index, committed);
         let page = Arc::make_mut(self.pages.entry(get_page_id(partition)).or_default());
         let entry = Entry { index, leader_epoch, offset };
@@ -146,12 +152,45 @@ impl OffsetTable {
             false => page.metadata.insert(index, metadata.into()),
         };
         self.usage.metadata_bytes -= old_metadata.as_deref().map_or(0, count_metadata_bytes);
+        let old_retention_ms = match retention_ms {
+            Some(retention_ms) => {
+                *self.retention_counts.entry(retention_ms).or_default() += 1;
+                self.usage.metadata_bytes += RETENTION_ENTRY_BYTES;
+                page.retentions_ms.insert(index, retention_ms)
+            }
+            None => page.retentions_ms.remove(&index),
+        };
+        self.subtract_retentions(old_retention_ms);
         self.usage.page_count = self.pages.len();
     }
 
+    fn subtract_retentions(&mut self, retentions_ms: impl IntoIterator<Item = u32>) {
+        for retention_ms in retentions_ms {
+            self.usage.metadata_bytes -= RETENTION_ENTRY_BYTES;
+            match self.retention_counts[&retention_ms] {
+                1 => self.retention_counts.remove(&retention_ms),
+                count => self.retention_counts.insert(retention_ms, count - 1),
+            };
+        }
+    }
+
+    pub fn get_min_retention_ms(&self) -> Option<u32> {
+        self.retention_counts.keys().next().copied()
+    }
+
+    /// The partitions whose own retention is at most `idle_ms`.
+    pub fn list_expired_partitions(&self, idle_ms: i64) -> Vec<PartitionId> {
+        let partitions = self.pages.iter().flat_map(|(&page_id, page)| {
+            let expired = page.retentions_ms.iter().filter(|(_, ms)| i64::from(**ms) <= idle_ms);
+            expired.map(move |(&index, _)| PartitionId { index, ..page_id })
+        });
+        partitions.collect()
+    }
+
     pub fn remove_topic(&mut self, topic_id: u64) {
-        for (_, page) in self.pages.extract_if(PartitionId::get_topic_range(topic_id), |_, _| true)
-        {
+        let pages = self.pages.extract_if(PartitionId::get_topic_range(topic_id), |_, _| true);
+        for (_, page) in Vec::from_iter(pages) {
+            self.subtract_retentions(page.retentions_ms.values().copied());
             let metadata_bytes: usize =
                 page.metadata.values().map(|text| count_metadata_bytes(text)).sum();
             self.usage.metadata_bytes -= metadata_bytes;
@@ -166,9 +205,11 @@ impl OffsetTable {
         let page = Arc::make_mut(page);
         page.entries.remove(position);
         let metadata = page.metadata.remove(&partition.index);
+        let retention_ms = page.retentions_ms.remove(&partition.index);
         if page.entries.is_empty() {
             self.pages.remove(&get_page_id(partition));
         }
+        self.subtract_retentions(retention_ms);
         self.usage.metadata_bytes -= metadata.as_deref().map_or(0, count_metadata_bytes);
         self.usage.offset_count -= 1;
         self.usage.page_count = self.pages.len();

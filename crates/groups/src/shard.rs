@@ -27,6 +27,8 @@ const LOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
 const COMMIT_ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Kafka's default `offsets.retention.check.interval.ms`.
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// While an offset has a retention below the default.
+const SHORT_EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What all shards of a coordinator share.
 pub struct Dependencies<B> {
@@ -49,6 +51,8 @@ pub struct Shard<B> {
     table: Mutex<Option<GroupTable>>,
     deadline_advanced: Notify,
     command_enqueued: Notify,
+    /// An offset with a retention below the default is in the store.
+    pub retention_shortened: Notify,
 }
 
 impl<B: GroupBackend> Shard<B> {
@@ -63,6 +67,7 @@ impl<B: GroupBackend> Shard<B> {
             table: Mutex::new(Some(GroupTable::default())),
             deadline_advanced: Notify::new(),
             command_enqueued: Notify::new(),
+            retention_shortened: Notify::new(),
         })
     }
 
@@ -257,27 +262,31 @@ impl<B: GroupBackend> Shard<B> {
 
     async fn run_expiry_timer(&self) {
         loop {
+            let next_expiry_ms = self.expire_groups().await;
+            if self.peek_store(GroupStore::has_short_retention).await == Ok(true) {
+                sleep(SHORT_EXPIRY_CHECK_INTERVAL).await;
+                continue;
+            }
             // Only a command can leave a group without members.
-            if self.expire_groups().await == Ok(None) {
+            if next_expiry_ms == Ok(None) {
                 self.command_enqueued.notified().await;
             }
-            sleep(EXPIRY_CHECK_INTERVAL).await;
+            let _ = timeout(EXPIRY_CHECK_INTERVAL, self.retention_shortened.notified()).await;
         }
     }
 
-    /// Deletes the expired groups, and returns the wall time at which the next one expires.
+    /// Deletes the expired offsets, and returns the wall time at which the next one expires.
     async fn expire_groups(&self) -> KafkaResult<Option<i64>> {
-        let read_next_expiry =
-            || self.read_store(|store| (store.get_next_expiry_ms(), store.count_groups()));
         let now_ms = self.dependencies.environment.get_wall_time_ms();
-        let mut previous_group_count = usize::MAX;
+        let mut previous_expiry = None;
         loop {
-            let (expiry_ms, group_count) = read_next_expiry().await?;
+            let expiry = self.read_store(GroupStore::get_next_expiry).await?;
+            let expiry_ms = expiry.as_ref().map(|(expiry_ms, _)| *expiry_ms);
             // The store decides by the replicated time, which may be behind this node's clock.
-            if expiry_ms.is_none_or(|ms| ms > now_ms) || group_count >= previous_group_count {
+            if expiry_ms.is_none_or(|ms| ms > now_ms) || expiry == previous_expiry {
                 return Ok(expiry_ms);
             }
-            previous_group_count = group_count;
+            previous_expiry = expiry;
             self.commit_command(GroupCommand::ExpireGroups).await?;
         }
     }

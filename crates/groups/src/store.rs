@@ -42,8 +42,10 @@ pub struct GroupStore {
     groups: BTreeMap<GroupKey, Arc<StoredGroup>>,
     /// The groups that have an offset for each topic ID.
     groups_by_topic: BTreeMap<u64, BTreeSet<GroupKey>>,
-    /// The groups without members, by `idle_since_ms`.
+    /// The groups without members, by [`StoredGroup::get_expiry_ms`].
     idle_groups: BTreeSet<(i64, GroupKey)>,
+    /// The groups that have an offset with a retention below the default.
+    short_retention_count: usize,
     /// The groups that changed since the last checkpoint, as they were at it.
     checkpointed_groups: BTreeMap<GroupKey, Arc<StoredGroup>>,
     offset_bytes: OffsetBytes,
@@ -172,13 +174,13 @@ impl GroupStore {
         self.groups.get(key)
     }
 
-    pub(crate) fn count_groups(&self) -> usize {
-        self.groups.len()
+    pub(crate) fn has_short_retention(&self) -> bool {
+        self.short_retention_count > 0
     }
 
-    /// The earliest time at which [`GroupCommand::ExpireGroups`] deletes a group.
-    pub(crate) fn get_next_expiry_ms(&self) -> Option<i64> {
-        self.idle_groups.first().map(|(since_ms, _)| since_ms.saturating_add(OFFSET_RETENTION_MS))
+    /// The earliest time at which [`GroupCommand::ExpireGroups`] deletes offsets, and their group.
+    pub(crate) fn get_next_expiry(&self) -> Option<(i64, GroupKey)> {
+        self.idle_groups.first().cloned()
     }
 
     fn commit_offsets(
@@ -328,29 +330,37 @@ impl GroupStore {
 
     fn expire_groups(&mut self, now_ms: i64) {
         let expired_keys: Vec<_> = (self.idle_groups.iter())
-            .take_while(|(since_ms, _)| since_ms.saturating_add(OFFSET_RETENTION_MS) <= now_ms)
+            .take_while(|(expiry_ms, _)| *expiry_ms <= now_ms)
             .take(MAX_EXPIRED_GROUPS_PER_COMMAND)
             .map(|(_, key)| key.clone())
             .collect();
         for key in &expired_keys {
-            self.delete_group(key);
+            let group = &self.groups[key];
+            match now_ms.saturating_sub(group.header.idle_since_ms) {
+                idle_ms @ ..OFFSET_RETENTION_MS => {
+                    self.delete_offsets(key, &group.offsets.list_expired_partitions(idle_ms))
+                }
+                _ => self.delete_group(key),
+            }
         }
     }
 
     /// Runs `update` on the group, which it creates if necessary, and maintains `idle_groups`.
     fn update_group<T>(&mut self, key: &GroupKey, update: impl FnOnce(&mut StoredGroup) -> T) -> T {
-        let (old_since_ms, group) = match self.groups.get_mut(key) {
-            Some(group) => (group.get_idle_since_ms(), group),
+        let (old_expiry_ms, group) = match self.groups.get_mut(key) {
+            Some(group) => (group.get_expiry_ms(), group),
             None => (None, self.groups.entry(key.clone()).or_default()),
         };
         let group = Arc::make_mut(group);
+        self.short_retention_count -= usize::from(group.offsets.get_min_retention_ms().is_some());
         let result = update(group);
-        let new_since_ms = group.get_idle_since_ms();
-        if new_since_ms != old_since_ms {
-            if let Some(since_ms) = old_since_ms {
-                self.idle_groups.remove(&(since_ms, key.clone()));
+        self.short_retention_count += usize::from(group.offsets.get_min_retention_ms().is_some());
+        let new_expiry_ms = group.get_expiry_ms();
+        if new_expiry_ms != old_expiry_ms {
+            if let Some(expiry_ms) = old_expiry_ms {
+                self.idle_groups.remove(&(expiry_ms, key.clone()));
             }
-            self.idle_groups.extend(new_since_ms.map(|since_ms| (since_ms, key.clone())));
+            self.idle_groups.extend(new_expiry_ms.map(|expiry_ms| (expiry_ms, key.clone())));
         }
         result
     }
@@ -358,9 +368,9 @@ impl GroupStore {
     fn free_group_if_empty(&mut self, key: &GroupKey) {
         if let Some(group) = self.groups.get(key)
             && group.offsets.is_empty()
-            && let Some(since_ms) = group.get_idle_since_ms()
+            && let Some(expiry_ms) = group.get_expiry_ms()
         {
-            self.idle_groups.remove(&(since_ms, key.clone()));
+            self.idle_groups.remove(&(expiry_ms, key.clone()));
             self.groups.remove(key);
         }
     }

@@ -8,6 +8,7 @@ use forklog_encoding::wire_format;
 use serde::Serialize;
 
 use crate::offset_table::OffsetTable;
+use crate::store::OFFSET_RETENTION_MS;
 use crate::{ConsumerRecord, GroupKey, Membership, PartitionId, Scope, Silences};
 
 /// The scope and the member ID of a member that uses the consumer protocol.
@@ -51,9 +52,11 @@ impl StoredGroup {
         !self.memberships.is_empty() || !self.consumers.is_empty()
     }
 
-    /// The start of the retention period, which runs only while there is no member.
-    pub(crate) fn get_idle_since_ms(&self) -> Option<i64> {
-        (!self.has_members()).then_some(self.header.idle_since_ms)
+    /// When the first of its offsets expires. A retention period runs only while there is no member.
+    pub(crate) fn get_expiry_ms(&self) -> Option<i64> {
+        let retention_ms =
+            self.offsets.get_min_retention_ms().map_or(OFFSET_RETENTION_MS, i64::from);
+        (!self.has_members()).then_some(self.header.idle_since_ms.saturating_add(retention_ms))
     }
 
     pub fn iter_offsets(&self) -> impl Iterator<Item = (PartitionId, i64)> {

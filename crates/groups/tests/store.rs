@@ -18,8 +18,12 @@ fn create_key(group_index: u8) -> GroupKey {
 }
 
 fn create_commit(key: GroupKey, topic_id: u64, index: u32, offset: i64) -> GroupCommand {
-    let offset =
-        CommittedOffset { offset, leader_epoch: 1, metadata: "m".repeat(offset as usize % 3) };
+    let offset = CommittedOffset {
+        offset,
+        leader_epoch: 1,
+        metadata: "m".repeat(offset as usize % 3),
+        retention_ms: None,
+    };
     GroupCommand::CommitOffsets { key, offsets: vec![(PartitionId { topic_id, index }, offset)] }
 }
 
@@ -42,7 +46,7 @@ fn update_checkpoint(checkpoint: &mut BTreeMap<Bytes, Bytes>, store: &mut GroupS
 }
 
 fn generate_command() -> impl Strategy<Value = GroupCommand> {
-    (0..10u8, 0..3u8, 0..3u64, 0..2u32, any::<i64>()).prop_map(
+    (0..11u8, 0..3u8, 0..3u64, 0..2u32, any::<i64>()).prop_map(
         |(kind, group, topic_id, index, offset)| {
             let key = create_key(group);
             let scope = if index == 0 { Scope::Primary } else { Scope::Fork(1) };
@@ -67,6 +71,13 @@ fn generate_command() -> impl Strategy<Value = GroupCommand> {
                             silences,
                         },
                     }
+                }
+                10 => {
+                    let (metadata, retention_ms) = (String::new(), Some(offset as u32 % 3 * 1000));
+                    let offset =
+                        CommittedOffset { offset, leader_epoch: 1, metadata, retention_ms };
+                    let offsets = vec![(PartitionId { topic_id, index }, offset)];
+                    GroupCommand::CommitOffsets { key, offsets }
                 }
                 _ => create_commit(key, topic_id, index, offset),
             }

@@ -20,3 +20,15 @@ nothing that was acknowledged, and the second program can delete them. The reten
 **Test.** `offsets_are_kept_for_the_longer_of_their_retention_and_seven_days`.
 
 **Cost.** A new command at protocol 5. Until a cluster has that version, the retention is ignored.
+
+## Applying a shorter retention
+
+Release 0.4 withdraws that advice, with an upgrade step, and applies the retention.
+
+| Option | Assessment |
+| --- | --- |
+| Shorten the whole group's expiry | One commit would delete the offsets of other clients and topics. Not built. |
+| Kafka's rule: the commit's time plus its retention, once the group is empty | A consumer of a quiet partition would lose its offset at a quick restart. Not built. |
+| Each offset stores its retention, which runs like the 7 days: from the last member or commit | Chosen. It never deletes earlier than Kafka may. |
+
+A shard with such an offset checks every second, and not every 10 minutes. **Tests:** `offsets_are_kept_for_their_retention`, which replaces the test above, and `short_retention_applies_only_to_its_own_commit`.

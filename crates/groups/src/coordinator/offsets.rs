@@ -208,7 +208,7 @@ impl<B: GroupBackend> Coordinator<B> {
                 let may_evict = is_outdated && member_log_id.is_some() && consumer_scope.is_none();
                 results.extend(partitions.iter().map(|partition| {
                     let partition_id = require_partition(log.topic, partition.partition_index)?;
-                    match admit_offset(log, is_outdated, parse_offset(partition)?) {
+                    match admit_offset(log, is_outdated, parse_offset(request, partition)?) {
                         Err(_) if may_evict => {
                             is_evicted = true;
                             Err(ResponseError::UnknownMemberId)
@@ -225,13 +225,15 @@ impl<B: GroupBackend> Coordinator<B> {
             }
             let offsets = Vec::from_iter(offsets);
             let command = match request.retention_time_ms {
-                // Some clients must set the field, and their users have chosen any value.
                 ..=OFFSET_RETENTION_MS => GroupCommand::CommitOffsets { key, offsets },
                 retention_ms => GroupCommand::CommitRetainedOffsets { key, offsets, retention_ms },
             };
             Ok(Some(shard.commit_with_permit(command, permit)))
         })?;
         let commit_result = OptionFuture::from(commit).await.unwrap_or(Ok(()));
+        if get_short_retention_ms(request).is_some() {
+            shard.retention_shortened.notify_one();
+        }
         Ok(results.into_iter().map(|result| result.and(commit_result)).collect())
     }
 
@@ -488,7 +490,7 @@ fn list_fork_class_offsets(
         let Some(log) = log.ok().flatten().filter(|&log| is_fork_class(key, log)) else { continue };
         offsets.extend(topic.partitions.iter().filter_map(|partition| {
             let partition_id = require_partition(log.topic, partition.partition_index);
-            partition_id.ok().zip(parse_offset(partition).ok())
+            partition_id.ok().zip(parse_offset(request, partition).ok())
         }));
     }
     offsets.sort_by_key(|(partition, _)| *partition);
@@ -502,7 +504,15 @@ fn require_partition(topic: TopicReference, index: i32) -> KafkaResult<Partition
     }
 }
 
-fn parse_offset(partition: &OffsetCommitRequestPartition) -> KafkaResult<CommittedOffset> {
+/// A negative `retention_time_ms` requests the default.
+fn get_short_retention_ms(request: &OffsetCommitRequest) -> Option<u32> {
+    u32::try_from(request.retention_time_ms).ok().filter(|&ms| i64::from(ms) < OFFSET_RETENTION_MS)
+}
+
+fn parse_offset(
+    request: &OffsetCommitRequest,
+    partition: &OffsetCommitRequestPartition,
+) -> KafkaResult<CommittedOffset> {
     let metadata = partition.committed_metadata.as_deref().unwrap_or_default();
     if metadata.len() > MAX_OFFSET_METADATA_BYTES {
         return Err(ResponseError::OffsetMetadataTooLarge);
@@ -511,6 +521,7 @@ fn parse_offset(partition: &OffsetCommitRequestPartition) -> KafkaResult<Committ
         offset: partition.committed_offset,
         leader_epoch: partition.committed_leader_epoch,
         metadata: metadata.to_owned(),
+        retention_ms: get_short_retention_ms(request),
     })
 }
 

@@ -158,8 +158,8 @@ async fn deposed_coordinator_makes_no_member_give_up_its_id() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn offsets_are_kept_for_the_longer_of_their_retention_and_seven_days() {
-    for (retention_days, kept_days, is_member) in [(30, 30, false), (30, 30, true), (1, 7, false)] {
+async fn offsets_are_kept_for_their_retention() {
+    for (retention_days, is_member) in [(30, false), (30, true), (1, false), (1, true)] {
         let mut client = Client::start_production();
         if is_member {
             rebalance_clients(&mut [&mut client]).await;
@@ -167,11 +167,26 @@ async fn offsets_are_kept_for_the_longer_of_their_retention_and_seven_days() {
         let request = client.create_commit_request("orders", 7);
         let request = request.with_retention_time_ms((retention_days * DAY_MS) as i64);
         assert_eq!(client.send_commit(request).await, [Ok(())]);
-        sleep_ms(kept_days * DAY_MS - 1000).await;
+        sleep_ms(retention_days * DAY_MS - 1000).await;
         assert_eq!(client.fetch_offset("orders").await, Ok(7));
         sleep_ms(602_000).await;
         assert_eq!(client.fetch_offset("orders").await, Ok(-1));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_retention_applies_only_to_its_own_commit() {
+    let client = Client::start_production();
+    let commit_briefly = async |topic| {
+        let request = client.create_commit_request(topic, 7).with_retention_time_ms(1000);
+        assert_eq!(client.send_commit(request).await, [Ok(())]);
+    };
+    commit_briefly("orders").await;
+    commit_briefly("sensors").await;
+    client.commit_offset("orders", 8).await.unwrap();
+    sleep_ms(3000).await;
+    assert_eq!(client.fetch_offset("orders").await, Ok(8));
+    assert_eq!(client.fetch_offset("sensors").await, Ok(-1));
 }
 
 #[tokio::test(start_paused = true)]
