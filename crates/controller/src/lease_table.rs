@@ -1,6 +1,6 @@
 //! The descriptor leases that the controller's leader has granted in its term. It is not replicated.
 
-use forklog_cluster::protocol::{DESCRIPTOR_LEASE_TIMEOUT, LeaseHolder};
+use forklog_cluster::protocol::{DESCRIPTOR_LEASE, LeaseHolder};
 use forklog_core::TopicId;
 use forklog_core::catalog::{Catalog, ForkSelector};
 use forklog_core::fork::ForkDescriptor;
@@ -8,7 +8,7 @@ use forklog_env::HashMap;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-pub(crate) struct GrantedLease {
+pub(crate) struct DescriptorGrant {
     pub fork_id: TopicId,
     pub holder: LeaseHolder,
     pub expiry_time: Instant,
@@ -16,7 +16,7 @@ pub(crate) struct GrantedLease {
 
 /// The leases that must end before a change.
 pub(crate) struct ConflictingLeases {
-    pub granted: Vec<GrantedLease>,
+    pub granted: Vec<DescriptorGrant>,
     /// If an earlier leader can have granted some, the time by which they have ended.
     pub inherited_expiry_time: Option<Instant>,
 }
@@ -36,7 +36,7 @@ pub(crate) struct LeaseTable {
 impl LeaseTable {
     /// `catalog` has all entries of the terms before `term`.
     pub fn new(term: u64, catalog: &Catalog) -> Self {
-        let expiry_time = Instant::now() + DESCRIPTOR_LEASE_TIMEOUT;
+        let expiry_time = Instant::now() + DESCRIPTOR_LEASE.get_grantor_duration();
         Self {
             term,
             inherited_expiry_time: expiry_time,
@@ -68,7 +68,7 @@ impl LeaseTable {
         }
         let holders = self.holders.entry(fork.id).or_default();
         holders.retain(|(other, _)| *other != holder);
-        holders.push((holder, now + DESCRIPTOR_LEASE_TIMEOUT));
+        holders.push((holder, now + DESCRIPTOR_LEASE.get_grantor_duration()));
         true
     }
 
@@ -76,7 +76,7 @@ impl LeaseTable {
         if now < self.next_sweep_time {
             return;
         }
-        self.next_sweep_time = now + DESCRIPTOR_LEASE_TIMEOUT;
+        self.next_sweep_time = now + DESCRIPTOR_LEASE.get_grantor_duration();
         self.holders.retain(|_, holders| {
             holders.retain(|(_, expiry_time)| *expiry_time > now);
             !holders.is_empty()
@@ -94,7 +94,11 @@ impl LeaseTable {
         *self.change_counts.entry(selector).or_default() += 1;
         let list_leases = |fork_id| {
             let holders = self.holders.get(&fork_id).into_iter().flatten();
-            holders.map(move |&(holder, expiry_time)| GrantedLease { fork_id, holder, expiry_time })
+            holders.map(move |&(holder, expiry_time)| DescriptorGrant {
+                fork_id,
+                holder,
+                expiry_time,
+            })
         };
         let leases = fork_ids.into_iter().flat_map(list_leases);
         ConflictingLeases {

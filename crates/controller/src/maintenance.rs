@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use forklog_cluster::protocol::{CloseTopic, DESCRIPTOR_LEASE_TIMEOUT};
+use forklog_cluster::protocol::{CloseTopic, DESCRIPTOR_LEASE};
 use forklog_cluster::{Cluster, Result, TrafficClass, publish_map, raise_protocol_version};
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
 use forklog_core::membership::{
@@ -136,7 +136,7 @@ pub(crate) async fn maintain_pin_table(
             (start_time.elapsed() * 10).clamp(MIN_PIN_TABLE_INTERVAL, MAX_PIN_TABLE_INTERVAL);
         // A shard that has acted on the table refuses descriptors with a lower catalog index. After
         // this delay, no valid lease has one.
-        sleep(DESCRIPTOR_LEASE_TIMEOUT).await;
+        sleep(DESCRIPTOR_LEASE.get_grantor_duration()).await;
         pin_table.store(Some(Arc::new(table)));
     }
 }

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use forklog_cluster::protocol::{
-    DESCRIPTOR_LEASE_DURATION, DescriptorAnswer, DescriptorAnswers, DescriptorQuery, LeaseHolder,
-    Lookup, Resolution, ResolveUnconfirmed, TopicKey,
+    DESCRIPTOR_LEASE, DescriptorAnswer, DescriptorAnswers, DescriptorQuery, LeaseHolder, Lookup,
+    Resolution, ResolveUnconfirmed, TopicKey,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::TopicId;
@@ -83,7 +83,7 @@ fn answer_query(
     let is_granted =
         query.requests_lease && covered_ms > 0 && table.grant_lease(&descriptor, holder, now);
     // Within `covered_ms` the fork cannot expire, and a use needs no renewal.
-    let lease_ms = covered_ms.min(DESCRIPTOR_LEASE_DURATION.as_millis() as u64) as u32;
+    let lease_ms = covered_ms.min(DESCRIPTOR_LEASE.get_holder_duration().as_millis() as u64) as u32;
     let answer = DescriptorAnswer::Fork {
         descriptor: (!is_cached).then_some(descriptor),
         catalog_index: catalog.get_index(),

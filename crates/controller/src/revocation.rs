@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::protocol::{DESCRIPTOR_LEASE_TIMEOUT, LeaseHolder, RevokeLeases};
+use forklog_cluster::protocol::{DESCRIPTOR_LEASE, LeaseHolder, RevokeLeases};
 use forklog_cluster::{Cluster, Result, TrafficClass};
 use forklog_core::TopicId;
 use forklog_core::catalog::ForkSelector;
@@ -14,7 +14,7 @@ use forklog_replication::{Host, Priority, ReplicaError, Replicas};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
-use crate::lease_table::GrantedLease;
+use crate::lease_table::DescriptorGrant;
 use crate::machine::{CONTROLLER_GROUP_ID, CatalogMachine};
 
 const MAX_REVOCATIONS_PER_BATCH: usize = 16_384;
@@ -53,7 +53,7 @@ impl LeaseRevoker {
     }
 
     /// Returns once no node holds a lease on a fork of `selector`, after
-    /// `DESCRIPTOR_LEASE_TIMEOUT` at most.
+    /// [`DESCRIPTOR_LEASE`] at most.
     pub async fn end_leases(
         &self,
         host: &Host<CatalogMachine>,
@@ -68,7 +68,7 @@ impl LeaseRevoker {
             Result::<_>::Ok((ChangeGuard { host: guard_host, selector, term }, leases))
         };
         let (guard, leases) = host.call(Priority::High, start_change).await?;
-        let queue_revocation = |GrantedLease { fork_id, holder, expiry_time }| {
+        let queue_revocation = |DescriptorGrant { fork_id, holder, expiry_time }| {
             let (sender, confirmation) = oneshot::channel();
             let _ = self.0.send((holder, (fork_id, sender)));
             (confirmation, expiry_time)
@@ -113,7 +113,7 @@ async fn call_holder(cluster: Arc<Cluster>, holder: LeaseHolder, revocations: Ve
             sleep(RETRY_DELAY).await;
         }
     };
-    if timeout(DESCRIPTOR_LEASE_TIMEOUT, call_until_confirmed).await.is_ok() {
+    if timeout(DESCRIPTOR_LEASE.get_grantor_duration(), call_until_confirmed).await.is_ok() {
         for confirmation in confirmations {
             let _ = confirmation.send(());
         }

@@ -4,10 +4,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::protocol::{DESCRIPTOR_LEASE_DURATION, TopicKey};
+use forklog_cluster::protocol::{DESCRIPTOR_LEASE, TopicKey};
 use forklog_core::TopicId;
 use forklog_core::fork::ForkDescriptor;
 use forklog_env::HashMap;
+use forklog_replication::{HeldLease, LeaseDuration};
 
 use crate::target::Target;
 
@@ -31,7 +32,7 @@ impl From<ForkVersion> for Target {
 
 struct CachedFork {
     version: ForkVersion,
-    lease_end_time: Duration,
+    lease: HeldLease,
     last_lookup_time: Duration,
     weight: u64,
 }
@@ -72,7 +73,7 @@ impl DescriptorCache {
     pub fn find_leased(&mut self, key: &TopicKey, now: Duration) -> Option<ForkVersion> {
         let fork = self.find_fork(key)?;
         fork.last_lookup_time = now;
-        (now < fork.lease_end_time).then(|| fork.version.clone())
+        fork.lease.is_valid(now).then(|| fork.version.clone())
     }
 
     /// Returns the fork that `key` denoted last, which can be outdated.
@@ -81,14 +82,23 @@ impl DescriptorCache {
     }
 
     /// Stores the answer to a request that was sent at `request_time`.
-    pub fn insert(&mut self, version: ForkVersion, request_time: Duration, lease: Duration) {
+    pub fn insert(
+        &mut self,
+        version: ForkVersion,
+        request_time: Duration,
+        duration: LeaseDuration,
+    ) {
         let fork_id = version.descriptor.id;
         let is_revoked = self.revocation_times.get(&fork_id) >= Some(&request_time);
-        let lease_end_time = if is_revoked { Duration::ZERO } else { request_time + lease };
+        let extend_lease = |fork: &CachedFork| {
+            if !is_revoked {
+                fork.lease.extend(request_time, duration);
+            }
+        };
         let weight = get_weight(&version.descriptor);
         if let Some(fork) = self.forks.get_mut(&fork_id) {
             // A lease that is valid now also covers each later version, since that is unchanged.
-            fork.lease_end_time = fork.lease_end_time.max(lease_end_time);
+            extend_lease(fork);
             if version.catalog_index > fork.version.catalog_index {
                 self.used_bytes = self.used_bytes + weight - fork.weight;
                 (fork.version, fork.weight) = (version, weight);
@@ -98,7 +108,13 @@ impl DescriptorCache {
         let newest_id = self.ids.entry(version.descriptor.name.clone()).or_insert(fork_id);
         *newest_id = fork_id.max(*newest_id);
         self.used_bytes += weight;
-        let fork = CachedFork { version, lease_end_time, last_lookup_time: request_time, weight };
+        let fork = CachedFork {
+            version,
+            lease: HeldLease::default(),
+            last_lookup_time: request_time,
+            weight,
+        };
+        extend_lease(&fork);
         self.forks.insert(fork_id, fork);
         self.shrink_to_capacity();
     }
@@ -120,7 +136,7 @@ impl DescriptorCache {
     /// The leased forks that are in use.
     pub fn list_renewals(&self, now: Duration) -> Vec<ForkVersion> {
         let forks = self.forks.values().filter(|fork| {
-            now < fork.lease_end_time && now < fork.last_lookup_time + RENEWAL_IDLE_TIMEOUT
+            fork.lease.is_valid(now) && now < fork.last_lookup_time + RENEWAL_IDLE_TIMEOUT
         });
         forks.map(|fork| fork.version.clone()).collect()
     }
@@ -131,7 +147,8 @@ impl DescriptorCache {
         for fork_id in Vec::from_iter(unused.map(|(fork_id, _)| *fork_id)) {
             self.remove(fork_id);
         }
-        self.revocation_times.retain(|_, time| now <= *time + DESCRIPTOR_LEASE_DURATION);
+        self.revocation_times
+            .retain(|_, time| now <= *time + DESCRIPTOR_LEASE.get_holder_duration());
         self.revocation_times.shrink_to(2 * self.revocation_times.len());
         self.forks.shrink_to(2 * self.forks.len());
         self.ids.shrink_to(2 * self.ids.len());

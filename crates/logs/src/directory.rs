@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use forklog_admission::{Component, Memory};
 use forklog_cluster::protocol::{
-    DESCRIPTOR_LEASE_DURATION, DescriptorAnswer, DescriptorAnswers, DescriptorQuery, ForkUse,
+    DESCRIPTOR_LEASE, DescriptorAnswer, DescriptorAnswers, DescriptorQuery, ForkUse,
     LeaseHolder, LookUpDescriptors, RenewLeases, TopicKey, UsedForks,
 };
 use forklog_cluster::{Cluster, RequestError, Result, create_expired_error};
 use forklog_core::TopicId;
 use forklog_core::catalog::{ForkScope, Topic};
 use forklog_env::Pool;
+use forklog_replication::LeaseDuration;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -184,8 +185,8 @@ impl LogDirectory {
                         })?;
                     let version = ForkVersion { descriptor, catalog_index };
                     let lease =
-                        Duration::from_millis(lease_ms.into()).min(DESCRIPTOR_LEASE_DURATION);
-                    cache.insert(version.clone(), request_time, lease);
+                        LeaseDuration::from_holder_duration(Duration::from_millis(lease_ms.into()));
+                    cache.insert(version.clone(), request_time, lease.min(DESCRIPTOR_LEASE));
                     Ok(version.into())
                 }
                 DescriptorAnswer::Missing { has_expired } => {

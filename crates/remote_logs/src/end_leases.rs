@@ -4,19 +4,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use forklog_cluster::protocol::END_LEASE_DURATION;
+use forklog_cluster::protocol::END_LEASE;
 use forklog_core::TopicId;
 use forklog_env::HashMap;
+use forklog_replication::HeldLease;
 
-/// Covers clocks whose rates differ by 10%.
-const DRIFT_MARGIN: Duration = Duration::from_millis(5);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_UNCHANGED_DURATION: Duration = Duration::from_secs(2);
 
 /// Times since boot.
 #[derive(Default)]
 struct EndLease {
-    expiry_time: Duration,
+    held: HeldLease,
     next_request_time: Duration,
     use_time: Option<Duration>,
 }
@@ -33,8 +32,10 @@ impl EndLeases {
     /// Returns whether the fork's lease is valid, and demands or renews it.
     pub fn use_lease(&mut self, fork_id: TopicId, now: Duration) -> bool {
         let lease = self.by_fork.entry(fork_id).or_default();
-        let is_fast =
-            lease.use_time.replace(now).is_some_and(|time| now < time + END_LEASE_DURATION);
+        let is_fast = lease
+            .use_time
+            .replace(now)
+            .is_some_and(|time| now < time + END_LEASE.get_grantor_duration());
         if is_fast && now >= lease.next_request_time {
             lease.next_request_time = now + RENEWAL_INTERVAL;
             self.demanded_ids.insert(fork_id);
@@ -42,7 +43,7 @@ impl EndLeases {
             // This fetch uses the lease again after its confirmation, which shows no fast replay.
             lease.next_request_time = lease.next_request_time.max(now + RENEWAL_INTERVAL);
         }
-        now < lease.expiry_time
+        lease.held.is_valid(now)
     }
 
     pub fn record_append(&mut self, fork_id: TopicId, now: Duration) {
@@ -64,13 +65,13 @@ impl EndLeases {
     /// Call it if the leader answered the sync that began at `start_time` under its own lease.
     pub fn record_grants(&mut self, start_time: Duration) {
         for fork_id in self.requested_ids.drain(..) {
-            self.by_fork.entry(fork_id).or_default().expiry_time =
-                start_time + END_LEASE_DURATION - DRIFT_MARGIN;
+            self.by_fork.entry(fork_id).or_default().held.extend(start_time, END_LEASE);
         }
     }
 
     pub fn remove_unused(&mut self, now: Duration) {
-        self.by_fork.retain(|_, lease| now < lease.next_request_time + END_LEASE_DURATION);
+        self.by_fork
+            .retain(|_, lease| now < lease.next_request_time + END_LEASE.get_grantor_duration());
     }
 }
 
@@ -98,7 +99,7 @@ mod tests {
     fn only_a_fast_replay_of_an_unchanged_fork_holds_a_lease() {
         let mut leases = EndLeases::default();
         assert_eq!(count_leased_fetches(&mut leases, 0..1000, 100), 0);
-        assert_eq!(leases.by_fork[&7].expiry_time, Duration::ZERO);
+        assert!(!leases.by_fork[&7].held.is_valid(Duration::ZERO));
         assert_eq!(count_leased_fetches(&mut leases, 1000..2000, 10), 97);
         leases.record_append(7, Duration::from_secs(2));
         assert_eq!(count_leased_fetches(&mut leases, 2050..3900, 10), 0);

@@ -9,12 +9,14 @@ mod checkpointer;
 pub mod fuzzing;
 mod host;
 mod identity;
+mod lease;
 mod machine;
 mod replica;
 mod transport;
 mod wal_record;
 
 pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replicas, StatusTable};
+pub use lease::{GrantedLease, HeldLease, LeaseDuration};
 pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
 pub use replica::{Impairment, Lease, Replica, ReplicaSummary, SuffixReplacement};
 pub use transport::{

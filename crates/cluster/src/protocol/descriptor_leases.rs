@@ -7,14 +7,14 @@ use forklog_core::catalog::{ForkScope, Topic};
 use forklog_core::fork::ForkDescriptor;
 use forklog_core::{NodeId, TopicId};
 use forklog_encoding::wire_format;
+use forklog_replication::LeaseDuration;
 use serde::{Deserialize, Serialize};
 
 use super::resolution::{QuotaViolations, TopicKey};
 
 /// A holder counts it on its time since boot, from before it sent its request.
-pub const DESCRIPTOR_LEASE_DURATION: Duration = Duration::from_millis(1500);
-/// A lease has ended this long after its grant, if the rates of two clocks differ by 10% at most.
-pub const DESCRIPTOR_LEASE_TIMEOUT: Duration = Duration::from_millis(1700);
+pub const DESCRIPTOR_LEASE: LeaseDuration =
+    LeaseDuration::from_holder_duration(Duration::from_millis(1500));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LeaseHolder {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::shard::{Chunk, LogCursor, LogDelta, StopTable};
 use forklog_core::{LogId, ShardId, TopicId};
+use forklog_replication::LeaseDuration;
 use forklog_storage::{ChunkId, SegmentId, StoredSummaries};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +14,8 @@ use super::records::PartitionAddress;
 use super::typing::define_requests;
 
 /// See [`SubscriptionChanges::leased_fork_ids`].
-pub const END_LEASE_DURATION: Duration = Duration::from_millis(50);
+pub const END_LEASE: LeaseDuration =
+    LeaseDuration::from_grantor_duration(Duration::from_millis(50));
 
 define_requests! {
     pub enum ShardCacheRequest {
@@ -93,7 +95,7 @@ pub struct SubscriptionChanges {
     /// `None` removes the log.
     pub logs: Vec<(LogId, Option<LogSubscription>)>,
     /// If the delta has `has_lease`, no leader acknowledges a later append to these forks for
-    /// [`END_LEASE_DURATION`].
+    /// [`END_LEASE`].
     pub leased_fork_ids: Vec<TopicId>,
 }
 

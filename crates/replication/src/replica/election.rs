@@ -8,12 +8,13 @@ use tokio::time::Instant;
 
 use super::leadership::Leadership;
 use super::{Context, Replica};
-use crate::{NodeId, StateMachine};
+use crate::{LeaseDuration, NodeId, StateMachine};
 
 /// A slow group still moves its entries out of the WAL and out of memory.
 const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(600);
 /// The lease at the default election timeout. Nodes with longer timeouts can therefore differ.
-const MAX_LEASE_DURATION: Duration = Duration::from_millis(405);
+const MAX_LEASE_DURATION: LeaseDuration =
+    LeaseDuration::from_holder_duration(Duration::from_millis(405));
 /// Election timeouts for which a voter that ranks above the leader must be in sync before it takes over.
 pub(super) const PREFERRED_LEADER_DELAY: u32 = 5;
 /// Election timeouts for which followers must be in sync to replace a leader whose disk has stalled.
@@ -33,9 +34,8 @@ impl<M: StateMachine> Replica<M> {
         context.now < self.last_leader_contact + self.get_promise_duration()
     }
 
-    /// Shorter than the promise, to allow for 10% between the rates of two clocks.
-    pub(super) fn get_lease_duration(&self) -> Duration {
-        (self.get_promise_duration() * 9 / 10).min(MAX_LEASE_DURATION)
+    pub(super) fn get_lease_duration(&self) -> LeaseDuration {
+        LeaseDuration::from_grantor_duration(self.get_promise_duration()).min(MAX_LEASE_DURATION)
     }
 
     fn draw_delay(&self, context: &Context, min_percent: u32, spread_percent: u32) -> Duration {

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use forklog_core::membership::Configuration;
@@ -15,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::log::LogPosition;
-use crate::{NodeId, ReplicaError, StateMachine};
+use crate::{HeldLease, LeaseDuration, NodeId, ReplicaError, StateMachine};
 
 pub(super) type ProposalReply<M> =
     oneshot::Sender<Result<<M as StateMachine>::Output, ReplicaError>>;
@@ -41,8 +40,8 @@ pub(super) struct Follower {
 /// One term's lease, which other threads can check without a call to the host.
 pub struct Lease {
     start_time: Duration,
-    /// Nanoseconds after `start_time`. It is 0 before the leader is established and after its term.
-    expiry_stamp: AtomicU64,
+    /// It is invalid before the leader is established and after its term.
+    held: HeldLease,
 }
 
 impl Lease {
@@ -53,8 +52,7 @@ impl Lease {
 
     /// Whether no other replica can be leader at `time_since_boot`, so that this one's state is current.
     pub fn is_valid(&self, time_since_boot: Duration) -> bool {
-        (time_since_boot.saturating_sub(self.start_time).as_nanos() as u64)
-            < self.expiry_stamp.load(Ordering::SeqCst)
+        self.held.is_valid(time_since_boot)
     }
 }
 
@@ -67,7 +65,7 @@ impl<M: StateMachine> Drop for Leadership<M> {
 pub(super) struct Leadership<M: StateMachine> {
     environment: Environment,
     pub lease: Arc<Lease>,
-    lease_duration: Duration,
+    lease_duration: LeaseDuration,
     pub term: u64,
     node_id: NodeId,
     /// The latest one in the log.
@@ -96,7 +94,7 @@ impl<M: StateMachine> Leadership<M> {
     pub fn new(
         term: u64,
         node_id: NodeId,
-        lease_duration: Duration,
+        lease_duration: LeaseDuration,
         environment: Environment,
     ) -> Self {
         let start_time = environment.get_time_since_boot();
@@ -107,7 +105,7 @@ impl<M: StateMachine> Leadership<M> {
             configuration: Configuration::default(),
             configuration_index: 0,
             configuration_time: Instant::now(),
-            lease: Arc::new(Lease { start_time, expiry_stamp: AtomicU64::new(0) }),
+            lease: Arc::new(Lease { start_time, held: HeldLease::default() }),
             lease_duration,
             last_stamp: 0,
             quorum_stamp: 0,
@@ -185,14 +183,14 @@ impl<M: StateMachine> Leadership<M> {
 
     pub fn extend_lease(&self) {
         if self.is_established && !self.is_lease_revoked && self.quorum_stamp > 0 {
-            let expiry_stamp = self.quorum_stamp + self.lease_duration.as_nanos() as u64;
-            self.lease.expiry_stamp.store(expiry_stamp, Ordering::SeqCst);
+            let send_time = self.lease.start_time + Duration::from_nanos(self.quorum_stamp);
+            self.lease.held.extend(send_time, self.lease_duration);
         }
     }
 
     pub fn revoke_lease(&mut self) {
         self.is_lease_revoked = true;
-        self.lease.expiry_stamp.store(0, Ordering::SeqCst);
+        self.lease.held.revoke();
     }
 
     pub fn enqueue_read(&mut self, read: ConfirmedRead<M>) {

@@ -179,7 +179,8 @@ fn closed_connections_start_no_campaign_during_the_lease() {
     run_test(1, async |simulation| {
         let mut fixture = Fixture::new(&simulation, &[1, 2, 3], &[]).await;
         fixture.deliver_message(2, create_message(MsgHeartbeat, 0));
-        let lease_end = fixture.context.now + fixture.replica.get_lease_duration();
+        let lease_end =
+            fixture.context.now + fixture.replica.get_lease_duration().get_holder_duration();
         (0..4).for_each(|_| fixture.replica.advance_election(2));
         fixture.tick_until_campaign().await;
         assert!(fixture.context.now > lease_end);

@@ -10,8 +10,8 @@ use forklog_api::{
     ConflictCheck, MAX_PROMOTED_BYTES, OffsetRange, PartitionPromotion, PartitionState,
 };
 use forklog_cluster::protocol::{
-    END_LEASE_DURATION, Fencing, KeyList, PartitionAddress, PartitionAnswer, PartitionResult,
-    PartitionTask, PromotionQuery, truncate_conflicts,
+    END_LEASE, Fencing, KeyList, PartitionAddress, PartitionAnswer, PartitionResult, PartitionTask,
+    PromotionQuery, truncate_conflicts,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::fork::Prefix;
@@ -142,7 +142,7 @@ pub async fn answer_promotion_query(
     let mut answers = join_all(answers).await;
     if query.shards.iter().flat_map(|(_, tasks)| tasks).any(|task| task.parent.is_fork()) {
         // A replay node can hold a lease on the parent's end.
-        tokio::time::sleep(END_LEASE_DURATION).await;
+        tokio::time::sleep(END_LEASE.get_grantor_duration()).await;
     }
     truncate_conflicts(answers.iter_mut().flatten().flatten().map(|result| &mut result.report));
     Ok(answers)
