@@ -43,7 +43,7 @@ impl LogAccess {
         watcher.spawn_tasks(&security);
         Self {
             names: NameResolver { cluster: cluster.clone(), directory: directory.clone() },
-            confirmer: MapConfirmer::start(cluster.clone()),
+            confirmer: MapConfirmer { cluster: cluster.clone() },
             guards: RequestGuards::new(cluster.clone()),
             metrics: TrafficMetrics::default(),
             cluster,

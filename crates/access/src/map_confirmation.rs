@@ -8,50 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::{AdminError, AdminErrorKind, AdminRequest};
-use forklog_cluster::protocol::{GetMapVersion, GetReport};
-use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, wait_for_map};
+use forklog_cluster::{
+    Cluster, Freshness, RequestError, Result, TrafficClass, create_unconfirmed_map_error,
+};
 use forklog_logs::Target;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::principal::Principal;
 
-/// About two elections of the controller.
-const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 /// A refusal holds up the later responses of its Kafka connection for this long at most.
 const DATA_PATH_TIMEOUT: Duration = Duration::from_millis(200);
-const MAX_WAITERS_PER_ROUND: usize = 4096;
-
-type Waiter = oneshot::Sender<Result<()>>;
 
 pub struct MapConfirmer {
-    cluster: Arc<Cluster>,
-    /// The requests that wait for the next round, by [`TrafficClass`].
-    queues: [mpsc::UnboundedSender<Waiter>; 2],
-}
-
-/// All requests that are waiting share one controller read.
-async fn run_rounds(
-    cluster: Arc<Cluster>,
-    class: TrafficClass,
-    mut queue: mpsc::UnboundedReceiver<Waiter>,
-) {
-    let mut waiters = Vec::new();
-    while queue.recv_many(&mut waiters, MAX_WAITERS_PER_ROUND).await > 0 {
-        waiters.retain(|waiter| !waiter.is_closed());
-        if waiters.is_empty() {
-            continue;
-        }
-        let request = GetMapVersion;
-        let result = async {
-            let version = timeout(ROUND_TIMEOUT, cluster.call_controller(class, request)).await??;
-            wait_for_map(&cluster, version).await
-        };
-        let result = result.await;
-        waiters.drain(..).for_each(|waiter| drop(waiter.send(result.clone())));
-    }
+    pub(crate) cluster: Arc<Cluster>,
 }
 
 /// Which outcomes of a request an old map can make wrong.
@@ -92,31 +61,11 @@ fn get_class(principal: &Principal) -> TrafficClass {
     if principal.is_agent() { TrafficClass::Fork } else { TrafficClass::Production }
 }
 
-fn create_unconfirmed_error() -> RequestError {
-    RequestError::not_leader(
-        "the controller has not confirmed that this node's topics and users are current; retry",
-    )
-}
-
 impl MapConfirmer {
-    pub(crate) fn start(cluster: Arc<Cluster>) -> Self {
-        let start_rounds = |class: TrafficClass| {
-            let (sender, queue) = mpsc::unbounded_channel();
-            let rounds = run_rounds(cluster.clone(), class, queue);
-            cluster.environment.spawn(class.get_worker_pool(), rounds);
-            sender
-        };
-        Self { queues: [TrafficClass::Production, TrafficClass::Fork].map(start_rounds), cluster }
-    }
-
     /// Returns once the map has every change that was committed before the call. Fails if one of
     /// them has changed `principal`.
     pub async fn confirm_map(&self, principal: &Principal) -> Result<()> {
-        let (waiter, result) = oneshot::channel();
-        let _ = self.queues[get_class(principal) as usize].send(waiter);
-        if !matches!(timeout(ROUND_TIMEOUT, result).await, Ok(Ok(Ok(())))) {
-            return Err(create_unconfirmed_error());
-        }
+        self.cluster.read_map(Freshness::Linearizable(get_class(principal))).await?;
         if principal.identity.is_revoked(&self.cluster) {
             return Err(RequestError::not_leader(format!("{} has changed; retry", principal.name)));
         }
@@ -125,44 +74,23 @@ impl MapConfirmer {
 
     /// [`Self::confirm_map`] for the Kafka data path, which waits for no election.
     pub async fn confirm_grants(&self, principal: &Principal) -> Result<()> {
-        self.cluster.gossip.get_view().controller_leader.ok_or_else(create_unconfirmed_error)?;
+        self.cluster
+            .gossip
+            .get_view()
+            .controller_leader
+            .ok_or_else(create_unconfirmed_map_error)?;
         let result = timeout(DATA_PATH_TIMEOUT, self.confirm_map(principal)).await;
-        result.map_err(|_| create_unconfirmed_error())?
+        result.map_err(|_| create_unconfirmed_map_error())?
     }
 
     /// Fails unless `map_version` is current. Without the controller, most nodes having no newer map
     /// is enough: the retries of a record that breaks its topic's configs would block its producer.
     pub async fn confirm_configs(&self, principal: &Principal, map_version: u64) -> Result<()> {
+        let read_from_majority = self.cluster.read_map(Freshness::Majority(get_class(principal)));
         let is_confirmed = self.confirm_grants(principal).await.is_ok()
-            || timeout(
-                DATA_PATH_TIMEOUT,
-                self.has_majority_without_newer_map(principal, map_version),
-            )
-            .await
-                == Ok(true);
+            || matches!(timeout(DATA_PATH_TIMEOUT, read_from_majority).await, Ok(Ok(_)));
         let is_current = is_confirmed && self.cluster.map.load().version == map_version;
-        is_current.then_some(()).ok_or_else(create_unconfirmed_error)
-    }
-
-    async fn has_majority_without_newer_map(
-        &self,
-        principal: &Principal,
-        map_version: u64,
-    ) -> bool {
-        let query_report =
-            |(node_id, _)| self.cluster.call(node_id, get_class(principal), GetReport);
-        let mut calls = FuturesUnordered::from_iter(
-            self.cluster.map.load().topology.iter_members().map(query_report),
-        );
-        let mut missing_count = calls.len() / 2 + 1;
-        while missing_count > 0 {
-            match calls.next().await {
-                Some(Ok((report, _))) if report.map_version <= map_version => missing_count -= 1,
-                Some(Err(_)) => {}
-                _ => return false,
-            }
-        }
-        true
+        is_current.then_some(()).ok_or_else(create_unconfirmed_map_error)
     }
 
     /// Returns the current target. Only the result of `resolve` shows whether it rests on the map,

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
-use forklog_cluster::{ClientRoutes, TrafficClass, wait_for_reported_map};
+use forklog_cluster::{ClientRoutes, Freshness, TrafficClass};
 use forklog_core::compute_digest;
 use forklog_core::{LogId, NodeId};
 use forklog_kafka::protocol::ResponseError;
@@ -14,8 +14,8 @@ use forklog_kafka::protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
 use forklog_kafka::protocol::messages::{
-    ApiKey, BrokerId, DescribeClusterRequest, DescribeClusterResponse, MetadataRequest,
-    MetadataResponse, TopicName,
+    BrokerId, DescribeClusterRequest, DescribeClusterResponse, MetadataRequest, MetadataResponse,
+    TopicName,
 };
 use forklog_kafka::protocol::protocol::Encodable;
 use forklog_kafka::wire::OutputBuffer;
@@ -45,6 +45,9 @@ enum PartitionSource {
         partition_count: u32,
     },
 }
+
+/// Each source of partitions with the index of its entry, and the entries of the response.
+type Resolution = (Vec<(usize, PartitionSource)>, Vec<MetadataResponseTopic>);
 
 impl PartitionSource {
     fn get_partition_count(&self) -> u32 {
@@ -171,22 +174,8 @@ impl Client {
         request: MetadataRequest,
         response_permit: &mut Option<MemoryPermit>,
     ) -> io::Result<OutputBuffer> {
-        // A node that has just returned can lack partitions that were added in its absence.
-        if !self.access.cluster.config.is_replay_node() {
-            if self.access.cluster.is_resuming() {
-                let result = self.access.cluster.wait_until_resumed().await;
-                result.map_err(|_| {
-                    io::Error::other("this node has not confirmed its cluster map after a pause")
-                })?;
-                self.check_discovery(ApiKey::Metadata, version)?;
-            }
-            let result = wait_for_reported_map(&self.access.cluster).await;
-            result.map_err(|_| {
-                io::Error::other("this node lacks the cluster map that a peer reports")
-            })?;
-        }
-        let (mut sources, mut topics) =
-            self.resolve_metadata_topics(version, request.topics).await?;
+        let requested = request.topics.filter(|topics| version > 0 || !topics.is_empty());
+        let (mut sources, mut topics) = self.resolve_on_leased_map(version, requested).await?;
         let mut partition_count = 0;
         sources.retain(|(index, source)| {
             let topic = &mut topics[*index];
@@ -252,14 +241,34 @@ impl Client {
             .await
     }
 
-    /// Returns the entries of the response, and each source of partitions with the index of its entry.
+    /// Topics come from the map, which then needs a lease. A fork has its descriptor's.
+    async fn resolve_on_leased_map(
+        &mut self,
+        version: i16,
+        requested: Option<Vec<MetadataRequestTopic>>,
+    ) -> io::Result<Resolution> {
+        let cached_version = self.access.cluster.map.load().version;
+        let resolution = self.resolve_metadata_topics(version, requested.clone()).await?;
+        let is_topic =
+            |(_, source): &_| matches!(source, PartitionSource::Resolved(Target::Topic(_)));
+        if requested.is_none() || resolution.0.iter().any(is_topic) {
+            let map = self.access.cluster.read_map(Freshness::Leased).await;
+            let map = map.map_err(|error| io::Error::other(error.message))?;
+            if map.version != cached_version {
+                return self.resolve_metadata_topics(version, requested).await;
+            }
+        }
+        Ok(resolution)
+    }
+
+    /// `requested` is `None` for all topics.
     async fn resolve_metadata_topics(
         &mut self,
         version: i16,
         requested: Option<Vec<MetadataRequestTopic>>,
-    ) -> io::Result<(Vec<(usize, PartitionSource)>, Vec<MetadataResponseTopic>)> {
+    ) -> io::Result<Resolution> {
         let (mut sources, mut topics) = (Vec::new(), Vec::new());
-        match requested.filter(|topics| version > 0 || !topics.is_empty()) {
+        match requested {
             None => {
                 let targets = self.list_visible_targets().await?;
                 sources.extend(targets.into_iter().map(PartitionSource::Resolved).enumerate());

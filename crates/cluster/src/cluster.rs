@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::error::{RequestError, Result};
 use crate::gossip::Gossip;
+use crate::map_freshness::FreshnessState;
 use crate::node_files::{load_cluster_uid, load_map};
 use crate::peers::Peers;
 use crate::view::NodeReport;
@@ -32,6 +33,7 @@ pub trait LocalNode: RpcHandler {
 pub struct Cluster {
     pub environment: Environment,
     pub config: NodeConfig,
+    /// The cached map, which can be old: see [`Self::read_map`].
     pub map: ArcSwap<ClusterMap>,
     pub gossip: Gossip,
     pub peers: Peers,
@@ -40,11 +42,9 @@ pub struct Cluster {
     pub(crate) gained_leaderships: Counter,
     /// See [`Self::get_claiming_cluster_uid`]. It is 0 for none.
     pub(crate) claiming_cluster_uid: AtomicU64,
-    /// This and the next two fields are times since boot.
+    /// A time since boot.
     pub(crate) start_time: Duration,
-    pub(crate) map_lease_end_ms: AtomicU64,
-    pub(crate) pause_deadline_ms: AtomicU64,
-    pub(crate) stored_map_version: AtomicU64,
+    pub(crate) freshness: FreshnessState,
     /// See [`Self::get_last_replay_move`].
     pub(crate) last_replay_move: parking_lot::Mutex<Option<Instant>>,
     /// Weak, because the services own the `Cluster`.
@@ -95,6 +95,7 @@ impl Cluster {
         };
         Ok(Arc::new(Self {
             peers: Peers::new(dialer, &config, &map),
+            freshness: FreshnessState::new(&map),
             map: ArcSwap::from_pointee(map),
             gossip: Gossip::new(&environment),
             config_admin: config.admin_password_hash.clone().map(create_config_admin),
@@ -102,9 +103,6 @@ impl Cluster {
             last_replay_move: parking_lot::Mutex::default(),
             claiming_cluster_uid: AtomicU64::new(0),
             start_time: environment.get_time_since_boot(),
-            map_lease_end_ms: AtomicU64::new(0),
-            pause_deadline_ms: AtomicU64::new(0),
-            stored_map_version: AtomicU64::new(0),
             local_node: OnceLock::new(),
             environment,
             config,

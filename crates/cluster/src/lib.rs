@@ -13,16 +13,17 @@ mod identity;
 mod liveness;
 mod map;
 mod map_enforcement;
+mod map_freshness;
 mod map_lease;
 mod metrics;
 mod node_files;
-mod pauses;
 mod peer_verification;
 mod peers;
 mod probes;
 mod process_time;
 pub mod protocol;
 mod reports;
+mod round_queue;
 mod routes;
 mod status;
 mod tasks;
@@ -41,11 +42,10 @@ pub use self::error::{
 pub use self::identity::Identity;
 pub use self::map::{
     publish_map, wait_for_map, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
-    wait_for_reported_map,
 };
-pub use self::map_enforcement::{
-    find_side_without_map, list_nodes_without_map, wait_for_replay_leases,
-};
+pub use self::map_enforcement::{enforce_map, find_side_without_map, list_nodes_without_map};
+pub use self::map_freshness::{Freshness, create_unconfirmed_map_error};
+pub use self::map_lease::renew_replay_map_lease;
 pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
 pub use self::node_files::{
     check_directory_owner, load_position_copies, read_stored_map, store_cluster_uid, store_map,

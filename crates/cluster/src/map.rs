@@ -10,7 +10,7 @@ use forklog_replication::Channel;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
-use crate::error::Result;
+use crate::error::{RequestError, Result};
 use crate::protocol::{AwaitMap, GetMap};
 use crate::traffic_class::TrafficClass;
 
@@ -41,6 +41,17 @@ pub fn publish_map(cluster: &Cluster, map: Arc<ClusterMap>) {
     }
 }
 
+/// Takes the map of `source`, unless this node has `version`.
+pub(crate) async fn fetch_map(cluster: &Cluster, source: NodeId, version: u64) -> Result<()> {
+    if cluster.map.load().version < version {
+        let call = cluster.peers.call(source, Channel::ControlRpc, GetMap);
+        publish_map(cluster, call.await?);
+    }
+    let create_error =
+        || RequestError::not_leader(format!("this node lacks map version {version}"));
+    (cluster.map.load().version >= version).then_some(()).ok_or_else(create_error)
+}
+
 pub(crate) async fn fetch_newer_maps(cluster: Arc<Cluster>) {
     loop {
         let view_changed = cluster.gossip.view_changed.notified();
@@ -54,15 +65,13 @@ pub(crate) async fn fetch_newer_maps(cluster: Arc<Cluster>) {
             .filter(|(id, _)| cluster.peers.has_address(**id))
             .map(|(id, report)| (report.map_version, *id))
             .max();
-        let Some((_, source)) = newest.filter(|(newest_version, _)| *newest_version > version)
+        let Some((newest_version, source)) =
+            newest.filter(|(newest_version, _)| *newest_version > version)
         else {
             view_changed.await;
             continue;
         };
-        if let Ok(map) = cluster.peers.call(source, Channel::ControlRpc, GetMap).await {
-            publish_map(&cluster, map);
-        }
-        if cluster.map.load().version == version {
+        if fetch_map(&cluster, source, newest_version).await.is_err() {
             sleep(RETRY_DELAY).await;
         }
     }
@@ -75,16 +84,6 @@ pub async fn wait_for_map(cluster: &Cluster, version: u64) -> Result<()> {
         }
     };
     Ok(timeout(PROPAGATION_TIMEOUT, poll_version).await?)
-}
-
-/// Waits until this node has the newest map that a live, known node reports. An unknown one can be of a
-/// history that a restore has abandoned, whose map this node never takes.
-pub async fn wait_for_reported_map(cluster: &Cluster) -> Result<()> {
-    let version = (cluster.gossip.get_view().live_nodes.iter())
-        .filter(|(node_id, _)| cluster.peers.has_address(**node_id))
-        .map(|(_, report)| report.map_version)
-        .max();
-    wait_for_map(cluster, version.unwrap_or(0)).await
 }
 
 async fn wait_for_map_on_nodes(cluster: &Cluster, version: u64, node_ids: Vec<NodeId>) {

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::cluster::Cluster;
 use crate::error::Result;
 use crate::map::wait_for_map;
-use crate::map_lease::MAP_LEASE_DURATION;
+use crate::map_lease::{REPLAY_MAP_LEASE, STORAGE_MAP_LEASE, can_serve};
 use crate::protocol::{AwaitMap, GetMapState};
 use crate::traffic_class::TrafficClass;
 
@@ -64,46 +64,66 @@ async fn list_lagging_storage_nodes(
     list_lagging_nodes(cluster, storage_ids, has_stored_map).await
 }
 
-/// Returns the storage nodes without the map `version` if they can answer Metadata among themselves,
-/// which takes most of the nodes or a shard's leader.
+/// The members that have not confirmed a map.
+struct LaggingNodes {
+    storage_ids: Vec<NodeId>,
+    replay_ids: Vec<NodeId>,
+    /// After it, the other storage nodes grant no lease on an earlier map.
+    confirmation_time: Instant,
+}
+
+impl LaggingNodes {
+    async fn query(cluster: &Cluster, map: &ClusterMap, version: u64) -> Self {
+        let has_map = |node_id| has_map(cluster, node_id, version);
+        let replay_ids = Vec::from_iter(map.replay.iter_members().map(|(node_id, _)| node_id));
+        let check_storage_nodes =
+            async { (list_lagging_storage_nodes(cluster, map, version).await, Instant::now()) };
+        let ((storage_ids, confirmation_time), replay_ids) =
+            join(check_storage_nodes, list_lagging_nodes(cluster, replay_ids, has_map)).await;
+        Self { storage_ids, replay_ids, confirmation_time }
+    }
+
+    async fn wait_for_lease_expiry(&self) {
+        for (node_ids, lease) in
+            [(&self.storage_ids, STORAGE_MAP_LEASE), (&self.replay_ids, REPLAY_MAP_LEASE)]
+        {
+            if !node_ids.is_empty() {
+                sleep_until(self.confirmation_time + lease.get_grantor_duration()).await;
+            }
+        }
+    }
+}
+
+/// Returns the storage nodes without the map `version` if they can grant leases among themselves.
 pub async fn find_side_without_map(cluster: &Cluster, version: u64) -> Result<Option<Vec<NodeId>>> {
     wait_for_map(cluster, version).await?;
     let map = cluster.map.load_full();
-    let lagging_ids = list_lagging_storage_nodes(cluster, &map, version).await;
-    let is_lagging = |node_id| lagging_ids.contains(&node_id);
-    let can_serve = 2 * lagging_ids.len() > map.topology.iter_members().count()
-        || map.topology.shards.iter().any(|shard| shard.configuration.has_quorum(is_lagging));
-    Ok(can_serve.then_some(lagging_ids))
+    let node_ids = list_lagging_storage_nodes(cluster, &map, version).await;
+    Ok(can_serve(&map.topology, |id| node_ids.contains(&id)).then_some(node_ids))
 }
 
-/// Waits until each replay node has the map `version`, or the lease that it holds now has ended.
-pub async fn wait_for_replay_leases(cluster: &Cluster, version: u64) {
-    let end_time = Instant::now() + MAP_LEASE_DURATION * 11 / 10;
-    let replay_ids =
-        Vec::from_iter(cluster.map.load().replay.iter_members().map(|(node_id, _)| node_id));
-    let has_map = |node_id| has_map(cluster, node_id, version);
-    if !list_lagging_nodes(cluster, replay_ids, has_map).await.is_empty() {
-        sleep_until(end_time).await;
+/// Like [`find_side_without_map`]. Once it returns `None`, no node has a lease on an earlier map.
+pub async fn enforce_map(cluster: &Cluster, version: u64) -> Result<Option<Vec<NodeId>>> {
+    wait_for_map(cluster, version).await?;
+    let map = cluster.map.load_full();
+    let lagging = LaggingNodes::query(cluster, &map, version).await;
+    if can_serve(&map.topology, |id| lagging.storage_ids.contains(&id)) {
+        return Ok(Some(lagging.storage_ids));
     }
+    lagging.wait_for_lease_expiry().await;
+    Ok(None)
 }
 
 /// Returns the members that may still serve clients by a map below `version`, now or after a restart.
 pub async fn list_nodes_without_map(cluster: &Cluster, version: u64) -> Result<Vec<NodeId>> {
     wait_for_map(cluster, version).await?;
     let map = cluster.map.load_full();
-    let has_map = |node_id| has_map(cluster, node_id, version);
-    let replay_ids = Vec::from_iter(map.replay.iter_members().map(|(node_id, _)| node_id));
-    let check_storage_nodes =
-        async { (list_lagging_storage_nodes(cluster, &map, version).await, Instant::now()) };
-    let ((mut lagging_ids, confirmation_time), lagging_replay_ids) =
-        join(check_storage_nodes, list_lagging_nodes(cluster, replay_ids, has_map)).await;
-    // One that has not learned of its removal still renews leases on its last map.
+    let lagging = LaggingNodes::query(cluster, &map, version).await;
+    // Those that have not learned of their removal still grant leases on their last map.
     let has_removed_node = map.topology.iter_members().count() < map.topology.nodes.len();
-    if !lagging_ids.is_empty() || has_removed_node {
-        lagging_ids.extend(lagging_replay_ids);
-    } else if !lagging_replay_ids.is_empty() {
-        // No storage node renews a lease on an earlier map. Two clocks can differ by 10%.
-        sleep_until(confirmation_time + MAP_LEASE_DURATION * 11 / 10).await;
+    if !lagging.storage_ids.is_empty() || has_removed_node {
+        return Ok([lagging.storage_ids, lagging.replay_ids].concat());
     }
-    Ok(lagging_ids)
+    lagging.wait_for_lease_expiry().await;
+    Ok(Vec::new())
 }

@@ -1,63 +1,132 @@
-//! A replay node serves clients only under a lease on its cluster map. A storage node grants it by
-//! showing that it has no later map, and has run since the previous lease.
+//! A node's lease on its cluster map. Storage nodes that [can serve](can_serve) among themselves grant
+//! it, by showing that they have no later map.
+//!
+//! A storage node needs it only for Metadata, and renews it on demand. A replay node needs it for every
+//! request, and renews it all the time. That also shows when the storage nodes can have been restored
+//! from a backup: a restore reuses IDs, indexes and terms, but it ends every storage process.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use forklog_api::NodeState;
+use forklog_core::NodeId;
+use forklog_core::membership::Topology;
+use forklog_replication::LeaseDuration;
+use futures::StreamExt;
+use tokio::time::timeout;
 
 use crate::cluster::Cluster;
-use crate::error::{RequestError, Result};
-use crate::protocol::MapState;
+use crate::error::Result;
+use crate::map::fetch_map;
+use crate::map_freshness::{Freshness, POLL_TIMEOUT, create_unleased_map_error, poll_map_states};
+use crate::traffic_class::TrafficClass;
 
-/// From before the request to the storage node, on the time since boot.
-pub const MAP_LEASE_DURATION: Duration = Duration::from_secs(2);
-/// After a pause, the renewal takes less than this.
-const RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Release 0.3 waits this long for a node that does not confirm added partitions.
+pub(crate) const STORAGE_MAP_LEASE: LeaseDuration =
+    LeaseDuration::from_grantor_duration(Duration::from_millis(500));
+pub(crate) const REPLAY_MAP_LEASE: LeaseDuration =
+    LeaseDuration::from_holder_duration(Duration::from_secs(2));
+const REPLAY_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 
-impl Cluster {
-    pub fn get_map_state(&self) -> MapState {
-        MapState {
-            version: self.map.load().version,
-            stored_version: self.stored_map_version.load(Relaxed),
-            uptime: self.environment.get_time_since_boot().saturating_sub(self.start_time),
-            has_majority: self.gossip.get_view().has_majority,
+/// Whether the nodes that pass `is_counted` are most storage nodes, or most voters of a shard.
+pub(crate) fn can_serve(topology: &Topology, is_counted: impl Fn(NodeId) -> bool) -> bool {
+    let counted_members = topology.iter_members().filter(|(node_id, _)| is_counted(*node_id));
+    2 * counted_members.count() > topology.iter_members().count()
+        || topology.shards.iter().any(|shard| shard.configuration.has_quorum(&is_counted))
+}
+
+#[derive(PartialEq)]
+enum Renewal {
+    Granted,
+    /// Only new processes have answered, and one of them is in a working cluster.
+    Restarted,
+    Failed,
+}
+
+/// With `contact_time`, a time since boot, one of the nodes must have run since then. Its answer
+/// advances that time.
+async fn renew_lease(cluster: &Cluster, contact_time: &mut Option<Duration>) -> Renewal {
+    let request_time = cluster.environment.get_time_since_boot();
+    let mut states = poll_map_states(cluster, TrafficClass::Production);
+    let (mut grantor_ids, mut has_old_process, mut has_majority) = (BTreeSet::new(), false, false);
+    let is_granted =
+        |ids: &BTreeSet<_>| can_serve(&cluster.map.load().topology, |id| ids.contains(&id));
+    let (mut newest_version, mut source_id) = (0, 0);
+    while let Some((node_id, state)) = states.next().await {
+        let now = cluster.environment.get_time_since_boot();
+        // A restore fits into a pause of this process.
+        if now - request_time > 2 * POLL_TIMEOUT {
+            return Renewal::Failed;
+        }
+        if contact_time.is_some_and(|time| state.uptime < now - time) {
+            has_majority |= state.has_majority;
+        } else if state.version > 0 {
+            (*contact_time, has_old_process) = (Some(now), true);
+        }
+        grantor_ids.extend((state.version > 0).then_some(node_id));
+        (newest_version, source_id) = (newest_version, source_id).max((state.version, node_id));
+        if !has_old_process || !is_granted(&grantor_ids) {
+            continue;
+        }
+        let result = timeout(POLL_TIMEOUT, fetch_map(cluster, source_id, newest_version)).await;
+        // A later map can have other members and voters.
+        if result == Ok(Ok(())) && is_granted(&grantor_ids) {
+            let is_replay_node = cluster.config.is_replay_node();
+            let duration = if is_replay_node { REPLAY_MAP_LEASE } else { STORAGE_MAP_LEASE };
+            cluster.freshness.lease.extend(request_time, duration);
+            return Renewal::Granted;
         }
     }
+    if has_majority && !has_old_process { Renewal::Restarted } else { Renewal::Failed }
+}
 
-    /// Call it once `version` of the map is durable.
-    pub fn record_stored_map(&self, version: u64) {
-        self.stored_map_version.store(version, Relaxed);
+pub(crate) async fn renew_storage_map_lease(cluster: Arc<Cluster>) {
+    loop {
+        let round = cluster.freshness.lease_rounds.start_round().await;
+        if cluster.holds_map_lease() || renew_lease(&cluster, &mut None).await == Renewal::Granted {
+            round.report_success();
+        }
+    }
+}
+
+/// Returns once nothing in this process's memory can be trusted.
+pub async fn renew_replay_map_lease(cluster: &Cluster) {
+    let mut contact_time = None;
+    loop {
+        let round = timeout(REPLAY_RENEWAL_INTERVAL, cluster.freshness.lease_rounds.start_round());
+        let round = round.await.unwrap_or_default();
+        match renew_lease(cluster, &mut contact_time).await {
+            Renewal::Granted => round.report_success(),
+            Renewal::Restarted => return,
+            Renewal::Failed => {}
+        }
+    }
+}
+
+impl Cluster {
+    pub(crate) fn holds_map_lease(&self) -> bool {
+        // No change waits for a storage node's lease after its removal, of which it may not learn.
+        self.freshness.lease.is_valid(self.environment.get_time_since_boot())
+            && (self.config.is_replay_node()
+                || self.map.load().get_node_state(self.config.node_id) == Some(NodeState::Active))
     }
 
-    pub fn renew_map_lease(&self, request_time: Duration) {
-        let end_time = request_time + MAP_LEASE_DURATION;
-        self.map_lease_end_ms.store(end_time.as_millis() as u64, Relaxed);
-    }
-
+    /// Whether the cached map may authorize a request. A revocation waits for each storage node, so
+    /// only a replay node needs its lease for that.
     pub fn has_map_lease(&self) -> bool {
-        !self.config.is_replay_node()
-            || self.map.load().version == 0
-            || (self.environment.get_time_since_boot().as_millis() as u64)
-                < self.map_lease_end_ms.load(Relaxed)
+        !self.config.is_replay_node() || self.holds_map_lease() || self.map.load().version == 0
     }
 
     pub fn check_map_lease(&self) -> Result<()> {
-        let message = "no storage node has confirmed this node's cluster map; retry";
-        self.has_map_lease().then_some(()).ok_or_else(|| RequestError::not_leader(message))
+        self.has_map_lease().then_some(()).ok_or_else(create_unleased_map_error)
     }
 
     pub async fn wait_for_map_lease(&self) -> Result<()> {
         if self.has_map_lease() {
             return Ok(());
         }
-        let poll_lease = async {
-            while !self.has_map_lease() {
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        let _ = Box::pin(timeout(RENEWAL_TIMEOUT, poll_lease)).await;
+        let _ = Box::pin(timeout(POLL_TIMEOUT, self.read_map(Freshness::Leased))).await;
         self.check_map_lease()
     }
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use forklog_admission::{Component, Memory};
 use forklog_cluster::protocol::{
-    DESCRIPTOR_LEASE, DescriptorAnswer, DescriptorAnswers, DescriptorQuery, ForkUse,
-    LeaseHolder, LookUpDescriptors, RenewLeases, TopicKey, UsedForks,
+    DESCRIPTOR_LEASE, DescriptorAnswer, DescriptorAnswers, DescriptorQuery, ForkUse, LeaseHolder,
+    LookUpDescriptors, RenewLeases, TopicKey, UsedForks,
 };
 use forklog_cluster::{Cluster, RequestError, Result, create_expired_error};
 use forklog_core::TopicId;

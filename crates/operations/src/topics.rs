@@ -7,11 +7,11 @@ use forklog_access::{AuditedAction, LogAccess, Permission, Principal, check_refe
 use forklog_api::{RETENTION_BYTES, RETENTION_MS};
 use forklog_cluster::protocol::TopicKey;
 use forklog_cluster::{
-    Cluster, RequestError, Result, TrafficClass, commit_command, find_side_without_map,
-    wait_for_map_everywhere, wait_for_replay_leases,
+    Cluster, RequestError, Result, TrafficClass, commit_command, enforce_map,
+    find_side_without_map, wait_for_map_everywhere,
 };
 use forklog_core::catalog::{CatalogCommand, CatalogError, TopicConfig};
-use forklog_core::{Feature, TopicId};
+use forklog_core::{Feature, NodeId, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use tokio::time::{sleep, timeout};
@@ -150,9 +150,10 @@ pub async fn alter_topic(
     Ok(())
 }
 
-/// Fails while nodes without the map `version` can answer Metadata. `outcome` ends the error's message.
-async fn check_no_other_side_serves(cluster: &Cluster, version: u64, outcome: &str) -> Result<()> {
-    let Some(node_ids) = find_side_without_map(cluster, version).await? else { return Ok(()) };
+/// Fails if there is a `side` of nodes that can answer Metadata from an old map. `outcome` ends the
+/// error's message.
+fn check_no_other_side_serves(side: Option<Vec<NodeId>>, outcome: &str) -> Result<()> {
+    let Some(node_ids) = side else { return Ok(()) };
     Err(RequestError::timed_out(format!(
         "the nodes {node_ids:?} do not respond, and can give producers the old partition count \
          until they are back or removed; {outcome}"
@@ -181,10 +182,11 @@ pub async fn add_partitions(
     if !is_dry_run && partition_count >= current_count {
         let outcome = format!("{name} has {current_count} partitions");
         let version = access.cluster.map.load().version;
-        check_no_other_side_serves(&access.cluster, version, &outcome).await?;
-        if partition_count == current_count {
-            wait_for_replay_leases(&access.cluster, version).await;
-        }
+        let side = match partition_count == current_count {
+            true => enforce_map(&access.cluster, version).await?,
+            false => find_side_without_map(&access.cluster, version).await?,
+        };
+        check_no_other_side_serves(side, &outcome)?;
     }
     if partition_count <= current_count {
         return Err(CatalogError::PartitionCountNotHigher { current_count, partition_count }.into());
@@ -199,8 +201,8 @@ pub async fn add_partitions(
         wait_for_map_everywhere(&access.cluster, committed.map_version).await;
         committed.result?;
         let outcome = format!("{name} now has {partition_count} partitions");
-        check_no_other_side_serves(&access.cluster, committed.map_version, &outcome).await?;
-        wait_for_replay_leases(&access.cluster, committed.map_version).await;
+        let side = enforce_map(&access.cluster, committed.map_version).await?;
+        check_no_other_side_serves(side, &outcome)?;
     }
     Ok(())
 }

@@ -3,7 +3,6 @@
 mod append_receiver;
 mod append_stream;
 mod appender;
-mod lease_renewal;
 mod membership;
 mod metrics;
 mod registration;

@@ -8,14 +8,13 @@ use std::time::Duration;
 
 use forklog_api::ReplayStatistics;
 use forklog_cluster::protocol::{ReplayHeartbeat, ReplayReport};
-use forklog_cluster::{Cluster, TrafficClass};
+use forklog_cluster::{Cluster, TrafficClass, renew_replay_map_lease};
 use forklog_core::replay::{HEARTBEAT_INTERVAL_MS, ReadLoad};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::lease_renewal::renew_map_leases;
 use crate::registration::{check_readiness, is_registered, spawn_membership_tasks};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
@@ -59,7 +58,7 @@ impl ReplayMembership {
         self.cluster.environment.spawn(Pool::Background, self.clone().send_heartbeats(take_sample));
         let membership = self.clone();
         self.cluster.environment.spawn(Pool::Background, async move {
-            renew_map_leases(&membership.cluster).await;
+            renew_replay_map_lease(&membership.cluster).await;
             membership.require_restart("no storage process from before the last contact answers");
         });
     }

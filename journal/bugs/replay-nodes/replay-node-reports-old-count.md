@@ -7,6 +7,6 @@
 | A replay node and a storage node are cut off together. | The replay node gave the old count for about 0.4 s after the links returned. | That storage node renews the map lease without a majority, and a replay node skips `wait_for_reported_map`. |
 | A replay node is paused and cut off, and resumes before its links return. | It gave the old count after 1 s. | Metadata does not check the map lease, and the reports that waited in its sockets make its view look connected. |
 
-**Fix.** None was attempted for these cases.
+**Fix.** Metadata needs a [lease on the map](../../decisions/map-freshness.md), which one storage node cannot grant.
 
-**Test.** The expected failure `replay_node_reports_old_count`.
+**Tests.** `scenarios::controller::map_leases`.

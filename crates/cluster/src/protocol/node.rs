@@ -87,6 +87,7 @@ define_requests! {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct MapState {
+    /// 0 if the node can have had a later map on a lost disk.
     pub version: u64,
     /// A storage node starts with at least this version.
     pub stored_version: u64,

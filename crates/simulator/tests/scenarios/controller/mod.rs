@@ -2,6 +2,7 @@
 
 mod descriptor_leases;
 mod leases;
+mod map_leases;
 mod stale_maps;
 
 use std::time::Duration;

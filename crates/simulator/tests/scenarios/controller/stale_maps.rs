@@ -83,7 +83,7 @@ async fn move_topic_off_the_voters(scenario: &Scenario) -> Result<()> {
 }
 
 /// Raises the partition count of [`TOPIC`] to 8 in one attempt, and returns the error's message.
-async fn add_partitions(connection: &Connection) -> Result<String> {
+pub(super) async fn add_partitions(connection: &Connection) -> Result<String> {
     let topic = CreatePartitionsTopic::default()
         .with_name(create_topic_name(TOPIC))
         .with_count(8)

@@ -1,0 +1,169 @@
+//! Reads of the cluster map that must not be old. See `journal/decisions/map-freshness.md`.
+//!
+//! [`Cluster::map`] is the cached map. It suffices for routing, and for a success that a shard or the
+//! catalog validates. Any other answer that rests on the map needs [`Cluster::read_map`].
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use forklog_core::NodeId;
+use forklog_core::catalog::ClusterMap;
+use forklog_replication::HeldLease;
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::error::{RequestError, Result};
+use crate::map::{fetch_map, wait_for_map};
+use crate::protocol::{GetMapState, GetMapVersion, MapState};
+use crate::round_queue::RoundQueue;
+use crate::traffic_class::TrafficClass;
+
+/// About two elections of the controller.
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A poll asks one shard's replicas at once, and all other nodes after this delay.
+const POLL_HEDGE_DELAY: Duration = Duration::from_millis(20);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Which changes a map has. A change is *enforced* once `map_enforcement` has confirmed it.
+#[derive(Clone, Copy)]
+pub enum Freshness {
+    /// Each change that was enforced before the call. It takes no message while the node's lease
+    /// lasts, and otherwise most replicas of any shard, or most storage nodes.
+    Leased,
+    /// Each change that most storage nodes had before the call.
+    Majority(TrafficClass),
+    /// Each change that was committed before the call. It needs the controller.
+    Linearizable(TrafficClass),
+}
+
+#[derive(Default)]
+pub(crate) struct FreshnessState {
+    pub lease: HeldLease,
+    pub lease_rounds: RoundQueue,
+    /// By [`TrafficClass`].
+    controller_rounds: [RoundQueue; 2],
+    stored_version: AtomicU64,
+    /// The node began without a map, so its lost disk can have had a later one than it has now.
+    may_have_forgotten: AtomicBool,
+}
+
+impl FreshnessState {
+    pub fn new(stored_map: &ClusterMap) -> Self {
+        Self { may_have_forgotten: (stored_map.version == 0).into(), ..Self::default() }
+    }
+}
+
+pub fn create_unconfirmed_map_error() -> RequestError {
+    RequestError::not_leader(
+        "the controller has not confirmed that this node's topics and users are current; retry",
+    )
+}
+
+pub(crate) fn create_unleased_map_error() -> RequestError {
+    RequestError::not_leader("too few storage nodes have confirmed this node's cluster map; retry")
+}
+
+/// Yields the states of the storage nodes that answer, as they arrive.
+pub(crate) fn poll_map_states(
+    cluster: &Cluster,
+    class: TrafficClass,
+) -> impl Stream<Item = (NodeId, MapState)> + Unpin {
+    let map = cluster.map.load();
+    let (own_id, shard_count) = (cluster.config.node_id, map.topology.shards.len() as u32);
+    let shard_ids = (0..shard_count).map(|index| index.wrapping_add(own_id) % shard_count);
+    let mut replica_sets = shard_ids.map(|shard_id| map.topology.get_replicas(shard_id));
+    let first_ids = replica_sets.clone().find(|ids| ids.contains(&own_id)).or(replica_sets.next());
+    let query_state = |(node_id, _)| {
+        let is_delayed = first_ids.is_some_and(|ids| !ids.contains(&node_id));
+        async move {
+            if is_delayed {
+                sleep(POLL_HEDGE_DELAY).await;
+            }
+            let state = timeout(POLL_TIMEOUT, cluster.call(node_id, class, GetMapState)).await;
+            Some((node_id, state.ok()?.ok()?))
+        }
+    };
+    FuturesUnordered::from_iter(map.topology.iter_members().map(query_state))
+        .filter_map(std::future::ready)
+}
+
+async fn fetch_map_of_majority(cluster: &Cluster, class: TrafficClass) -> Result<()> {
+    let mut missing_count = cluster.map.load().topology.iter_members().count() / 2 + 1;
+    let mut states = poll_map_states(cluster, class);
+    while missing_count > 0 {
+        let (node_id, state) = states.next().await.ok_or_else(create_unleased_map_error)?;
+        fetch_map(cluster, node_id, state.version).await?;
+        missing_count -= usize::from(state.version > 0);
+    }
+    Ok(())
+}
+
+pub(crate) async fn run_controller_rounds(cluster: Arc<Cluster>, class: TrafficClass) {
+    loop {
+        let round = cluster.freshness.controller_rounds[class as usize].start_round().await;
+        if let Ok(Ok(version)) =
+            timeout(CONTROLLER_TIMEOUT, cluster.call_controller(class, GetMapVersion)).await
+            && wait_for_map(&cluster, version).await.is_ok()
+        {
+            round.report_success();
+        }
+    }
+}
+
+/// Lets a storage node that began without a map answer polls, once its map is current.
+pub(crate) async fn confirm_first_map(cluster: Arc<Cluster>) {
+    let freshness = Freshness::Linearizable(TrafficClass::Production);
+    while cluster.freshness.may_have_forgotten.load(SeqCst) {
+        if cluster.map.load().version > 0 && cluster.read_map(freshness).await.is_ok() {
+            cluster.freshness.may_have_forgotten.store(false, SeqCst);
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+impl Cluster {
+    /// Afterwards, the cached map has `freshness` too. Each error is retriable.
+    pub async fn read_map(&self, freshness: Freshness) -> Result<Arc<ClusterMap>> {
+        match freshness {
+            Freshness::Leased if self.holds_map_lease() => {}
+            Freshness::Leased => {
+                let request_lease = async {
+                    while !self.freshness.lease_rounds.join_round().await {
+                        sleep(RETRY_DELAY).await;
+                    }
+                };
+                let result = timeout(2 * POLL_TIMEOUT, request_lease).await;
+                result.map_err(|_| create_unleased_map_error())?;
+            }
+            Freshness::Majority(class) => Box::pin(fetch_map_of_majority(self, class)).await?,
+            Freshness::Linearizable(class) => {
+                let round = self.freshness.controller_rounds[class as usize].join_round();
+                if timeout(CONTROLLER_TIMEOUT, round).await != Ok(true) {
+                    return Err(create_unconfirmed_map_error());
+                }
+            }
+        }
+        Ok(self.map.load_full())
+    }
+
+    /// This node's answer to a poll.
+    pub fn get_map_state(&self) -> MapState {
+        let may_have_forgotten = self.freshness.may_have_forgotten.load(SeqCst);
+        MapState {
+            version: if may_have_forgotten { 0 } else { self.map.load().version },
+            stored_version: self.freshness.stored_version.load(SeqCst),
+            uptime: self.environment.get_time_since_boot().saturating_sub(self.start_time),
+            has_majority: self.gossip.get_view().has_majority,
+        }
+    }
+
+    /// Call it once `version` of the map is durable.
+    pub fn record_stored_map(&self, version: u64) {
+        self.freshness.stored_version.store(version, SeqCst);
+    }
+}
