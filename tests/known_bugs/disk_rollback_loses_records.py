@@ -2,14 +2,10 @@
 """Node 1 is down while nodes 2 and 3 acknowledge 20 records. Node 2's volume is rolled back to a
 block snapshot, and it starts with node 1 while node 3 is down. They continue without the records.
 
---two-copies: nodes 2 and 3 are restored from file copies instead, and all nodes start.
---control: node 2's volume is not rolled back, or only node 2 is restored from its copy.
+--control: node 2's volume is not rolled back.
 """
 
-import shutil
-import signal
 import subprocess
-import sys
 import time
 
 from known_support import create_volume_image, mount_image, run_scenario
@@ -50,23 +46,8 @@ def roll_back_volume(cluster, is_control):
         cluster.start_node(node_id)
 
 
-def restore_copies(cluster, is_control):
-    start_cluster(cluster)
-    for node_id in 1, 2, 3:
-        cluster.stop_node(node_id, signal.SIGTERM)
-    for node_id in 2, 3:
-        shutil.copytree(cluster.get_data_directory(node_id), cluster.directory / f"copy-{node_id}")
-        cluster.start_node(node_id)
-    append_and_crash(cluster)
-    for node_id in [2] if is_control else [2, 3]:
-        cluster.erase_node(node_id)
-        (cluster.directory / f"copy-{node_id}").rename(cluster.get_data_directory(node_id))
-    for node_id in 1, 2, 3:
-        cluster.start_node(node_id)
-
-
 def run_test(cluster, is_control):
-    (restore_copies if "--two-copies" in sys.argv else roll_back_volume)(cluster, is_control)
+    roll_back_volume(cluster, is_control)
     offset = cluster.append_records("orders", 0, ["later"])
     lost_count = len(set(EXPECTED_VALUES) - set(cluster.read_values("orders")))
     return lost_count, f"{lost_count} of 20 records are lost; the next one has the offset {offset}"

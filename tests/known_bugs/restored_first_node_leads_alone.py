@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
-"""A one-node cluster is backed up, and grows to three nodes. Node 1 is restored with the backup's
-files and settings while the others are paused. It acknowledges a record, which the cluster lacks.
+"""A one-node cluster grows to three nodes. Node 1 is rolled back to a block snapshot from before,
+while the others are paused. It acknowledges a record, which the cluster lacks.
 
 --control: the other nodes are not paused.
 """
 
-import shutil
 import signal
+import subprocess
 import time
 
+from known_support import create_volume_image
 from operator_support import (
     IS_CONTROL,
     Node,
@@ -23,13 +24,24 @@ from operator_support import (
 
 
 def check_restored_node(directory):
-    first_node = Node(directory, 1, 0, initial_shard_count=1).start()
+    first_node, image = Node(directory, 1, 0, initial_shard_count=1), directory / "volume.img"
+    create_volume_image(image)
+    subprocess.run(["mount", "--mkdir", "-o", "loop", image, first_node.data_dir], check=True)
+    try:
+        return grow_and_roll_back(directory, first_node.start(), image)
+    finally:
+        subprocess.run(["umount", "--lazy", first_node.data_dir])
+
+
+def grow_and_roll_back(directory, first_node, image):
     backup_settings = dict(first_node.settings)
     wait_until_healthy([first_node])
     run_cli([first_node], "topic", "create", "orders", "--partitions", 1)
     run_cli([first_node], "produce", "orders", input_text="early\n")
     first_node.stop()
-    shutil.copytree(first_node.data_dir, directory / "backup")
+    snapshot = directory / "snapshot.img"
+    subprocess.run(["sync", "--file-system", first_node.data_dir], check=True)
+    subprocess.run(["cp", "--sparse=always", image, snapshot], check=True)
 
     peers = [Node(directory, i, i, seed_addresses=first_node.peer_address).start() for i in (2, 3)]
     first_node.settings["initial_nodes"] = format_initial_nodes([first_node])
@@ -40,8 +52,8 @@ def check_restored_node(directory):
     first_node.stop()
     run_cli(peers, "produce", "orders", input_text="grown\n")
 
-    shutil.rmtree(first_node.data_dir)
-    (directory / "backup").rename(first_node.data_dir)
+    subprocess.run(["umount", first_node.data_dir], check=True)
+    subprocess.run(["mount", "-o", "loop", snapshot, first_node.data_dir], check=True)
     first_node.settings = backup_settings
     for node in [] if IS_CONTROL else peers:
         node.process.send_signal(signal.SIGSTOP)

@@ -40,7 +40,13 @@ def recover_from_node_2(cluster: Cluster) -> list[dict]:
     groups = []
 
     def try_recovery() -> bool:
-        arguments = ["cluster", "recover", "--lost-nodes=1,3", "--accept-data-loss"]
+        arguments = [
+            "cluster",
+            "recover",
+            "--lost-nodes=1,3",
+            "--survivors=2",
+            "--accept-data-loss",
+        ]
         try:
             groups.extend(cluster.run_command(*arguments))
         except subprocess.CalledProcessError:

@@ -155,7 +155,10 @@ def test_mistaken_commands_are_refused_with_their_cause(cluster: Cluster) -> Non
     for arguments, expected in [
         ("remove 3", "2 active nodes would remain for 3 replicas"),
         ("drain 9", "the cluster has no node 9"),
-        ("recover --lost-nodes 3 --accept-data-loss", "node 3 is up"),
+        ("recover --lost-nodes 3 --survivors 1,2 --accept-data-loss", "node 3 is up"),
+        ("recover --accept-data-loss", "needs --survivors"),
+        ("recover --survivors 1,2", "node 3 is neither"),
+        ("recover --lost-nodes 3 --survivors 1,2,3", "node 3 is both"),
     ]:
         result = run_command(cluster, f"cluster {arguments}")
         assert (result.returncode, expected in result.stderr) == (1, True), result.stderr
@@ -186,7 +189,9 @@ def test_last_node_continues_after_recovery(
     preview = run_command(cluster, "cluster recover --lost-nodes 1,3").stdout
     assert "What may be lost" in preview
     assert "Nothing was changed" in preview
-    result = run_command(cluster, "cluster recover --lost-nodes 1,3 --accept-data-loss")
+    result = run_command(
+        cluster, "cluster recover --lost-nodes 1,3 --survivors 2 --accept-data-loss"
+    )
     assert f"Recovered {SHARD_COUNT + 1} groups" in result.stdout, result.stderr
     add_node(cluster, 4)
     add_node(cluster, 5)

@@ -16,6 +16,7 @@ from unittest import mock
 import confluent_kafka
 import pytest
 
+from support.backups import back_up_cluster, restore_cluster
 from support.clients import ConfluentClient, KafkaPythonClient, Record
 from support.cluster import Cluster, Node, get_binary, run_cluster
 from support.http import HttpClient, get_records_path
@@ -344,10 +345,7 @@ def test_restored_cluster_deletes_nothing_until_it_claims_the_directory(
         expected = produce_records(client, name, 10)
         wait_until_evicted(cluster)
         cluster.kill_nodes(cluster.nodes)
-        for node in cluster.nodes.values():
-            shutil.copytree(node.data_dir, tmp_path / "backup")
-            shutil.rmtree(node.data_dir)
-            (tmp_path / "backup").rename(node.data_dir)
+        restore_cluster(cluster.directory, back_up_cluster(cluster.directory))
         cluster.restart_nodes(cluster.nodes)
         wait_for_problem(cluster, "forklog cluster claim-objects")
         assert client.read_topic(name) == expected

@@ -11,6 +11,7 @@ from pathlib import Path
 import forklog
 import pytest
 
+from support.backups import back_up_cluster, restore_cluster
 from support.cluster import Cluster, run_cluster, start_process
 from support.waiting import wait_until
 
@@ -44,12 +45,9 @@ def create_fork(cluster: Cluster, name: str) -> int:
     return cluster.run_command("fork", "describe", name)["summary"]["id"]
 
 
-def restore_cluster(cluster: Cluster) -> None:
+def back_up_and_restore(cluster: Cluster) -> None:
     cluster.kill_nodes(cluster.nodes, signal.SIGTERM)
-    for node in cluster.nodes.values():
-        backup_directory = Path(node.data_dir).rename(f"{node.data_dir}.backup")
-        subprocess.run(["cp", "-a", backup_directory, node.data_dir], check=True)
-        shutil.rmtree(backup_directory)
+    restore_cluster(cluster.directory, back_up_cluster(cluster.directory))
     cluster.restart_nodes(cluster.nodes)
 
 
@@ -64,7 +62,9 @@ def recover_erased_nodes(cluster: Cluster, restarted_ids: Collection[int]) -> No
 
     def try_recovery() -> bool:
         with contextlib.suppress(subprocess.CalledProcessError):
-            cluster.run_command("cluster", "recover", "--accept-data-loss")
+            cluster.run_command(
+                "cluster", "recover", "--survivors=1,2,3,4,5,6", "--accept-data-loss"
+            )
             has_controller = get_status(cluster)["controller_leader"] is not None
             return has_controller and all(node.is_ready() for node in cluster.nodes.values())
         return False
@@ -74,7 +74,7 @@ def recover_erased_nodes(cluster: Cluster, restarted_ids: Collection[int]) -> No
 
 @pytest.mark.parametrize("is_full_restart", [False, True])
 def test_emptied_shard_continues_above_its_term(cluster: Cluster, is_full_restart: bool) -> None:
-    restore_cluster(cluster)
+    back_up_and_restore(cluster)
     shard = get_status(cluster)["shards"][0]
     assert sorted(shard["replicas"]) == ERASED_NODE_IDS
 
@@ -86,7 +86,7 @@ def test_emptied_controller_continues_above_the_id_of_a_lost_fork(cluster: Clust
     # A recovery skips fewer IDs by itself, and no topic has a high ID.
     lost_id = 0
     while lost_id < (1 << 29) + (1 << 20):
-        restore_cluster(cluster)
+        back_up_and_restore(cluster)
         name = f"after-{lost_id}"
         lost_id = create_fork(cluster, name)
     with forklog.Client(cluster.bootstrap_servers) as client, client.get_topic(name) as fork:

@@ -20,6 +20,7 @@ import pytest
 from kafka.protocol.metadata import FindCoordinatorRequest
 
 from operations.test_recovery import run_loads, wait_for_progress
+from support.backups import back_up_cluster, restore_cluster
 from support.clients import ConfluentClient, ConfluentProducer, Producer, Record, make_values
 from support.cluster import (
     NODE_COUNT,
@@ -308,10 +309,8 @@ def test_replay_node_without_authentication_serves_nothing_and_exits(tmp_path: P
 
 
 def test_replay_nodes_forget_what_a_restore_has_undone(cluster: Cluster) -> None:
-    directories = [node.data_dir for node in cluster.storage_nodes.values()]
     cluster.kill_nodes(cluster.storage_nodes)
-    for directory in directories:
-        shutil.copytree(directory, f"{directory}.backup")
+    backup = back_up_cluster(cluster.directory)
     cluster.restart_nodes(cluster.storage_nodes)
     for index in range(20):
         cluster.run_command("topic", "create", f"undone-{index}")
@@ -320,11 +319,9 @@ def test_replay_nodes_forget_what_a_restore_has_undone(cluster: Cluster) -> None
 
     os.kill(paused_node.pid, signal.SIGSTOP)
     cluster.kill_nodes([*cluster.storage_nodes, 4])
-    for directory in directories:
-        shutil.rmtree(directory)
-        os.rename(f"{directory}.backup", directory)
+    restore_cluster(cluster.directory, backup)
     cluster.restart_nodes([*cluster.storage_nodes, 4])
-    # The topic gets the ID of `undone-0`, and the catalog passes its abandoned index.
+    # The catalog passes its abandoned index.
     storage_api = HttpClient(cluster.storage_nodes[1].http_address)
     ConfluentClient(cluster.storage_bootstrap_servers).create_topic("restored", 1)
     storage_api.append_values("restored", ["new"])

@@ -170,6 +170,7 @@ def run_cluster(
     binary: Path | None = None,
     replay_node_count: int = 0,
     node_count: int = NODE_COUNT,
+    confirms_disks: bool = False,
 ) -> Iterator[Cluster]:
     """Runs a cluster in `directory`. Afterwards it deletes the nodes' data and keeps their logs."""
     binary = binary or get_binary()
@@ -177,6 +178,7 @@ def run_cluster(
     data_directory = directory / "cluster"
     command = [str(binary), "dev", "--nodes", str(node_count), "--data-dir", str(data_directory)]
     command += [f"--set={setting}" for setting in settings]
+    command += ["--confirm-disks"] if confirms_disks else []
     command += ["--secure"] if is_secure else []
     command += [f"--replay-nodes={replay_node_count}"] if replay_node_count else []
     process = start_process([*command, "--base-port", str(find_free_base_port())], log_path)

@@ -43,6 +43,8 @@ impl MapDependence {
             | GetTraffic { .. }
             | InitCluster
             | ClaimObjects
+            | ConfirmDisks
+            | MoveStore { .. }
             | RecoverCluster { .. } => Self::None,
             AppendRecords(_) => Self::AppendRefusal,
             ReadRecords(_)

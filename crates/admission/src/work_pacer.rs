@@ -70,6 +70,8 @@ impl ForkWork {
             | DropUser { .. }
             | InitCluster
             | ClaimObjects
+            | ConfirmDisks
+            | MoveStore { .. }
             | DrainNode { .. }
             | ResumeNode { .. }
             | RemoveNode { .. }

@@ -141,6 +141,11 @@ impl GroupBackend for Backend {
         find_group_shard(&self.access.cluster.map.load().topology, key)
     }
 
+    fn get_restored_uid(&self) -> Option<u64> {
+        let map = self.access.cluster.map.load();
+        map.is_restored().then_some(map.cluster_uid)
+    }
+
     fn get_leader_term(&self, shard_id: u32) -> Option<u64> {
         self.access.cluster.check_cluster_time().ok()?;
         self.storage.get_leader_term(shard_id)

@@ -2,15 +2,20 @@
 
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::process::{Command, Output};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use forklog_api::{CLUSTER_FILE_NAME, ClusterFile, NodeRole};
+use anyhow::ensure;
+use forklog_api::{CLUSTER_FILE_NAME, ClusterFile, NodeRole, UNCONFIRMED_DISK_MESSAGE};
+use forklog_client::{CA_FILE_VARIABLE, TOKEN_FILE_VARIABLE};
 use forklog_launcher::{
     ClusterOptions, LocalCluster, PortSelection, read_node_count, read_replay_node_count,
 };
 use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::connection::BOOTSTRAP_SERVER_VARIABLE;
 
 const DEFAULT_NODE_COUNT: u16 = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -40,6 +45,23 @@ pub struct DevArguments {
     /// Require TLS and authentication, with generated certificates and an administrator
     #[arg(long = "secure")]
     is_secure: bool,
+    /// Continue from a --data-dir that was copied or moved here
+    #[arg(long = "confirm-disks")]
+    confirms_disks: bool,
+}
+
+/// Runs `forklog cluster confirm-disks`, which fails until the nodes have started.
+fn confirm_disks(description: &ClusterFile) -> io::Result<Output> {
+    let files = [
+        (CA_FILE_VARIABLE, &description.ca_file),
+        (TOKEN_FILE_VARIABLE, &description.admin_token_file),
+    ];
+    Command::new(std::env::current_exe()?)
+        .args(["cluster", "confirm-disks", "--timeout=1s"])
+        .env_clear()
+        .env(BOOTSTRAP_SERVER_VARIABLE, &description.bootstrap_servers)
+        .envs(files.into_iter().filter_map(|(name, path)| Some((name, path.as_ref()?))))
+        .output()
 }
 
 pub fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
@@ -61,7 +83,18 @@ pub fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
         is_secure: arguments.is_secure,
         ..ClusterOptions::new(arguments.data_dir, node_count)
     })?;
-    cluster.wait_until_ready_or_cancelled(is_terminated)?;
+    let description = cluster.get_description().clone();
+    cluster.wait_until_ready_or_cancelled(is_terminated, |reason| {
+        if reason.contains(UNCONFIRMED_DISK_MESSAGE) {
+            ensure!(
+                arguments.confirms_disks,
+                "--data-dir was copied or changed, so it can lack acknowledged records; to continue \
+                 from it, add --confirm-disks"
+            );
+            confirm_disks(&description)?;
+        }
+        Ok(())
+    })?;
     // A closed output stream is no reason to stop the cluster, so write errors are ignored.
     if !is_terminated() {
         let _ = io::stdout().write_all(format_instructions(&cluster).as_bytes());

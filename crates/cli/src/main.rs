@@ -2,6 +2,7 @@
 
 mod allocator;
 mod audit;
+mod backup;
 mod branch;
 mod cluster;
 mod connection;
@@ -74,6 +75,10 @@ enum Command {
     Consume(ClientCommand<consume::ConsumeArguments>),
     /// Inspect the cluster, and drain or remove nodes
     Cluster(ClientCommand<cluster::ClusterArguments>),
+    /// Back up the storage nodes of a stopped cluster
+    Backup(backup::FileCommand<backup::BackupCommand>),
+    /// Make a new cluster from a backup
+    Restore(backup::FileCommand<backup::RestoreCommand>),
     /// Serve the Model Context Protocol on standard input and output
     Mcp(ClientCommand<mcp::McpArguments>),
     /// Create, inspect, change and drop users
@@ -127,6 +132,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Produce(command) => command.run_with(produce::run_produce),
         Command::Consume(command) => command.run_with(consume::run_consume),
         Command::Cluster(command) => command.run_with(cluster::run_cluster),
+        Command::Backup(command) => backup::run_backup(command),
+        Command::Restore(command) => backup::run_restore(command),
         Command::Mcp(command) => command
             .with_default_client_id(forklog_http::DEFAULT_MCP_CLIENT_ID)
             .run_with(mcp::run_mcp),

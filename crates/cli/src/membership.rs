@@ -1,9 +1,9 @@
-//! `forklog cluster init`, `claim-objects`, `drain`, `resume`, `remove` and `recover`.
+//! The subcommands of `forklog cluster` that change it.
 
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use forklog_api::{ClusterStatus, NodeState, RecoveredGroup, execute_admin};
+use forklog_api::{ClusterStatus, NodeState, RecoveredGroup, RecoveryRequest, execute_admin};
 use forklog_client::Client;
 use serde::Serialize;
 use serde_json::json;
@@ -48,6 +48,23 @@ all objects that it does not refer to, such as those that were written after the
 Example:
   forklog cluster claim-objects")]
     ClaimObjects,
+    /// Stop changing the object store, so that a copy of it can continue at another URL
+    #[command(after_help = "\
+Afterwards copy all objects to URL, and restart each node with it as object_store_url. Until the
+first restart, the present URL cancels the move.
+
+Example:
+  forklog cluster move-store s3://new-history/production")]
+    MoveStore { url: String },
+    /// Continue from copied data directories that lack nothing
+    #[command(after_help = "\
+Use it only if no node has run on its original directory since the copy, or ever will. Otherwise
+acknowledged records are lost, and their offsets are reused; `forklog restore` is for that case.
+All storage nodes must be running.
+
+Example:
+  forklog cluster confirm-disks")]
+    ConfirmDisks,
     /// Move all replicas or agents off nodes, which stay members
     #[command(after_help = "Example:\n  forklog cluster drain 4")]
     Drain(DrainArguments),
@@ -67,11 +84,14 @@ Example:
 Examples:
   forklog cluster recover
   forklog cluster recover --lost-nodes 2,3
-  forklog cluster recover --lost-nodes 2,3 --accept-data-loss"))]
+  forklog cluster recover --lost-nodes 2,3 --survivors 1,4 --accept-data-loss"))]
     Recover {
         /// The nodes that will never return. Omit those that run with an empty disk
         #[arg(long = "lost-nodes", value_name = "NODE_ID,...", value_delimiter = ',')]
         lost_node_ids: Vec<u32>,
+        /// All storage nodes that run, from your own inventory; a node's cluster map can lack some
+        #[arg(long = "survivors", value_name = "NODE_ID,...", value_delimiter = ',')]
+        survivor_node_ids: Vec<u32>,
         /// Recover the groups. Without this flag, they are only listed
         #[arg(long = "accept-data-loss")]
         accepts_data_loss: bool,
@@ -105,10 +125,32 @@ pub async fn run_membership(
             let progress = NodeProgress { node_id, state, replicas_to_move: 0 };
             output.print_result(&progress, || progress.format_text())
         }
-        MembershipCommand::Recover { lost_node_ids, accepts_data_loss } => {
-            let lost_ids = lost_node_ids.clone();
-            let groups =
-                execute_admin!(client, RecoverCluster { lost_node_ids, accepts_data_loss })?;
+        MembershipCommand::MoveStore { url } => {
+            execute_admin!(client, MoveStore { url: url.clone() })?;
+            output.print_result(&json!({ "url": url }), || {
+                format!(
+                    "The cluster now changes objects only at {url}. If they are elsewhere, copy all of \
+                     them there, and then restart each node with that object_store_url."
+                )
+            })
+        }
+        MembershipCommand::ConfirmDisks => {
+            let node_ids = execute_admin!(client, ConfirmDisks)?;
+            output.print_result(&json!({ "node_ids": node_ids }), || {
+                format!("Confirmed the disks of the nodes {}.", format_list(&node_ids))
+            })
+        }
+        MembershipCommand::Recover {
+            lost_node_ids: lost_ids,
+            survivor_node_ids,
+            accepts_data_loss,
+        } => {
+            let request = RecoveryRequest {
+                lost_node_ids: lost_ids.iter().copied().collect(),
+                survivor_node_ids: survivor_node_ids.into_iter().collect(),
+                accepts_data_loss,
+            };
+            let groups = execute_admin!(client, RecoverCluster(request))?;
             output.print_result(&groups, || format_recovery(&groups, &lost_ids, accepts_data_loss))
         }
     }
@@ -289,7 +331,8 @@ fn format_recovery(groups: &[RecoveredGroup], lost_ids: &[u32], is_done: bool) -
             groups.len()
         )
     } else {
-        "Nothing was changed. To recover these groups, add --accept-data-loss.".into()
+        "Nothing was changed. To recover these groups, add --survivors and --accept-data-loss."
+            .into()
     };
     format!("{table}\n{DATA_LOSS_WARNING}\n{conclusion}")
 }

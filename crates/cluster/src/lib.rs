@@ -6,6 +6,7 @@ mod catalog_changes;
 mod catalog_index;
 mod clock;
 mod cluster;
+mod directory_guards;
 mod error;
 mod gossip;
 mod handover;
@@ -36,6 +37,10 @@ mod view_updates;
 
 pub use self::catalog_changes::{change_topology, commit_change, commit_command};
 pub use self::cluster::{Cluster, LocalNode};
+pub use self::directory_guards::{
+    BACKUP_MANIFEST_SUFFIX, INCOMPLETE_RESTORE_FILE_NAME, SUPERSEDED_FILE_NAME,
+    check_directory_is_usable, lock_data_directory, mark_as_superseded,
+};
 pub use self::error::{
     RequestError, Result, convert_batch_error, create_expired_error, create_stopped_error,
 };
@@ -48,8 +53,8 @@ pub use self::map_freshness::{Freshness, create_unconfirmed_map_error};
 pub use self::map_lease::renew_replay_map_lease;
 pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
 pub use self::node_files::{
-    check_directory_owner, load_position_copies, read_stored_map, store_cluster_uid, store_map,
-    store_position_copies,
+    CLUSTER_UID_FILE_NAME, DirectoryOwner, OWNER_FILE_NAME, check_directory_owner,
+    load_position_copies, read_stored_map, store_cluster_uid, store_map, store_position_copies,
 };
 pub use self::peer_verification::{PeerVerification, describe_duplicate};
 pub use self::peers::get_pool;

@@ -19,7 +19,8 @@ pub(crate) const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Adopts `map` if it is newer than this node's, and its cluster has formed.
 pub fn publish_map(cluster: &Cluster, map: Arc<ClusterMap>) {
-    if map.cluster_uid == 0 {
+    // A restored catalog has its predecessor's UID at first.
+    if map.cluster_uid == 0 || cluster.map.load().predecessor_uids.contains(&map.cluster_uid) {
         return;
     }
     if !cluster.peers.dialer.process.bind_to_cluster(map.cluster_uid) {

@@ -18,9 +18,13 @@ use crate::protocol::{PositionCopy, PositionKey};
 
 /// The protocol version minus the version of the file `node`.
 const FILE_VERSION_OFFSET: u32 = 2;
-const CLUSTER_UID_FILE_NAME: &str = "cluster-uid";
+pub const OWNER_FILE_NAME: &str = "node";
+pub const CLUSTER_UID_FILE_NAME: &str = "cluster-uid";
 const POSITIONS_FILE_NAME: &str = "reader-positions";
 const AUTHENTICATION_FILE_NAME: &str = "authentication-required";
+
+/// `cluster_id`, `node_id`, and the IDs of `initial_nodes`.
+pub type DirectoryOwner = (String, NodeId, Vec<NodeId>);
 
 fn get_map_path(config: &NodeConfig) -> PathBuf {
     config.data_dir.join(CLUSTER_MAP_FILE_NAME)
@@ -44,9 +48,11 @@ pub async fn check_directory_owner(
 ) -> anyhow::Result<()> {
     let node_ids: Vec<_> = config.get_initial_nodes().iter().map(|node| node.node_id).collect();
     let is_joining = node_ids.is_empty();
-    let (path, expected) =
-        (config.data_dir.join("node"), (config.cluster_id.clone(), config.node_id, node_ids));
-    match read_replaceable_file::<(String, NodeId, Vec<NodeId>)>(environment, &path).await? {
+    let (path, expected) = (
+        config.data_dir.join(OWNER_FILE_NAME),
+        (config.cluster_id.clone(), config.node_id, node_ids),
+    );
+    match read_replaceable_file::<DirectoryOwner>(environment, &path).await? {
         Some(owner) => ensure!(
             // An initial node may switch to `seed_addresses` alone.
             (&owner.0, owner.1) == (&expected.0, expected.1)

@@ -145,7 +145,7 @@ impl ClusterView {
         }
         let controller_terms =
             live_nodes.iter().filter_map(|(id, report)| Some((report.controller_term?, *id)));
-        // Another node can be of a history that a restore has abandoned.
+        // Another node can be of a history that a forced recovery has abandoned.
         let member_reports = live_nodes.iter().filter(|(node_id, _)| is_member(**node_id));
         let catalog_indexes = member_reports.map(|(_, report)| report.catalog_index);
         Self {

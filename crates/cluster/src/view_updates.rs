@@ -20,7 +20,7 @@ const MAX_CLOCK_SAMPLE_AGE: Duration = Duration::from_secs(3);
 /// About 25 times what a view takes to build.
 const VIEW_INTERVAL_PER_NODE: Duration = Duration::from_micros(50);
 
-/// Whether `sender` can be of a history that a restore has abandoned. If it has only joined after this
+/// Whether `sender` can be of a history that a forced recovery has abandoned. If it has only joined after this
 /// node's map, it is probed once a later map arrives. A node whose map has no peer takes all reports,
 /// since only those show that its cluster exists or has grown.
 fn can_be_abandoned_node(cluster: &Cluster, sender: NodeId) -> bool {

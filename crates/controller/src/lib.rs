@@ -17,6 +17,7 @@ mod replay_nodes;
 mod replica;
 mod requests;
 mod resolution;
+mod restore;
 mod revocation;
 mod service;
 mod usage;

@@ -9,12 +9,13 @@ use forklog_cluster::protocol::{CloseTopic, DESCRIPTOR_LEASE};
 use forklog_cluster::{Cluster, Result, TrafficClass, publish_map, raise_protocol_version};
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
 use forklog_core::membership::{
-    NodeEntry, NodeState, Topology, TopologyCommand, assign_replicas, get_controller_size,
+    NodeEntry, NodeState, Topology, assign_replicas, get_controller_size,
 };
-use forklog_core::{Feature, NodeId, ShardId, TopicId};
+use forklog_core::{NodeId, ShardId, TopicId};
 use tokio::time::{Instant, sleep};
 
 use crate::replica::CatalogReplica;
+use crate::restore::{check_identity, record_restore};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_PIN_TABLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,10 +40,9 @@ pub(crate) async fn maintain_catalog(replica: Arc<CatalogReplica>) {
         if map.topology.shards.is_empty() {
             let _ = bootstrap_cluster(&replica).await;
         }
-        let boot_id = replica.cluster.get_process_identity().boot_id;
-        if map.supports(Feature::MapLineage) && map.lineage.get_last_boot_id() != Some(boot_id) {
-            let command = CatalogCommand::Topology(TopologyCommand::RecordLeader { boot_id });
-            let _ = replica.commit(&command).await;
+        if check_identity(&map, replica.cluster.get_process_identity().cluster_uid).is_err() {
+            let _ = record_restore(&replica).await;
+            continue;
         }
         raise_protocol_version(&replica.cluster).await;
         let topics = map.deleted_topics.iter().map(|topic| {

@@ -9,7 +9,6 @@ use forklog_api::PROTOCOL_VERSION_RANGE;
 use forklog_cluster::protocol::{Committed, GetCatalogSnapshot};
 use forklog_cluster::{Cluster, RequestError, Result, list_peer_addresses, publish_map};
 use forklog_core::catalog::{Catalog, CatalogCommand};
-use forklog_core::membership::TopologyCommand;
 use forklog_core::{NodeId, encode};
 use forklog_env::Pool;
 use forklog_replication::{
@@ -19,6 +18,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::lease_table::LeaseTable;
 use crate::machine::{CONTROLLER_GROUP_ID, CatalogMachine};
+use crate::restore::{check_identity, is_part_of_restore};
 use crate::revocation::LeaseRevoker;
 
 const MAX_FORK_COUNT: usize = 500_000;
@@ -107,8 +107,10 @@ impl CatalogReplica {
         read: impl FnOnce(&Catalog) -> T + Send + 'static,
     ) -> Result<T> {
         let seen_index = self.cluster.gossip.get_view().highest_catalog_index;
+        let cluster_uid = self.cluster.get_process_identity().cluster_uid;
         let read_if_whole = move |machine: &mut CatalogMachine, _| {
-            check_catalog_index(&machine.catalog, seen_index).map(|()| read(&machine.catalog))
+            check_catalog(&machine.catalog, seen_index, cluster_uid)
+                .map(|()| read(&machine.catalog))
         };
         self.host.read_confirmed(Priority::High, CONTROLLER_GROUP_ID, read_if_whole).await?
     }
@@ -120,9 +122,10 @@ impl CatalogReplica {
         read: impl Fn(&Catalog, &mut LeaseTable, bool) -> Option<T> + Send + 'static,
     ) -> Result<T> {
         let seen_index = self.cluster.gossip.get_view().highest_catalog_index;
+        let cluster_uid = self.cluster.get_process_identity().cluster_uid;
         let read_if_whole = move |machine: &mut CatalogMachine, term, is_confirmed| {
             let (catalog, table) = machine.get_leader_state(term);
-            let check = check_catalog_index(catalog, seen_index);
+            let check = check_catalog(catalog, seen_index, cluster_uid);
             check.map(|()| read(catalog, table, is_confirmed)).transpose()
         };
         self.host
@@ -161,6 +164,10 @@ impl CatalogReplica {
                 | CatalogCommand::RecoverController { .. }
                 | CatalogCommand::RaiseProtocolVersion { .. }
         );
+        let cluster_uid = match is_part_of_restore(command) {
+            true => 0,
+            false => self.cluster.get_process_identity().cluster_uid,
+        };
         let command = encode(command);
         let (reply, mut result) = oneshot::channel();
         let expected_term = guard.as_ref().map(|guard| guard.term);
@@ -174,19 +181,17 @@ impl CatalogReplica {
                 let _ = output.map(|output| sender.send(output));
             });
         }
-        let environment = self.cluster.environment.clone();
         let propose = move |replicas: &mut Replicas<CatalogMachine>| {
             let replica = replicas.get_mut(CONTROLLER_GROUP_ID)?;
             let is_expected = |term: &u64| expected_term.is_none_or(|expected| expected == *term);
-            let term =
-                replica.get_leader_term().filter(is_expected).ok_or(ReplicaError::NotLeader)?;
+            replica.get_leader_term().filter(is_expected).ok_or(ReplicaError::NotLeader)?;
             if is_new_fork && replica.get_machine().catalog.get_fork_count() >= MAX_FORK_COUNT {
                 let message = format!(
                     "the cluster has {MAX_FORK_COUNT} live forks, which is the limit; drop some"
                 );
                 return Err(RequestError::refused(message));
             }
-            check_catalog_index(&replica.get_machine().catalog, seen_index)?;
+            check_catalog(&replica.get_machine().catalog, seen_index, cluster_uid)?;
             // A catalog of release 0.1 or 0.2 would apply `command` by that release's rules.
             let version = *PROTOCOL_VERSION_RANGE.start();
             if needs_min_version
@@ -194,11 +199,6 @@ impl CatalogReplica {
             {
                 let raise = CatalogCommand::RaiseProtocolVersion { version };
                 replica.propose(encode(&raise), oneshot::channel().0);
-            }
-            if replica.get_machine().catalog.can_reuse_abandoned_ids(term) {
-                let random_value = environment.generate_random_u64();
-                let skip = TopologyCommand::SkipAbandonedIds { term, random_value };
-                replica.propose(encode(&CatalogCommand::Topology(skip)), oneshot::channel().0);
             }
             replica.propose(command, reply);
             Ok(())
@@ -213,7 +213,8 @@ impl CatalogReplica {
 }
 
 /// A catalog that lost entries on all its voters would reuse IDs and release data that forks read.
-fn check_catalog_index(catalog: &Catalog, seen_index: u64) -> Result<()> {
+fn check_catalog(catalog: &Catalog, seen_index: u64, cluster_uid: u64) -> Result<()> {
+    check_identity(catalog.get_map(), cluster_uid)?;
     if catalog.get_index() < seen_index {
         let index = catalog.get_index();
         return Err(RequestError::not_leader(format!(

@@ -31,7 +31,7 @@ define_features! {
     FirstAncestors since 5,
     /// A drop updates the forks that follow the dropped one.
     FollowerUpdates since 5,
-    /// The map has a [`MapLineage`](crate::membership::MapLineage).
+    /// The map lists the controller's leaders.
     MapLineage since 5,
     /// Usage is counted by account, and a drop does not refund tails that are still read.
     QuotaAccounts since 5,
@@ -44,6 +44,8 @@ define_features! {
     ExplicitDefaults since 6,
     /// A committed offset can have a retention below the default.
     ShortOffsetRetention since 6,
+    /// `forklog restore`, `cluster confirm-disks` and `cluster move-store`.
+    Restores since 6,
     /// Values can have tagged fields.
     TaggedFields since 6,
     /// A connection's earlier request never makes its later one late, and nodes exchange catalog

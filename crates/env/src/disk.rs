@@ -47,6 +47,10 @@ pub trait Disk: Send + Sync {
     async fn open_read_only(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         self.open(path, OpenMode { create: false, direct: true }).await
     }
+    /// Like [`Self::open_read_only`], through the page cache.
+    async fn open_buffered_read_only(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.open(path, OpenMode::default()).await
+    }
     /// Creates a directory and its missing ancestors, durably.
     async fn create_directory(&self, path: &Path) -> io::Result<()>;
     /// Returns the names of a directory's entries, sorted.
@@ -141,7 +145,7 @@ pub fn allocate_huge(capacity: usize) -> BytesMut {
 
 /// Reads a whole file. Returns `None` if it does not exist.
 pub async fn read_file(disk: &dyn Disk, path: &Path) -> io::Result<Option<Bytes>> {
-    let file = match disk.open(path, OpenMode::default()).await {
+    let file = match disk.open_buffered_read_only(path).await {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
     };

@@ -21,6 +21,9 @@ pub trait ObjectStore: Send + Sync {
     async fn write_object(&self, key: &str, parts: Vec<Bytes>) -> io::Result<()>;
     /// Like [`Self::write_object`], but fails with `AlreadyExists` if the key has an object.
     async fn create_object(&self, key: &str, content: Bytes) -> io::Result<()>;
+    /// Like [`Self::write_object`], but fails with `AlreadyExists` unless the object is `expected`. In
+    /// a directory, the comparison and the write are not atomic.
+    async fn replace_object(&self, key: &str, expected: Bytes, content: Bytes) -> io::Result<()>;
     /// Reads the non-empty `range`, up to the object's end, or else the whole object.
     async fn read_object(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
     async fn read_length(&self, key: &str) -> io::Result<u64>;

@@ -104,6 +104,11 @@ pub trait GroupBackend: Send + Sync + 'static {
 
     fn list_led_shards(&self) -> Vec<u32>;
 
+    /// The cluster's UID, if it was restored from a backup.
+    fn get_restored_uid(&self) -> Option<u64> {
+        None
+    }
+
     /// Returns when the leadership of a shard may have changed since the previous call returned.
     /// One task calls it in a loop. The default polls; a backend that overrides it with a stored
     /// notification leaves a coordinator without groups with no timer.

@@ -157,4 +157,9 @@ pub enum GroupCommand {
         changes: ConsumerChanges,
         silences: Silences,
     } = 7,
+    /// Removes the members of all groups, once for each `cluster_uid`. They can have read past the
+    /// backup from which that cluster was restored.
+    ClearMemberships {
+        cluster_uid: u64,
+    } = 70,
 }

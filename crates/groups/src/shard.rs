@@ -88,6 +88,9 @@ impl<B: GroupBackend> Shard<B> {
     /// namespaces and the other one owns production's, so no session is timed by both.
     pub async fn load_groups(self: &Arc<Self>) -> KafkaResult<()> {
         let load = || async {
+            if let Some(cluster_uid) = self.dependencies.backend.get_restored_uid() {
+                self.commit_command(GroupCommand::ClearMemberships { cluster_uid }).await?;
+            }
             let is_production = self.dependencies.pool != Pool::Fork;
             // Production's namespace is the empty string, which sorts first.
             let first_namespace = if is_production { "" } else { "\0" };

@@ -49,6 +49,9 @@ pub struct GroupStore {
     /// The groups that changed since the last checkpoint, as they were at it.
     checkpointed_groups: BTreeMap<GroupKey, Arc<StoredGroup>>,
     offset_bytes: OffsetBytes,
+    /// Of the last [`GroupCommand::ClearMemberships`].
+    restored_uid: Option<u64>,
+    is_restored_uid_changed: bool,
 }
 
 impl GroupStore {
@@ -65,6 +68,9 @@ impl GroupStore {
                 self.store_membership(&key, scope, membership, now_ms);
             }
             GroupCommand::DeleteGroup { key } => self.delete_group(&key),
+            GroupCommand::ClearMemberships { cluster_uid } => {
+                self.clear_memberships(cluster_uid, now_ms)
+            }
             GroupCommand::ExpireGroups => self.expire_groups(now_ms),
             GroupCommand::StoreConsumers { key, scope, changes } => {
                 self.store_consumers(&key, scope, changes, Silences::new(), now_ms);
@@ -94,9 +100,14 @@ impl GroupStore {
         let versions = std::mem::take(&mut self.checkpointed_groups)
             .into_iter()
             .map(|(key, previous)| (self.groups.get(&key).cloned(), key, previous));
-        (Vec::from_iter(versions).into_iter()).flat_map(|(group, key, previous)| {
+        let changes = Vec::from_iter(versions).into_iter().flat_map(|(group, key, previous)| {
             group.unwrap_or_default().encode_changes(&key, &previous)
-        })
+        });
+        changes.chain(std::mem::take(&mut self.is_restored_uid_changed).then(|| {
+            let key = GroupKey { namespace: String::new(), group_id: String::new() };
+            let key = forklog_encoding::encode(&(key, EntryId::RestoredUid));
+            (key.into(), Some(forklog_encoding::encode(&self.restored_uid).into()))
+        }))
     }
 
     /// Loads one checkpoint entry. Entries may arrive in any order.
@@ -125,6 +136,7 @@ impl GroupStore {
                 let record = forklog_encoding::decode(&value)?;
                 self.update_group(&key, |group| group.consumers.insert(id, record));
             }
+            EntryId::RestoredUid => self.restored_uid = forklog_encoding::decode(&value)?,
             EntryId::Silences(scope) => {
                 let silences = forklog_encoding::decode(&value)?;
                 self.update_group(&key, |group| group.silences.insert(scope, silences));
@@ -314,6 +326,22 @@ impl GroupStore {
             group.header = Header { protocol_type, uses_consumer_protocol: true, idle_since_ms };
         });
         self.free_group_if_empty(key);
+    }
+
+    fn clear_memberships(&mut self, cluster_uid: u64, now_ms: i64) {
+        if self.restored_uid.replace(cluster_uid) == Some(cluster_uid) {
+            return;
+        }
+        self.is_restored_uid_changed = true;
+        let groups = self.groups.iter().filter(|(_, group)| group.has_members());
+        for key in Vec::from_iter(groups.map(|(key, _)| key.clone())) {
+            self.mark_changed(&key);
+            self.update_group(&key, |group| {
+                (group.memberships, group.consumers, group.silences) = Default::default();
+                group.header.idle_since_ms = group.header.idle_since_ms.max(now_ms);
+            });
+            self.free_group_if_empty(&key);
+        }
     }
 
     fn delete_group(&mut self, key: &GroupKey) {

@@ -23,6 +23,8 @@ pub(crate) enum EntryId {
     Offset(PartitionId) = 2,
     Consumer(ConsumerId) = 3,
     Silences(Scope) = 4,
+    /// Of the whole store, under an empty group key.
+    RestoredUid = 70,
 }
 
 #[wire_format]
@@ -70,6 +72,7 @@ impl StoredGroup {
 
     fn encode_entry(&self, entry_id: &EntryId) -> Option<Bytes> {
         match entry_id {
+            EntryId::RestoredUid => None,
             EntryId::Header => (!self.is_empty()).then(|| encode_value(&self.header)),
             EntryId::Membership(scope) => self.memberships.get(scope).map(encode_value),
             EntryId::Offset(partition) => {

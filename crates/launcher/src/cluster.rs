@@ -154,13 +154,15 @@ impl LocalCluster {
     /// Waits until `/readyz` succeeds on every running node, and writes `cluster.json`. Fails if a
     /// node fails meanwhile.
     pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
-        self.wait_until_ready_or_cancelled(|| false)
+        self.wait_until_ready_or_cancelled(|| false, |_| Ok(()))
     }
 
-    /// Like [`LocalCluster::wait_until_ready`], but also returns once `is_cancelled` is true.
+    /// Like [`LocalCluster::wait_until_ready`], but also returns once `is_cancelled` is true. It calls
+    /// `on_unready` with the reason whenever it finds a node that is not ready.
     pub fn wait_until_ready_or_cancelled(
         &mut self,
         is_cancelled: impl Fn() -> bool,
+        on_unready: impl Fn(&str) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let deadline = Instant::now() + self.ready_timeout;
         let mut index = 0;
@@ -187,7 +189,10 @@ impl LocalCluster {
                     self.ready_timeout,
                     self.get_log_path(node.node_id).display()
                 ),
-                Some(Err(_)) => std::thread::sleep(POLL_INTERVAL),
+                Some(Err(error)) => {
+                    on_unready(&error.to_string())?;
+                    std::thread::sleep(POLL_INTERVAL)
+                }
             }
         }
     }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forklog_api::RecoveredGroup;
+use forklog_api::{RecoveredGroup, RecoveryRequest};
 use forklog_cluster::protocol::{
     ForceController, ForceSoleVoter, GetControllerCommitIndex, GetMap, GetReplicaSummaries,
     GetSeenCounters, SeenCounters,
@@ -23,6 +23,7 @@ use forklog_replication::{
 };
 use forklog_shards::{ShardMachine, ShardService};
 
+use crate::formation::explain_missing_map;
 use crate::membership::Membership;
 use crate::rewind::{create_overtaken_error, rewind_catalog};
 
@@ -145,10 +146,7 @@ async fn list_survivors(
                     "node {node_id} is up, so it is not lost"
                 )));
             }
-            (Err(_), false) => {
-                let message = format!("node {node_id} is down; start it, or declare it lost too");
-                return Err(RequestError::refused(message));
-            }
+            (Err(_), false) => return Err(create_down_error(node_id)),
             (Err(_), true) => {}
         }
     }
@@ -167,16 +165,51 @@ async fn list_seen_counters(
     futures::future::try_join_all(Vec::from_iter(calls)).await
 }
 
-/// Takes the latest map of the remaining nodes. A successful revocation is in all their maps, but
-/// this node's disk can be new or old.
+/// Takes the latest map of the remaining nodes, also of those that only that map names. A successful
+/// revocation is in all their maps, but this node's disk can be new or old.
 async fn adopt_latest_map(cluster: &Cluster, lost_ids: &BTreeSet<NodeId>) -> Result<()> {
-    let map = cluster.map.load_full();
-    let node_ids =
-        map.topology.iter_members().map(|(id, _)| id).filter(|id| !lost_ids.contains(id));
-    for node_id in Vec::from_iter(node_ids) {
-        publish_map(cluster, cluster.call(node_id, TrafficClass::Production, GetMap).await?);
+    let mut results = BTreeMap::new();
+    loop {
+        let map = cluster.map.load_full();
+        let node_ids = map.topology.iter_members().map(|(id, _)| id);
+        let node_ids = Vec::from_iter(node_ids.filter(|id| !lost_ids.contains(id)));
+        let Some(&node_id) = node_ids.iter().find(|id| !results.contains_key(*id)) else {
+            let down_id = node_ids.into_iter().find(|id| results.get(id) == Some(&false));
+            return down_id.map_or(Ok(()), |node_id| Err(create_down_error(node_id)));
+        };
+        let result = cluster.call(node_id, TrafficClass::Production, GetMap).await;
+        results.insert(node_id, result.map(|map| publish_map(cluster, map)).is_ok());
     }
-    Ok(())
+}
+
+fn create_down_error(node_id: NodeId) -> RequestError {
+    RequestError::refused(format!("node {node_id} is down; start it, or declare it lost too"))
+}
+
+/// A node that was down can lack a member that has later logs. Only the operator knows of that one.
+fn check_survivors(map: &ClusterMap, own_id: NodeId, request: &RecoveryRequest) -> Result<()> {
+    let RecoveryRequest { lost_node_ids, survivor_node_ids, accepts_data_loss } = request;
+    if survivor_node_ids.is_empty() && !accepts_data_loss {
+        return Ok(());
+    }
+    let member_ids = BTreeSet::from_iter(map.topology.iter_members().map(|(node_id, _)| node_id));
+    let message = if survivor_node_ids.is_empty() {
+        "a recovery needs --survivors: the ID of every storage node that still runs".into()
+    } else if let Some(node_id) = survivor_node_ids.intersection(lost_node_ids).next() {
+        format!("node {node_id} is both in --survivors and in --lost-nodes")
+    } else if let Some(node_id) = survivor_node_ids.difference(&member_ids).next() {
+        format!(
+            "the survivor {node_id} is no storage node in the cluster map of node {own_id}, and can \
+             have later records; send the command to it, or restart node {own_id} with it in \
+             seed_addresses"
+        )
+    } else if let Some(node_id) = (&member_ids - lost_node_ids).difference(survivor_node_ids).next()
+    {
+        format!("node {node_id} is neither in --survivors nor in --lost-nodes")
+    } else {
+        return Ok(());
+    };
+    Err(RequestError::refused(message))
 }
 
 /// Returns the replicas that cannot recover by themselves. A node that is down cannot
@@ -227,16 +260,20 @@ fn choose_survivor<'a>(
     is_stopped.then_some(best)
 }
 
-/// Returns the groups that cannot continue without `lost_ids`, or whose majority has lost data. With
+/// Returns the groups that cannot continue without the lost nodes, or whose majority has lost data. With
 /// `accepts_data_loss`, it forces them to. It can be repeated after a failure.
 pub async fn recover_groups(
     membership: &Membership,
-    lost_ids: &BTreeSet<NodeId>,
-    accepts_data_loss: bool,
+    request: &RecoveryRequest,
 ) -> Result<Vec<RecoveredGroup>> {
     let cluster = &*membership.cluster;
+    let (lost_ids, accepts_data_loss) = (&request.lost_node_ids, request.accepts_data_loss);
+    adopt_latest_map(cluster, lost_ids).await?;
     let map = cluster.map.load_full();
-    membership.formation.declined_offers.lock().check_no_later_member(map.version)?;
+    if map.version == 0 {
+        return Err(RequestError::not_leader(explain_missing_map(membership)));
+    }
+    check_survivors(&map, cluster.config.node_id, request)?;
     if let Some(&node_id) = lost_ids.iter().find(|id| !map.topology.nodes.contains_key(id)) {
         return Err(CatalogError::from(TopologyError::UnknownNode(node_id)).into());
     }

@@ -8,7 +8,7 @@ use forklog_api::NodeRole;
 use forklog_cluster::protocol::{GetMapVersion, JoinCluster};
 use forklog_cluster::{
     Cluster, PeerVerification, RequestError, Result, TrafficClass, change_topology,
-    describe_duplicate, list_peer_addresses, wait_for_map, wait_for_map_everywhere,
+    describe_duplicate, list_peer_addresses, publish_map, wait_for_map, wait_for_map_everywhere,
 };
 use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogError, ClusterMap};
@@ -23,7 +23,8 @@ use crate::contacts::{
 };
 use crate::formation::DISCOVERY_DURATION;
 use crate::membership::Membership;
-use crate::offers::{adopt_contact_map, consider_offer};
+use crate::offers::consider_offer;
+use crate::succession::stop_if_superseded;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -110,7 +111,7 @@ pub(crate) async fn answer_join(
 }
 
 /// A node gets its first map after its registration. If the current map lacks it nevertheless, its
-/// own map and replicas are of a history that a restore or a forced recovery has abandoned.
+/// own map and replicas are of a history that a forced recovery has abandoned.
 async fn confirm_membership(cluster: &Cluster, node_id: NodeId) -> Result<()> {
     if cluster.map.load().version == 0 {
         return Err(RequestError::not_leader("the contacted node has no cluster map yet"));
@@ -119,8 +120,8 @@ async fn confirm_membership(cluster: &Cluster, node_id: NodeId) -> Result<()> {
     wait_for_map(cluster, version).await?;
     if !cluster.map.load().topology.nodes.contains_key(&node_id) {
         return Err(RequestError::refused(format!(
-            "node {node_id} has data of this cluster, but is no member of it, as after the restore \
-             of an earlier backup; erase its data_dir to add it again"
+            "node {node_id} has data of this cluster, but is no member of it, as after a forced \
+             recovery; erase its data_dir to add it again"
         )));
     }
     Ok(())
@@ -171,12 +172,11 @@ fn is_possibly_cut_off(cluster: &Cluster, map: &ClusterMap) -> bool {
 /// Asks the seeds and the known peers in turn, or this node itself if it has none, and takes a newer
 /// map from the answer.
 async fn send_request(
-    membership: &Membership,
+    cluster: &Cluster,
     map: &ClusterMap,
     request: JoinCluster,
     turn: usize,
 ) -> Result<()> {
-    let cluster = &membership.cluster;
     let peers = cluster.peers.list_addresses(&cluster.config, map);
     let addresses = cluster.config.seed_addresses.iter().chain(peers.values());
     let contacts: Vec<_> = addresses.filter(|&address| *address != request.peer_address).collect();
@@ -193,7 +193,7 @@ async fn send_request(
         ..error
     })?;
     if let Some(newer_map) = newer_map {
-        adopt_contact_map(membership, contact, newer_map).await;
+        publish_map(cluster, newer_map);
     }
     Ok(())
 }
@@ -209,8 +209,7 @@ async fn is_refusal_final(cluster: &Cluster, is_outdated: bool) -> bool {
 
 /// Sends a [`JoinCluster`] while this node's entry is missing or outdated, and
 /// while it may be cut off from the map.
-pub(crate) async fn maintain_registration(membership: Arc<Membership>) {
-    let cluster = membership.cluster.clone();
+pub(crate) async fn maintain_registration(cluster: Arc<Cluster>) {
     let config = &cluster.config;
     let (peer_address, rack) = (config.get_advertised_peer_address(), &config.rack);
     let is_initial_node = !config.get_initial_nodes().is_empty();
@@ -230,7 +229,7 @@ pub(crate) async fn maintain_registration(membership: Arc<Membership>) {
                 peer_addresses = announce_address(&cluster, peer_addresses).await;
             }
             let request = JoinCluster::new(config, &map);
-            let result = send_request(&membership, &map, request, attempt_count).await;
+            let result = send_request(&cluster, &map, request, attempt_count).await;
             attempt_count += 1;
             match result {
                 Err(error)
@@ -266,7 +265,11 @@ pub(crate) async fn contact_absent_members(cluster: Arc<Cluster>) {
         if let Some(index) = turn.checked_rem(absent_ids.len()) {
             let request = JoinCluster::new(&cluster.config, &map);
             let call = cluster.peers.call_address(&addresses[&absent_ids[index]], request);
-            let _ = timeout(CONTACT_TIMEOUT, call).await;
+            if let Ok(Err(error)) = timeout(CONTACT_TIMEOUT, call).await
+                && error.message == FOREIGN_CONTACT_MESSAGE
+            {
+                stop_if_superseded(cluster.clone()).await;
+            }
         }
     }
 }

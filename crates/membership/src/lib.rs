@@ -2,6 +2,7 @@
 
 mod announcements;
 mod contacts;
+mod disk_confirmation;
 mod forced_recovery;
 mod formation;
 mod join;
@@ -12,8 +13,10 @@ mod readiness;
 mod replicas;
 mod requests;
 mod rewind;
+mod succession;
 mod tasks;
 
+pub use self::disk_confirmation::confirm_disks;
 pub use self::forced_recovery::recover_groups;
 pub use self::formation::{
     REPLAY_NODE_REFUSAL, explain_missing_map, initialize_cluster, load_formation_request,

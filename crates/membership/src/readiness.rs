@@ -1,9 +1,9 @@
 //! Whether a node can serve its share of production.
 
+use forklog_api::UNCONFIRMED_DISK_MESSAGE;
 use forklog_core::NodeId;
 use forklog_core::membership::{Assignment, Group, NodeState, REPLICATION_FACTOR, Topology};
 
-use crate::contacts::list_contacts;
 use crate::formation::explain_missing_map;
 use crate::membership::{Membership, list_replica_statuses};
 
@@ -22,23 +22,8 @@ fn find_awaited_replica(topology: &Topology, node_id: NodeId) -> Option<Group> {
     Some(group)
 }
 
-pub(crate) const POSSIBLE_GROWTH_MESSAGE: &str = "the data directory can be a copy of a one-node \
-    cluster that has grown since, so the node waits for a peer; if the cluster has no other \
-    node, start it without seed_addresses, or, if it has had others, without initial_nodes and \
-    with only its own peer address in seed_addresses";
-
-/// Whether this node is the only member of `topology`, but its settings name another node. Only
-/// then does it admit a second storage node.
-pub(crate) fn can_have_grown(membership: &Membership, topology: &Topology) -> bool {
-    topology.iter_members().count() == 1 && !list_contacts(&membership.cluster.config).is_empty()
-}
-
-/// Whether a replica waits for a later map, or for the operator to say that none exists.
-pub(crate) fn is_awaiting_later_map(membership: &Membership, topology: &Topology) -> bool {
-    can_have_grown(membership, topology)
-        && list_replica_statuses(membership)
-            .iter()
-            .any(|(_, status)| status.is_recovering && status.configuration.version > 0)
+pub(crate) fn is_awaiting_confirmation(membership: &Membership) -> bool {
+    list_replica_statuses(membership).iter().any(|(_, status)| status.needs_confirmation)
 }
 
 /// The controller's leader is not required, since production does not need it.
@@ -54,8 +39,8 @@ pub fn check_readiness(membership: &Membership) -> Result<(), String> {
     if map.topology.is_removed(membership.cluster.config.node_id) {
         return Err("the node was removed from the cluster".into());
     }
-    if is_awaiting_later_map(membership, &map.topology) {
-        return Err(POSSIBLE_GROWTH_MESSAGE.into());
+    if is_awaiting_confirmation(membership) {
+        return Err(UNCONFIRMED_DISK_MESSAGE.into());
     }
     let node_id = membership.cluster.config.node_id;
     // A replica that is moving out keeps its vote until its successor has one.

@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_api::UNCONFIRMED_DISK_MESSAGE;
 use forklog_cluster::{change_topology, store_cluster_uid, store_map};
 use forklog_controller::CONTROLLER_GROUP_ID;
 use forklog_core::NodeId;
@@ -17,9 +18,8 @@ use futures::FutureExt;
 use futures::future::RemoteHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::formation::DISCOVERY_DURATION;
 use crate::membership::{Membership, list_replica_statuses};
-use crate::readiness::{POSSIBLE_GROWTH_MESSAGE, can_have_grown, is_awaiting_later_map};
+use crate::readiness::is_awaiting_confirmation;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often the disk is searched for files that a crash or a late repair left of a deleted replica.
@@ -114,16 +114,6 @@ impl Reconciler {
     }
 }
 
-/// Whether all members report, other nodes have had the time to, and none has a later map.
-fn is_latest_map(membership: &Membership, map: &ClusterMap) -> bool {
-    let view = membership.cluster.gossip.get_view();
-    membership.formation.start_time.elapsed() >= DISCOVERY_DURATION
-        && !can_have_grown(membership, &map.topology)
-        && map.topology.iter_members().all(|(node_id, _)| view.live_nodes.contains_key(&node_id))
-        && view.live_nodes.values().all(|report| report.map_version <= map.version)
-        && membership.cluster.map.load().version == map.version
-}
-
 /// `applied_addresses` are those of the last call, with their map's version.
 fn apply_addresses(
     membership: &Membership,
@@ -164,15 +154,9 @@ pub(crate) async fn follow_maps(membership: Arc<Membership>) {
         };
         if let Err(error) = result {
             tracing::error!(%error, "cannot act on the cluster map; retrying");
-        } else if is_latest_map(&membership, &map) {
-            membership.shards.host.confirm_map();
-            membership.controller.get_replica().inspect(|replica| replica.host.confirm_map());
-        } else if !is_wait_logged
-            && membership.formation.start_time.elapsed() >= DISCOVERY_DURATION
-            && is_awaiting_later_map(&membership, &map.topology)
-        {
+        } else if !is_wait_logged && is_awaiting_confirmation(&membership) {
             is_wait_logged = true;
-            tracing::error!("{POSSIBLE_GROWTH_MESSAGE}");
+            tracing::error!("{UNCONFIRMED_DISK_MESSAGE}");
         }
         let _ = timeout(RETRY_DELAY, membership.cluster.gossip.map_changed.notified()).await;
     }

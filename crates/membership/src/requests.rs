@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{
-    AnnounceAddress, ForceController, ForceSoleVoter, GetControllerCommitIndex,
+    AnnounceAddress, ConfirmDisk, ForceController, ForceSoleVoter, GetControllerCommitIndex,
     GetForcedEndOffsets, GetFormationState, GetLoad, GetReplicaHealth, GetReplicaSummaries,
     GetSeenCounters, ListDivergedGroups, MembershipRequest, ReplicaHealth, StartFormation,
     encode_error, respond, respond_now,
@@ -13,6 +13,7 @@ use forklog_core::membership::Group;
 use forklog_replication::ProcessIdentity;
 
 use crate::announcements::accept_announcement;
+use crate::disk_confirmation::confirm_local_disk;
 use crate::forced_recovery::{
     force_sole_voter, get_controller_commit_index, get_seen_counters, list_end_offsets,
     summarize_replicas,
@@ -64,6 +65,9 @@ impl Membership {
             }
             MembershipRequest::GetReplicaHealth(request) => {
                 respond_now(request, |GetReplicaHealth| Ok(get_replica_health(self)))
+            }
+            MembershipRequest::ConfirmDisk(request) => {
+                respond(request, |ConfirmDisk| confirm_local_disk(self)).await
             }
             MembershipRequest::GetLoad(request) => {
                 respond(request, |GetLoad| async { Ok(create_load_report(self).await) }).await

@@ -10,7 +10,7 @@ use forklog_env::Environment;
 use futures::TryStreamExt;
 use tokio::time::timeout;
 
-use crate::marker::{check_marker, read_marker};
+use crate::marker::{check_location, check_marker, read_marker};
 use crate::service::MISSING_URL_MESSAGE;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,8 +39,17 @@ async fn check_url(
 ) -> Result<(), String> {
     let store = environment.object_stores.open_store(url).map_err(|error| error.to_string())?;
     let marker = run_step("read an object", read_marker(&*store)).await?;
+    let mut is_read_only = config.is_replay_node();
     match (read_stored_map(environment, config).await, marker) {
-        (Some(map), marker) => check_marker(marker.as_ref(), &map)?,
+        (Some(map), marker) => {
+            check_marker(marker.as_ref(), &map)?;
+            // A replay node can read any copy of the prefix.
+            if !is_read_only {
+                check_location(marker.as_ref(), &map, url)?;
+            }
+            is_read_only |= map.is_restored()
+                && marker.is_none_or(|marker| marker.get_owner_uid() != map.cluster_uid);
+        }
         // An empty node can still join the owner, unless it forms a cluster of its own.
         (None, Some(marker))
             if marker.cluster_id != config.cluster_id || config.is_standalone() =>
@@ -49,23 +58,27 @@ async fn check_url(
         }
         (None, _) => {}
     }
-    if config.is_replay_node() {
+    if is_read_only {
         let names = store.list_names(PROBE_DIRECTORY).try_collect::<Vec<_>>();
         return run_step("list objects", names).await.map(drop);
     }
     let key = format!("{PROBE_DIRECTORY}/{:016x}", environment.generate_random_u64());
     run_step("write an object", store.create_object(&key, PROBE_CONTENT)).await?;
+    let replacement = store.replace_object(&key, PROBE_CONTENT, PROBE_CONTENT);
+    let replacement = run_step("replace an object with If-Match", replacement).await;
     let content = run_step("read an object", store.read_object(&key, Some(1..8))).await;
     let names = store.list_names(PROBE_DIRECTORY).try_collect::<Vec<_>>();
     let names = run_step("list objects", names).await;
     run_step("delete an object", store.delete_object(&key)).await?;
+    replacement?;
     if content? != PROBE_CONTENT[1..8] || !names?.iter().any(|name| key.ends_with(name)) {
         return Err("the store did not return an object that it had just accepted".into());
     }
     Ok(())
 }
 
-/// Reads the prefix's owner. For a storage node it also writes, reads, lists and deletes an object.
+/// Reads the prefix's owner. For a storage node it also writes, reads, lists and deletes an object,
+/// unless its cluster is restored and has not claimed the prefix.
 pub async fn check_store(environment: &Environment, config: &NodeConfig) -> Result<(), String> {
     let Some(url) = &config.object_store_url else {
         let map = read_stored_map(environment, config).await;

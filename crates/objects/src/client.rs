@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use crate::marker::{Marker, check_marker, read_marker};
+use crate::marker::{COPY_MESSAGE, Marker, check_location, check_marker, read_marker, trim_url};
 use crate::metrics::{RequestKind, StoreMetrics};
 
 const MAX_CONCURRENT_REQUESTS: usize = 128;
@@ -39,6 +39,7 @@ struct Availability {
 /// Each traffic class has its own.
 pub struct StoreClient {
     pub(crate) cluster: Arc<Cluster>,
+    pub(crate) url: String,
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) metrics: StoreMetrics,
     permits: Semaphore,
@@ -65,7 +66,8 @@ impl StoreClient {
     ) -> io::Result<Self> {
         let store = cluster.environment.object_stores.open_store(url)?;
         let permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
-        Ok(Self { cluster, store, metrics, permits, availability: Mutex::default() })
+        let url = trim_url(url).into();
+        Ok(Self { cluster, url, store, metrics, permits, availability: Mutex::default() })
     }
 
     pub(crate) async fn send_request<T>(
@@ -109,7 +111,7 @@ impl StoreClient {
 
     /// Two clusters on one prefix share no key, even in a store that ignores write conditions.
     fn get_cluster_directory(&self) -> String {
-        format!("{:016x}", self.cluster.map.load().cluster_uid)
+        format!("{:016x}", self.cluster.map.load().get_origin_uid())
     }
 
     fn get_directory(&self, shard_id: ShardId) -> String {
@@ -122,6 +124,13 @@ impl StoreClient {
 
     pub(crate) async fn fetch_marker(&self) -> io::Result<Option<Marker>> {
         self.send_request(RequestKind::Get, read_marker(&*self.store)).await
+    }
+
+    /// Fails if `marker`, which passes [`check_marker`], is of another restore or of a moved prefix.
+    pub(crate) fn check_use(&self, marker: &Marker) -> Result<(), String> {
+        let map = self.cluster.map.load();
+        check_location(Some(marker), &map, &self.url)?;
+        if marker.get_owner_uid() == map.cluster_uid { Ok(()) } else { Err(COPY_MESSAGE.into()) }
     }
 
     /// Writes a new object of `epoch`, and reads it back. After an error, a sweep removes whatever
@@ -141,6 +150,7 @@ impl StoreClient {
         // The directory below a lost mount also accepts the object and returns it.
         let marker = self.fetch_marker().await?;
         check_marker(marker.as_ref(), &self.cluster.map.load()).map_err(io::Error::other)?;
+        marker.iter().try_for_each(|marker| self.check_use(marker)).map_err(io::Error::other)?;
         let read = self.store.read_object(&key, None);
         let content = self.send_request_within(max_duration, RequestKind::Get, read).await?;
         self.metrics.read_bytes.inc_by(content.len() as u64);

@@ -4,18 +4,33 @@ use std::io;
 
 use bytes::Bytes;
 use forklog_core::catalog::{ClusterMap, PrefixClaim};
+use forklog_encoding::wire_format;
 use forklog_env::ObjectStore;
 use forklog_storage::ObjectFormat;
-use serde::{Deserialize, Serialize};
 
 pub(crate) const MARKER_KEY: &str = "owner";
+pub(crate) const COPY_MESSAGE: &str = "the cluster was restored or its disks were copied, or another \
+    copy of it has claimed the prefix; unless this is a drill, stop every other copy, and then run \
+    `forklog cluster claim-objects`";
 
-#[derive(Clone, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone)]
 pub(crate) struct Marker {
     pub cluster_id: String,
-    pub cluster_uid: u64,
+    /// See [`ClusterMap::get_origin_uid`].
+    pub origin_uid: u64,
     pub store_id: u64,
     pub claim: PrefixClaim,
+    /// The owner's UID, if that is a restored cluster.
+    #[tag(70)]
+    pub restored_uid: Option<u64>,
+    /// The destination of `cluster move-store`, until the first claim there.
+    #[tag(71)]
+    pub moved_to: Option<String>,
+}
+
+pub(crate) fn trim_url(url: &str) -> &str {
+    url.trim_end_matches('/')
 }
 
 impl Marker {
@@ -23,11 +38,15 @@ impl Marker {
         ObjectFormat::Marker.encode_value(self)
     }
 
+    pub fn get_owner_uid(&self) -> u64 {
+        self.restored_uid.unwrap_or(self.origin_uid)
+    }
+
     pub fn describe_conflict(&self) -> String {
         format!(
             "the prefix belongs to another cluster, with cluster_id {:?} and the directory {:016x}; \
              give each cluster its own prefix",
-            self.cluster_id, self.cluster_uid
+            self.cluster_id, self.origin_uid
         )
     }
 }
@@ -45,7 +64,7 @@ pub(crate) async fn read_marker(store: &dyn ObjectStore) -> io::Result<Option<Ma
 /// Explains why the cluster of `map` cannot use the prefix that has `marker`.
 pub(crate) fn check_marker(marker: Option<&Marker>, map: &ClusterMap) -> Result<(), String> {
     match (marker, &map.object_store) {
-        (Some(marker), _) if marker.cluster_uid != map.cluster_uid => {
+        (Some(marker), _) if marker.origin_uid != map.get_origin_uid() => {
             Err(marker.describe_conflict())
         }
         (_, Some(binding)) if marker.is_none_or(|marker| marker.store_id != binding.store_id) => {
@@ -54,6 +73,31 @@ pub(crate) fn check_marker(marker: Option<&Marker>, map: &ClusterMap) -> Result<
                  {MARKER_KEY:?} was deleted"
             ))
         }
+        _ => Ok(()),
+    }
+}
+
+/// Explains why the prefix at `url`, which has `marker`, is not the copy in which the cluster continues.
+pub(crate) fn check_location(
+    marker: Option<&Marker>,
+    map: &ClusterMap,
+    url: &str,
+) -> Result<(), String> {
+    let last_move = map.object_store.as_ref().and_then(|binding| binding.last_move.as_ref());
+    let marked_url = marker.and_then(|marker| marker.moved_to.as_ref());
+    let mut destination_urls = last_move.iter().map(|last| &last.destination_url).chain(marked_url);
+    if let Some(destination_url) = destination_urls.find(|other| *other != trim_url(url)) {
+        return Err(format!(
+            "the prefix has moved to {destination_url}; copy its objects there, and restart the node \
+             with that object_store_url"
+        ));
+    }
+    match last_move.zip(marker) {
+        Some((last, marker)) if marker.claim.generation < last.claim.generation => Err(format!(
+            "the prefix was copied before `forklog cluster move-store` succeeded, so it can lack \
+             objects; copy it from {} again",
+            last.source_url
+        )),
         _ => Ok(()),
     }
 }

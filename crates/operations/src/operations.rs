@@ -1,12 +1,11 @@
 //! The state that operations share.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use async_trait::async_trait;
 use forklog_access::{LogAccess, Principal};
-use forklog_api::{ClusterFormation, RecoveredGroup};
+use forklog_api::{ClusterFormation, RecoveredGroup, RecoveryRequest};
 use forklog_cluster::Result;
 use forklog_core::NodeId;
 use forklog_env::Pool;
@@ -25,13 +24,12 @@ pub trait ClusterControl: Send + Sync {
     /// Forms a cluster of the initial nodes unless one exists.
     async fn initialize_cluster(&self) -> Result<ClusterFormation>;
 
-    /// Returns the groups that cannot continue without `lost_ids`. With `accepts_data_loss`, it
+    /// Returns the nodes whose disks it has confirmed to be current.
+    async fn confirm_disks(&self) -> Result<Vec<NodeId>>;
+
+    /// Returns the groups that cannot continue without the lost nodes. With `accepts_data_loss`, it
     /// forces them to.
-    async fn recover_groups(
-        &self,
-        lost_ids: &BTreeSet<NodeId>,
-        accepts_data_loss: bool,
-    ) -> Result<Vec<RecoveredGroup>>;
+    async fn recover_groups(&self, request: &RecoveryRequest) -> Result<Vec<RecoveredGroup>>;
 }
 
 pub struct Operations {

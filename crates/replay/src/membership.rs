@@ -54,7 +54,11 @@ impl ReplayMembership {
         take_sample: impl Fn() -> (ReplayStatistics, ReadLoad) + Send + 'static,
     ) {
         let membership = self.clone();
-        spawn_membership_tasks(&self.cluster, move || membership.is_connected.load(Relaxed));
+        let is_connected = move || membership.is_connected.load(Relaxed);
+        let membership = self.clone();
+        spawn_membership_tasks(&self.cluster, is_connected, move |reason| {
+            membership.require_restart(reason)
+        });
         self.cluster.environment.spawn(Pool::Background, self.clone().send_heartbeats(take_sample));
         let membership = self.clone();
         self.cluster.environment.spawn(Pool::Background, async move {

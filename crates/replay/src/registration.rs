@@ -12,6 +12,7 @@ use forklog_cluster::{
 use forklog_core::membership::NodeState;
 use forklog_core::replay::ReplayAddresses;
 use forklog_env::Pool;
+use forklog_kafka::protocol::ResponseError;
 use tokio::time::{Instant, sleep, timeout};
 
 pub const MISSING_MAP_REASON: &str =
@@ -79,9 +80,16 @@ async fn fetch_map(cluster: &Cluster, turn: usize) -> Result<()> {
     if map.version == 0 {
         return Err(create_error("it is not in a cluster yet"));
     }
-    if ![0, map.cluster_uid].contains(&own_map.cluster_uid) {
+    if own_map.predecessor_uids.contains(&map.cluster_uid) {
+        return Err(create_error("a restore has replaced its cluster"));
+    }
+    if ![0, map.get_origin_uid()].contains(&own_map.get_origin_uid()) {
         let message = format!("data_dir is of another cluster than {contact}; erase it");
         return Err(RequestError::refused(message));
+    }
+    if ![0, map.cluster_uid].contains(&cluster.get_process_identity().cluster_uid) {
+        let message = format!("{contact} was restored from a backup");
+        return Err(RequestError::new(ResponseError::InconsistentClusterId, message));
     }
     map.check_node_role(config.node_id, NodeRole::Replay).map_err(RequestError::refused)?;
     let request =
@@ -107,7 +115,11 @@ async fn join_cluster(cluster: &Cluster, turn: usize) -> Result<()> {
 }
 
 /// Joins whenever `is_connected` is false, since this node's map may then lack the current addresses.
-async fn maintain_registration(cluster: Arc<Cluster>, is_connected: impl Fn() -> bool) {
+async fn maintain_registration(
+    cluster: Arc<Cluster>,
+    is_connected: impl Fn() -> bool,
+    require_restart: impl FnOnce(&str),
+) {
     let (mut attempt_count, mut first_refusal_time) = (0, None);
     loop {
         if is_connected() && is_registered(&cluster) {
@@ -115,6 +127,9 @@ async fn maintain_registration(cluster: Arc<Cluster>, is_connected: impl Fn() ->
         } else {
             match join_cluster(&cluster, attempt_count).await {
                 Ok(()) => first_refusal_time = None,
+                Err(error) if error.is(ResponseError::InconsistentClusterId) => {
+                    return require_restart(&error.message);
+                }
                 Err(error) if error.is_retriable() => {
                     if attempt_count % ATTEMPTS_PER_WARNING == 0 {
                         tracing::warn!(error.message, "cannot join the cluster; retrying");
@@ -170,9 +185,13 @@ async fn store_maps(cluster: Arc<Cluster>) {
 pub(crate) fn spawn_membership_tasks(
     cluster: &Arc<Cluster>,
     is_connected: impl Fn() -> bool + Send + 'static,
+    require_restart: impl FnOnce(&str) + Send + 'static,
 ) {
     let environment = &cluster.environment;
-    environment.spawn(Pool::Background, maintain_registration(cluster.clone(), is_connected));
+    environment.spawn(
+        Pool::Background,
+        maintain_registration(cluster.clone(), is_connected, require_restart),
+    );
     environment.spawn(Pool::Background, follow_maps(cluster.clone()));
     environment.spawn(Pool::Background, store_maps(cluster.clone()));
 }

@@ -23,6 +23,8 @@ const MAX_UNRECORDED_MS: i64 = 2000;
 const FILE_NAME: &str = "identity";
 const STOP_FILE_NAME: &str = "stop";
 const STOP_MARKER_NAME: &str = "stopped";
+/// Holds the incarnation of the first start after `forklog restore`, or `None` before that start.
+const RESTORE_FILE_NAME: &str = "restored";
 
 /// Birth times that last exactly from a clean stop to the next start, which no restore brings back.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +55,20 @@ pub(crate) async fn write_stop_file(
     }
     let payload = forklog_core::encode(&(position, read_stop_marker(environment, directory).await));
     write_checked_file(environment, &directory.join(STOP_FILE_NAME), &payload).await
+}
+
+async fn write_restore_file(
+    environment: &Environment,
+    directory: &Path,
+    incarnation: Option<u64>,
+) -> io::Result<()> {
+    let payload = forklog_core::encode(&incarnation);
+    write_checked_file(environment, &directory.join(RESTORE_FILE_NAME), &payload).await
+}
+
+/// Lets the replicas in the host's `directory` continue from the most recent of their groups' logs.
+pub async fn mark_as_restored(environment: &Environment, directory: &Path) -> io::Result<()> {
+    write_restore_file(environment, directory, None).await
 }
 
 /// Returns `None` if the file is missing or corrupt.
@@ -113,15 +129,15 @@ impl DiskPosition {
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Boot {
     id: u64,
     /// The last sequence that recovery found, which is where the previous boot ended.
     start_sequence: u64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct BootHistory {
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BootHistory {
     incarnation: u64,
     directory_identity: u64,
     boot_time_ms: i64,
@@ -129,14 +145,30 @@ struct BootHistory {
 }
 
 impl BootHistory {
+    /// Returns `None` if the identity file is missing or corrupt.
+    pub async fn read(environment: &Environment, directory: &Path) -> io::Result<Option<Self>> {
+        read_state_file(environment, &directory.join(FILE_NAME)).await
+    }
+
+    /// Whether a boot has found a longer WAL than one that ends at `last_sequence`.
+    pub fn is_ahead_of(&self, last_sequence: u64) -> bool {
+        self.boots.iter().any(|boot| boot.start_sequence > last_sequence)
+    }
+
     fn includes(&self, position: DiskPosition) -> bool {
+        self.includes_before(position, u64::MAX)
+    }
+
+    /// Whether the disk has passed `position`, if its last boot has ended at `last_sequence`.
+    pub fn includes_before(&self, position: DiskPosition, last_sequence: u64) -> bool {
         if position.incarnation != self.incarnation {
             return position.incarnation < self.incarnation;
         }
         let Some(index) = self.boots.iter().position(|boot| boot.id == position.boot_id) else {
             return false;
         };
-        self.boots.get(index + 1).is_none_or(|next| position.wal_sequence <= next.start_sequence)
+        position.wal_sequence
+            <= self.boots.get(index + 1).map_or(last_sequence, |next| next.start_sequence)
     }
 }
 
@@ -144,6 +176,7 @@ pub(crate) struct DiskIdentity {
     environment: Environment,
     path: PathBuf,
     history: BootHistory,
+    restored_incarnation: Option<u64>,
 }
 
 impl DiskIdentity {
@@ -158,7 +191,10 @@ impl DiskIdentity {
         let incarnations = contents.groups.values().map(|group| group.state.trusted_incarnation);
         let highest_incarnation = incarnations.max().unwrap_or(0);
         let path = directory.join(FILE_NAME);
-        let stored: Option<BootHistory> = read_state_file(environment, &path).await?;
+        let stored = BootHistory::read(environment, directory).await?;
+        let restore: Option<Option<u64>> =
+            read_state_file(environment, &directory.join(RESTORE_FILE_NAME)).await?;
+        let is_new_restore = restore == Some(None);
         let last_boot_id = stored.as_ref().and_then(|history| Some(history.boots.last()?.id));
         let stop: Option<(DiskPosition, Option<StopMarker>)> =
             read_state_file(environment, &directory.join(STOP_FILE_NAME)).await?;
@@ -176,11 +212,12 @@ impl DiskIdentity {
         let directory_identity = environment.disk.get_file_identity(directory).await?;
         let mismatch = match &stored {
             _ if wal.corruption.is_some() => wal.corruption.as_deref(),
+            _ if is_new_restore => Some("the directory was restored from a backup"),
             None if wal.last_sequence > 0 => Some("the identity file is missing or corrupt"),
             Some(history) if history.directory_identity != directory_identity => {
                 Some("the directory is a copy")
             }
-            Some(history) if history.boots.iter().any(|b| b.start_sequence > wal.last_sequence) => {
+            Some(history) if history.is_ahead_of(wal.last_sequence) => {
                 Some("the WAL is shorter than at an earlier start")
             }
             Some(history)
@@ -192,8 +229,12 @@ impl DiskIdentity {
             _ => None,
         };
         let is_trusted = stored.is_some() && mismatch.is_none();
-        let mut identity =
-            Self { environment: environment.clone(), path, history: stored.unwrap_or_default() };
+        let mut identity = Self {
+            environment: environment.clone(),
+            path,
+            history: stored.unwrap_or_default(),
+            restored_incarnation: restore.flatten(),
+        };
         let history = &mut identity.history;
         (history.directory_identity, history.boot_time_ms) =
             (directory_identity, environment.get_wall_time_ms());
@@ -210,6 +251,12 @@ impl DiskIdentity {
         } else {
             identity.renew(highest_incarnation).await?
         }
+        if is_new_restore {
+            identity.restored_incarnation = Some(identity.get_incarnation());
+            let write =
+                || write_restore_file(environment, directory, identity.restored_incarnation);
+            retry_while_full(write).await?;
+        }
         if read_stop_marker(environment, directory).await.is_some() {
             environment.disk.remove_directory(&directory.join(STOP_MARKER_NAME)).await?;
             environment.disk.sync_directory(directory).await?;
@@ -219,6 +266,11 @@ impl DiskIdentity {
 
     pub fn get_incarnation(&self) -> u64 {
         self.history.incarnation
+    }
+
+    /// Whether `forklog restore` has written the disk, and nothing has made it suspect since.
+    pub fn is_restored(&self) -> bool {
+        self.restored_incarnation == Some(self.history.incarnation)
     }
 
     pub fn get_position(&self, wal_sequence: u64) -> DiskPosition {

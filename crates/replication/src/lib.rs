@@ -5,6 +5,7 @@
 //! closure, so no state is shared and no lock is taken.
 
 mod checkpointer;
+mod disk_summary;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 mod host;
@@ -15,7 +16,9 @@ mod replica;
 mod transport;
 mod wal_record;
 
+pub use disk_summary::DiskSummary;
 pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replicas, StatusTable};
+pub use identity::mark_as_restored;
 pub use lease::{GrantedLease, HeldLease, LeaseDuration};
 pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
 pub use replica::{Impairment, Lease, Replica, ReplicaSummary, SuffixReplacement};

@@ -88,6 +88,16 @@ pub(crate) fn encode_peer_positions(
     })]
 }
 
+/// Returns the arguments of [`encode_peer_positions`], or `None` for another kind of record.
+pub(crate) fn decode_peer_positions(
+    record: &[u8],
+) -> Option<(BTreeMap<NodeId, DiskPosition>, i64)> {
+    match postcard::from_bytes(record).ok()? {
+        RecordHeader::PeerPositions { positions, wall_time_ms } => Some((positions, wall_time_ms)),
+        _ => None,
+    }
+}
+
 pub(crate) fn encode_removal_record(group_id: GroupId) -> Vec<Bytes> {
     vec![encode_header(&RecordHeader::Removal { group_id })]
 }

@@ -23,7 +23,7 @@ use futures::FutureExt;
 pub(crate) use self::connections::serve_peer;
 use crate::services::Services;
 
-/// A node that the map lacks has either just joined, or is of a history that a restore has abandoned.
+/// A node that the map lacks has either just joined, or is of a history that a forced recovery has abandoned.
 /// So it reaches no shard, changes nothing in the catalog, and gets no confirmation of its map.
 fn check_sender(cluster: &Cluster, sender: NodeId, request: &Request) -> Result<(), RequestError> {
     let needs_membership = match request {

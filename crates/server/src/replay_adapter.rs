@@ -1,11 +1,11 @@
 //! Implements the upper layers' interfaces to a node's own services for a replay node, which has no replica.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use forklog_admission::{CacheUsage, ElasticCaches};
-use forklog_api::{ClusterFormation, RecoveredGroup};
+use forklog_api::{ClusterFormation, RecoveredGroup, RecoveryRequest};
 use forklog_broker::{GroupRead, GroupStorage, LocalReplicas};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::shard::ShardCommand;
@@ -47,7 +47,11 @@ impl ClusterControl for ReplayServices {
         Err(create_role_error())
     }
 
-    async fn recover_groups(&self, _: &BTreeSet<NodeId>, _: bool) -> Result<Vec<RecoveredGroup>> {
+    async fn confirm_disks(&self) -> Result<Vec<NodeId>> {
+        Err(create_role_error())
+    }
+
+    async fn recover_groups(&self, _: &RecoveryRequest) -> Result<Vec<RecoveredGroup>> {
         Err(create_role_error())
     }
 }

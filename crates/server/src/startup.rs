@@ -1,12 +1,11 @@
 //! Recovers a node from its data directory, and starts its tasks and listeners.
 
-use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use forklog_access::{BacklogMonitor, SecuritySettings};
 use forklog_api::NodeConfig;
-use forklog_cluster::check_directory_owner;
+use forklog_cluster::{check_directory_is_usable, check_directory_owner, lock_data_directory};
 use forklog_env::{Environment, Listener, Pool, Stream};
 use forklog_membership::wait_for_later_members;
 use forklog_security::NodeTls;
@@ -30,15 +29,8 @@ pub async fn start_node(
     let security = SecuritySettings::new(&config, tls)?;
     let data_directory = config.data_dir.display();
     environment.disk.create_directory(&config.data_dir).await.context("cannot create data_dir")?;
-    let directory_lock =
-        environment.disk.lock_directory(&config.data_dir).await.map_err(|error| {
-            match error.kind() {
-                io::ErrorKind::WouldBlock => {
-                    anyhow!("the data directory {data_directory} is in use by another process")
-                }
-                _ => anyhow!("cannot lock the data directory {data_directory}: {error}"),
-            }
-        })?;
+    let directory_lock = lock_data_directory(&environment, &config.data_dir).await?;
+    check_directory_is_usable(&environment, &config).await?;
     let listen = async |key: &str, address: &str| {
         environment
             .network

@@ -1,18 +1,18 @@
 //! Implements the interfaces through which the upper layers reach a storage node's own services.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use forklog_admission::{CacheUsage, ElasticCaches};
-use forklog_api::{ClusterFormation, RecoveredGroup};
+use forklog_api::{ClusterFormation, RecoveredGroup, RecoveryRequest};
 use forklog_broker::{GroupRead, GroupStorage, LocalReplicas};
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::shard::ShardCommand;
 use forklog_core::{NodeId, ShardId, TopicId, encode};
 use forklog_groups::BackendError;
-use forklog_membership::{explain_missing_map, initialize_cluster, recover_groups};
+use forklog_membership::{confirm_disks, explain_missing_map, initialize_cluster, recover_groups};
 use forklog_operations::ClusterControl;
 use forklog_replication::ReplicaError;
 use forklog_shards::measure_logs;
@@ -47,12 +47,12 @@ impl ClusterControl for StorageServices {
         initialize_cluster(&self.cluster).await
     }
 
-    async fn recover_groups(
-        &self,
-        lost_ids: &BTreeSet<NodeId>,
-        accepts_data_loss: bool,
-    ) -> Result<Vec<RecoveredGroup>> {
-        recover_groups(&self.membership, lost_ids, accepts_data_loss).await
+    async fn confirm_disks(&self) -> Result<Vec<NodeId>> {
+        confirm_disks(&self.cluster).await
+    }
+
+    async fn recover_groups(&self, request: &RecoveryRequest) -> Result<Vec<RecoveredGroup>> {
+        recover_groups(&self.membership, request).await
     }
 }
 

@@ -46,6 +46,7 @@ impl ShardService {
                 GetObjectStatus => objects::get_status,
                 ListObjectProblems => objects::list_problems,
                 ClaimPrefix => objects::claim_prefix,
+                MoveStore => objects::move_store,
                 ReadPrefixClaim => objects::read_prefix_claim,
                 ReadObjectLengths => objects::read_lengths,
                 ProbeDeletion => objects::probe_deletion,

@@ -219,6 +219,15 @@ impl ObjectStore for Client {
         self.change_object(&faults, key, Some(content))
     }
 
+    async fn replace_object(&self, key: &str, expected: Bytes, content: Bytes) -> io::Result<()> {
+        let faults = self.send_request().await?;
+        if self.get_content(key)? != expected {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        let faults = ObjectStoreFaults { max_effect_delay: Duration::ZERO, ..faults };
+        self.change_object(&faults, key, Some(content))
+    }
+
     async fn read_object(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
         let faults = self.send_request().await?;
         let mut content = self.get_content(key)?;

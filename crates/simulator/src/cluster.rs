@@ -193,6 +193,17 @@ impl Cluster {
             .context("the cluster is not healthy")
     }
 
+    /// Does what an operator must after all nodes have started on current copies of their disks.
+    pub async fn confirm_disks(&self) -> Result<()> {
+        let confirm_all = async || {
+            let members = self.list_members();
+            let node_ids = forklog_api::execute_admin!(members[0], ConfirmDisks)?;
+            ensure!(members.iter().all(|node| node_ids.contains(&node.get_id())), "{node_ids:?}");
+            Ok(())
+        };
+        wait_until(RECOVERY_TIMEOUT, confirm_all).await
+    }
+
     /// Waits until clients are routed to every replay node that is a member.
     pub async fn wait_for_replay_nodes(&self) -> Result<()> {
         let check_nodes = async || {

@@ -31,7 +31,7 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
         // It is bound to the processes that it found without a cluster.
         InitCluster => return None,
         // A repetition changes nothing.
-        ClaimObjects => return None,
+        ClaimObjects | ConfirmDisks | MoveStore { .. } => return None,
         CreateFork(ForkRequest { parent: name, .. })
         | DropFork { name }
         | RenewFork { name, .. }

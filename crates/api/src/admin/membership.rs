@@ -1,5 +1,6 @@
 //! Changes of a cluster's nodes.
 
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
 use forklog_encoding::wire_format;
@@ -31,6 +32,20 @@ pub struct ClusterFormation {
     /// False if the cluster existed before the request.
     pub is_new: bool,
     pub node_ids: Vec<u32>,
+}
+
+/// Why a node is not ready until `cluster confirm-disks`.
+pub const UNCONFIRMED_DISK_MESSAGE: &str = "the data directories of most replicas of a group were \
+    copied or changed, so they can lack acknowledged records; if they are current, run `forklog \
+    cluster confirm-disks`, and if they are a backup, see `forklog restore`";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryRequest {
+    pub lost_node_ids: BTreeSet<u32>,
+    /// All other storage nodes. It can be empty without `accepts_data_loss`.
+    #[serde(default)]
+    pub survivor_node_ids: BTreeSet<u32>,
+    pub accepts_data_loss: bool,
 }
 
 /// A group that has lost its majority, and the replica from which it continues.

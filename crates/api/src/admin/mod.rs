@@ -65,9 +65,12 @@ pub enum AdminRequest {
     },
     /// Lists the groups that have no majority without `lost_node_ids`. With `accepts_data_loss`, each
     /// continues from its best remaining replica, and those nodes are removed.
-    RecoverCluster {
-        lost_node_ids: Vec<u32>,
-        accepts_data_loss: bool,
+    RecoverCluster(RecoveryRequest),
+    /// States that the data directories of the live storage nodes are current, although they are copies.
+    ConfirmDisks,
+    /// Freezes the cluster's prefix in the object store, so that a copy of it can continue at `url`.
+    MoveStore {
+        url: String,
     },
     /// Lists at most `limit` topics whose names sort after `after_name`, in name order.
     ListTopics {
@@ -201,6 +204,9 @@ pub enum AdminResponse {
     ResumeNode(NodeState),
     RemoveNode(NodeState),
     RecoverCluster(Vec<RecoveredGroup>),
+    /// The IDs of the confirmed nodes.
+    ConfirmDisks(Vec<u32>),
+    MoveStore(()),
     ListForks(ForkPage),
     DescribeFork(ForkDescription),
     GetForkUsage(Vec<ForkUsage>),

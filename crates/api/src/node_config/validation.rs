@@ -115,7 +115,10 @@ impl NodeConfig {
         )?;
         check_range("object_manifest_chunks", self.object_manifest_chunks, 2..=1024)?;
         check_range("local_retention_ms", self.local_retention_ms, -1..=MAX_DURATION_MS as i64)?;
-        let Some(url) = &self.object_store_url else { return Ok(()) };
+        self.object_store_url.as_deref().map_or(Ok(()), Self::check_object_store_url)
+    }
+
+    pub fn check_object_store_url(url: &str) -> Result<(), String> {
         // The message omits such a URL, which can hold a secret.
         if url.contains(['@', '?', '#']) {
             return Err("object_store_url must not contain @, ? or #: the endpoint and the \

@@ -45,6 +45,8 @@ define_requests! {
         ForceController { version: u64, term: u64, replacement: SuffixReplacement } -> () = 11;
         /// Since protocol version 5.
         GetSeenCounters -> SeenCounters = 12;
+        /// Only for a node whose release has `Feature::Restores`.
+        ConfirmDisk -> () = 70;
     }
 }
 

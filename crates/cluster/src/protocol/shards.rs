@@ -69,6 +69,7 @@ define_requests! {
         GetObjectStatus -> ObjectStatus = 15;
         /// Takes the object store's prefix from any other copy of the cluster.
         ClaimPrefix -> () = 16;
+        MoveStore { destination_url: String } -> () = 70;
         /// Writes one object of `epoch` from the receiver's segments, and has it committed.
         UploadChunks { shard_id: ShardId, epoch: u32, chunks: Vec<(LogId, Chunk)> } -> () = 17;
         CommitUpload { shard_id: ShardId, chunks: Vec<(LogId, Chunk, ObjectRange)> } -> () = 18;

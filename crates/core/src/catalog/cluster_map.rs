@@ -10,7 +10,7 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{StoreBinding, TopicConfig};
-use crate::membership::{MapLineage, NodeState, Topology, TopologyError};
+use crate::membership::{NodeState, Topology, TopologyError};
 use crate::replay::ReplaySet;
 use crate::shard::{IDEMPOTENCY_KEY_LIFETIME_MS, MIN_IDEMPOTENCY_KEY_LIFETIME_MS};
 use crate::{Feature, NodeId, Placement, TopicId};
@@ -49,8 +49,14 @@ impl Topic {
 pub struct ClusterMap {
     /// The catalog index of the last change.
     pub version: u64,
-    /// Chosen at random when the cluster formed.
+    /// Chosen at random when the cluster formed or was restored.
     pub cluster_uid: u64,
+    /// The UID before each restore, oldest first.
+    #[tag(70)]
+    pub predecessor_uids: Vec<u64>,
+    /// The last log ID that the latest restore has skipped.
+    #[tag(71)]
+    pub(super) last_skipped_id: TopicId,
     /// Every member speaks this version of the peer protocol, so its commands may be committed.
     pub protocol_version: u32,
     pub topology: Topology,
@@ -66,9 +72,10 @@ pub struct ClusterMap {
     /// Encoded since protocol version 4.
     #[serde(skip)]
     pub object_store: Option<StoreBinding>,
-    /// Encoded since protocol version 5.
+    /// Encoded since protocol version 5, and read only by release 0.3: the map's version and the boot
+    /// ID at the start of each of the controller's last leaders.
     #[serde(skip)]
-    pub lineage: MapLineage,
+    pub(super) lineage: Vec<(u64, u64)>,
 }
 
 impl Serialize for ClusterMap {

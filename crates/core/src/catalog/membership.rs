@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use forklog_api::{AuditEvent, NodeRole, Secret};
 
+use super::restore::ABANDONED_ID_COUNT;
 use super::{Branch, BranchEntry, Catalog, CatalogError, ClusterMap, Key};
 use crate::Feature;
 use crate::membership::{TERM_AND_VERSION_STEP, TopologyCommand, TopologyError};
@@ -11,16 +12,9 @@ use crate::replay::{ReplayCommand, ReplaySet};
 
 /// Far more than the entries by which one replica can lag, each of which takes one ID at most.
 const SKIPPED_ENTRY_COUNT: u64 = 1 << 28;
-/// A restore skips up to twice this many IDs, at random, since a backup can be restored again.
-const ABANDONED_ID_COUNT: u64 = 1 << 27;
+const MAX_LINEAGE_LENGTH: usize = 1024;
 
 impl Catalog {
-    /// Whether the leader of `term` must commit [`TopologyCommand::SkipAbandonedIds`] before any
-    /// other command. A restore and a forced recovery each add a step to the controller's term.
-    pub fn can_reuse_abandoned_ids(&self, term: u64) -> bool {
-        self.map.supports(Feature::MapLineage) && term >= self.id_skip_term + TERM_AND_VERSION_STEP
-    }
-
     pub(super) fn change_topology(&mut self, command: TopologyCommand) -> Result<(), CatalogError> {
         let is_outdated = matches!(&command,
             TopologyCommand::ApplyPlan { map_version, .. } if *map_version != self.map.version);
@@ -38,14 +32,20 @@ impl Catalog {
             }
             TopologyCommand::RecordLeader { boot_id } => {
                 let previous_version = self.map.version;
-                self.get_map_mut().lineage.add_leader(previous_version, boot_id);
+                let lineage = &mut self.get_map_mut().lineage;
+                lineage.push((previous_version, boot_id));
+                lineage.drain(..lineage.len().saturating_sub(MAX_LINEAGE_LENGTH));
+            }
+            TopologyCommand::RecordRestore { cluster_uid, predecessor_uids, time_ms } => {
+                self.record_restore(cluster_uid, predecessor_uids, time_ms);
+                return Ok(());
             }
             TopologyCommand::SkipAbandonedIds { term, random_value }
-                if self.can_reuse_abandoned_ids(term) =>
+                if term >= self.id_skip_term + TERM_AND_VERSION_STEP =>
             {
                 self.id_skip_term = term;
                 self.dirty_keys.insert(Key::IdSkipTerm);
-                self.counters.last_id += ABANDONED_ID_COUNT + random_value % ABANDONED_ID_COUNT;
+                self.skip_abandoned_ids(random_value);
             }
             // The margin covers the lost forks of which no shard has a log.
             TopologyCommand::SkipUsedIds { last_id } if last_id > self.counters.last_id => {
@@ -133,7 +133,7 @@ impl Catalog {
         let skipped_count = seen_index.saturating_sub(self.counters.index) + SKIPPED_ENTRY_COUNT;
         self.counters.skipped_entry_count += skipped_count;
         self.counters.index += skipped_count;
-        self.counters.last_id += skipped_count;
+        self.counters.last_id = self.counters.last_id.max(map.last_skipped_id) + skipped_count;
         // A lost entry can itself have skipped IDs, and a fork's ID must exceed its ancestors'.
         if map.supports(Feature::MapLineage) {
             for topic in map.iter_topics().chain(&map.deleted_topics) {

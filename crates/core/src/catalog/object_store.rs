@@ -36,13 +36,25 @@ impl PrefixClaim {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The result of `cluster move-store`. Equal URLs cancel a move.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoreMove {
+    pub source_url: String,
+    pub destination_url: String,
+    /// The last one at the source. A copy of the prefix with an earlier claim can lack objects.
+    pub claim: PrefixClaim,
+}
+
+#[wire_format]
+#[derive(Clone, Debug, Default)]
 pub struct StoreBinding {
     /// Chosen at random when the prefix was first used. It survives a move to another URL.
     pub store_id: u64,
     pub claim: PrefixClaim,
-    /// The incarnations of the disks that belong to the owner. A restored disk has another one.
+    /// The incarnations of the disks that belong to the owner. A copied disk has another one.
     pub owner_disks: BTreeMap<NodeId, u64>,
+    #[tag(70)]
+    pub last_move: Option<StoreMove>,
 }
 
 #[wire_format]
@@ -56,6 +68,8 @@ pub enum StoreCommand {
         node_id: NodeId,
         incarnation: u64,
     } = 2,
+    /// It is refused unless the generation of its claim rises.
+    Move(StoreMove) = 70,
 }
 
 impl Catalog {
@@ -69,6 +83,11 @@ impl Catalog {
                 if claim.generation > binding.claim.generation =>
             {
                 StoreBinding { claim, ..binding }
+            }
+            (Some(binding), StoreCommand::Move(last_move))
+                if last_move.claim.generation > binding.claim.generation =>
+            {
+                StoreBinding { claim: last_move.claim, last_move: Some(last_move), ..binding }
             }
             (Some(mut binding), StoreCommand::AddOwnerDisk { node_id, incarnation }) => {
                 binding.owner_disks.insert(node_id, incarnation);

@@ -9,8 +9,7 @@ use crate::NodeId;
 
 /// A forced recovery adds this to a group's term and configuration version, since the lost replicas
 /// can have reached values that no survivor has seen. Leader epochs follow the term, and clients
-/// ignore a leader whose epoch is below one that they know. A group whose replicas were all restored
-/// adds it to its term too.
+/// ignore a leader whose epoch is below one that they know. A restore adds it to the terms too.
 pub const TERM_AND_VERSION_STEP: u64 = 1000;
 
 /// The voters that a group should have.

@@ -6,7 +6,6 @@
 mod balancing;
 mod configuration;
 mod layout;
-mod lineage;
 mod placement;
 mod planner;
 mod slowness;
@@ -19,7 +18,6 @@ use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 pub use self::configuration::{Configuration, TERM_AND_VERSION_STEP, Target};
-pub use self::lineage::MapLineage;
 pub use self::placement::{assign_replicas, get_controller_size};
 pub use self::planner::{
     Health, MAX_INCOMING_REPLICAS, NodeObservation, Observation, ShardObservation, create_plan,

@@ -29,21 +29,43 @@ pub struct Topology {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TopologyCommand {
     /// Adds a node, or updates it. With `is_new`, an ID that has another address is refused.
-    RegisterNode { node_id: NodeId, peer_address: String, rack: Option<String>, is_new: bool } = 0,
+    RegisterNode {
+        node_id: NodeId,
+        peer_address: String,
+        rack: Option<String>,
+        is_new: bool,
+    } = 0,
     /// An operator's request. [`NodeState::Removed`] declares the node's replicas lost.
-    SetNodeState { node_id: NodeId, state: NodeState } = 1,
+    SetNodeState {
+        node_id: NodeId,
+        state: NodeState,
+    } = 1,
     /// Configurations that their groups have committed.
     RecordConfigurations(Vec<(Group, Configuration)>) = 2,
     /// The planner's result. It is refused unless the cluster map still has `map_version`.
-    ApplyPlan { map_version: u64, plan: Plan } = 3,
-    /// Adds the controller's leader to the map's lineage. Since protocol version 5.
-    RecordLeader { boot_id: u64 } = 4,
-    /// Skips the log IDs that an abandoned history can have used, if the controller's `term` shows
-    /// one. Since protocol version 5.
-    SkipAbandonedIds { term: u64, random_value: u64 } = 5,
+    ApplyPlan {
+        map_version: u64,
+        plan: Plan,
+    } = 3,
+    /// Only release 0.3 proposes this and the next, to infer restores.
+    RecordLeader {
+        boot_id: u64,
+    } = 4,
+    SkipAbandonedIds {
+        term: u64,
+        random_value: u64,
+    } = 5,
     /// Skips the log IDs up to `last_id`, which a forced recovery has found in a shard. Since
     /// protocol version 5.
-    SkipUsedIds { last_id: u64 } = 6,
+    SkipUsedIds {
+        last_id: u64,
+    } = 6,
+    /// Gives the catalog the identity that `forklog restore` has given its nodes.
+    RecordRestore {
+        cluster_uid: u64,
+        predecessor_uids: Vec<u64>,
+        time_ms: i64,
+    } = 70,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,6 +190,7 @@ impl Topology {
             }
             TopologyCommand::ApplyPlan { plan, .. } => self.apply_plan(plan),
             TopologyCommand::RecordLeader { .. }
+            | TopologyCommand::RecordRestore { .. }
             | TopologyCommand::SkipAbandonedIds { .. }
             | TopologyCommand::SkipUsedIds { .. } => {}
         }

@@ -50,7 +50,9 @@ use self::merge_list::MergeLists;
 pub use self::merge_list::{MAX_RUN_COUNT, OwnRun};
 pub use self::objects::{ObjectId, ObjectRange, ObjectState, ObjectTable, UploadFence};
 pub use self::producer::{BatchEvidence, EarlierBatch, SessionId, is_sequence_after};
-pub use self::producer_ids::{get_allocation_time_ms, is_foreign_producer_id, tag_producer_id};
+pub use self::producer_ids::{
+    get_allocation_time_ms, have_same_producer_tag, is_foreign_producer_id, tag_producer_id,
+};
 pub use self::promotion::{
     MAX_PROMOTION_COUNT, Promotion, PromotionCommand, list_appended_batches,
 };

@@ -56,6 +56,11 @@ pub fn is_foreign_producer_id(producer_id: i64, cluster_uid: u64) -> bool {
         && get_tag(producer_id as u64) != get_tag(cluster_uid)
 }
 
+/// Whether two clusters would accept each other's producers.
+pub fn have_same_producer_tag(cluster_uid: u64, other_uid: u64) -> bool {
+    get_tag(cluster_uid) == get_tag(other_uid)
+}
+
 /// The start of the second in which `producer_id` was allocated.
 pub fn get_allocation_time_ms(producer_id: i64) -> i64 {
     let second = if producer_id >= TAGGED_FLAG {

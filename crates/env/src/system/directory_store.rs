@@ -56,6 +56,10 @@ impl ObjectStore for DirectoryStore {
         self.run_request(key, |store, key| store.create_object(key, content)).await
     }
 
+    async fn replace_object(&self, key: &str, expected: Bytes, content: Bytes) -> io::Result<()> {
+        self.run_request(key, |store, key| store.replace_object(key, expected, content)).await
+    }
+
     async fn read_object(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
         self.run_request(key, |store, key| store.read_object(key, range)).await
     }

@@ -93,6 +93,12 @@ fn has_other_links(file: &fs::File, path: &Path) -> io::Result<bool> {
     Ok(metadata.nlink() > u64::from(has_own_link))
 }
 
+async fn open_for_reading(path: &Path, flags: i32) -> io::Result<Arc<dyn File>> {
+    let open = move |path: &Path| fs::OpenOptions::new().read(true).custom_flags(flags).open(path);
+    let file = Arc::new(run_on_path(path, open).await?);
+    Ok(Arc::new(SystemFile { file, path: path.into(), idle_ring: Mutex::default() }))
+}
+
 pub(super) struct SystemDisk;
 
 #[async_trait]
@@ -112,10 +118,11 @@ impl Disk for SystemDisk {
     }
 
     async fn open_read_only(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        let open =
-            |path: &Path| fs::OpenOptions::new().read(true).custom_flags(libc::O_DIRECT).open(path);
-        let file = Arc::new(run_on_path(path, open).await?);
-        Ok(Arc::new(SystemFile { file, path: path.into(), idle_ring: Mutex::default() }))
+        open_for_reading(path, libc::O_DIRECT).await
+    }
+
+    async fn open_buffered_read_only(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        open_for_reading(path, 0).await
     }
 
     async fn create_directory(&self, path: &Path) -> io::Result<()> {

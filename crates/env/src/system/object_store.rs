@@ -15,7 +15,9 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{Error, GetOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
+use object_store::{
+    Error, GetOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion,
+};
 use tokio::runtime::Handle;
 
 use super::directory_store::DirectoryStore;
@@ -84,7 +86,7 @@ impl ObjectStores for SystemObjectStores {
 fn convert_error(error: Error) -> io::Error {
     let kind = match error {
         Error::NotFound { .. } => io::ErrorKind::NotFound,
-        Error::AlreadyExists { .. } => io::ErrorKind::AlreadyExists,
+        Error::AlreadyExists { .. } | Error::Precondition { .. } => io::ErrorKind::AlreadyExists,
         Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
             io::ErrorKind::PermissionDenied
         }
@@ -118,6 +120,17 @@ impl ObjectStore for SystemObjectStore {
 
     async fn create_object(&self, key: &str, content: Bytes) -> io::Result<()> {
         self.put_payload(key, content.into(), PutMode::Create).await
+    }
+
+    async fn replace_object(&self, key: &str, expected: Bytes, content: Bytes) -> io::Result<()> {
+        let response = self.0.get(&key.into()).await.map_err(convert_error)?;
+        let version = UpdateVersion { e_tag: response.meta.e_tag.clone(), version: None };
+        if response.bytes().await.map_err(convert_error)? != expected {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        // `LocalFileSystem` does not implement `PutMode::Update`.
+        let mode = if self.1.is_some() { PutMode::Overwrite } else { PutMode::Update(version) };
+        self.put_payload(key, content.into(), mode).await
     }
 
     async fn read_object(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use forklog_cluster::protocol::{GetObjectStatus, ObjectStatus};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::NodeId;
-use forklog_core::catalog::{CatalogCommand, PrefixClaim, StoreBinding, StoreCommand};
+use forklog_core::catalog::{CatalogCommand, StoreBinding, StoreCommand};
 use tokio::time::timeout;
 
 use super::Ownership;
@@ -26,11 +26,12 @@ impl Ownership {
             let status = self.query_node(node_id).await?;
             if status.store_id != Some(store_id) {
                 let message = format!("node {node_id} does not reach the same object store");
-                return Err(RequestError::invalid_request(message));
+                // It may not have read a new marker yet.
+                return Err(RequestError::timed_out(message));
             }
             owner_disks.insert(node_id, status.incarnation);
         }
-        let binding = StoreBinding { store_id, claim: PrefixClaim::default(), owner_disks };
+        let binding = StoreBinding { store_id, owner_disks, ..StoreBinding::default() };
         self.commit_command(CatalogCommand::ObjectStore(StoreCommand::Bind(binding))).await
     }
 

@@ -17,7 +17,7 @@ use futures::{Stream, StreamExt, future};
 use tokio::time::{Instant, timeout};
 
 use super::{Ownership, PASS_INTERVAL};
-use crate::marker::{MARKER_KEY, check_marker};
+use crate::marker::{MARKER_KEY, Marker, check_location, check_marker};
 use crate::metrics::RequestKind;
 
 /// A claim is renewed this many times in each grace period, within [`CLAIM_INTERVALS`].
@@ -25,6 +25,7 @@ const CLAIMS_PER_GRACE_PERIOD: u64 = 8;
 const CLAIM_INTERVALS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
 /// A committed claim that the store lacks for this long is replaced.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_WRITE_ATTEMPTS: usize = 8;
 const RETRY_DELAYS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 /// Above the timeout of the peer's request to the store.
 const PEER_READ_TIMEOUT: Duration = Duration::from_secs(12);
@@ -91,8 +92,8 @@ impl RenewalTimer {
             .then(|| self.mismatch_time.unwrap_or_else(Instant::now));
     }
 
-    /// Nodes that start together write their claims concurrently, so an earlier claim can still
-    /// overwrite a recent one.
+    /// Nodes that start together write their claims concurrently, so in a `file://` store an
+    /// earlier claim can still overwrite a recent one.
     pub fn has_recent_change(&self) -> bool {
         self.change_time.elapsed() < 2 * PASS_INTERVAL
     }
@@ -187,13 +188,40 @@ impl Ownership {
         result.inspect_err(|_| *self.confirmation.lock() = Confirmation::default())
     }
 
-    async fn advance_claim(&self, store_id: u64, generation: u64) -> Result<()> {
+    /// Writes `marker` only over an earlier claim of this cluster, so that a delayed write undoes no
+    /// later claim, takeover or move.
+    pub(super) async fn advance_marker(&self, marker: &Marker) -> Result<()> {
+        let is_replaceable = |stored: &Marker| {
+            (stored.get_owner_uid(), stored.store_id) == (marker.get_owner_uid(), marker.store_id)
+                && marker.claim.covers(stored.claim)
+        };
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let stored = self.client.fetch_marker().await.map_err(SegmentError::Io)?;
+            let Some(stored) = stored.filter(is_replaceable) else { break };
+            if stored.claim == marker.claim {
+                return Ok(());
+            }
+            let write =
+                self.client.store.replace_object(MARKER_KEY, stored.encode(), marker.encode());
+            match self.client.send_request(RequestKind::Put, write).await {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                result => return Ok(result.map_err(SegmentError::Io)?),
+            }
+        }
+        Err(RequestError::timed_out(format!("the object {MARKER_KEY:?} has changed meanwhile")))
+    }
+
+    async fn advance_claim(&self, store_id: u64, generation: u64, is_takeover: bool) -> Result<()> {
         let token = self.client.cluster.environment.generate_random_u64();
         let claim = PrefixClaim { generation, token };
         self.commit_command(CatalogCommand::ObjectStore(StoreCommand::Claim(claim))).await?;
-        let content = self.create_marker(store_id, claim).encode();
-        let request = self.client.store.write_object(MARKER_KEY, vec![content]);
-        self.client.send_request(RequestKind::Put, request).await.map_err(SegmentError::Io)?;
+        let marker = self.create_marker(store_id, claim);
+        if is_takeover {
+            let request = self.client.store.write_object(MARKER_KEY, vec![marker.encode()]);
+            self.client.send_request(RequestKind::Put, request).await.map_err(SegmentError::Io)?;
+        } else {
+            self.advance_marker(&marker).await?;
+        }
         self.check_claim_is_shared(claim).await?;
         self.refresh_marker().await;
         Ok(())
@@ -203,7 +231,7 @@ impl Ownership {
     async fn renew_claim(&self, incarnation: u64, binding: &StoreBinding) -> Result<()> {
         self.refresh_marker().await;
         self.get_stored_claim(incarnation).map_err(RequestError::timed_out)?;
-        self.advance_claim(binding.store_id, binding.claim.generation + 1).await
+        self.advance_claim(binding.store_id, binding.claim.generation + 1, false).await
     }
 
     /// Runs in each pass in which the catalog's claim covers `stored_claim`.
@@ -254,7 +282,11 @@ impl Ownership {
     /// Takes the prefix from any other copy of this cluster, on an operator's request.
     pub async fn claim_prefix(&self, incarnation: u64) -> Result<()> {
         let cluster = &self.client.cluster;
+        // `read_claim` reports a failure of the store.
+        let _ = self.fetch_or_create_marker(true).await;
         self.refresh_marker().await;
+        check_location(self.get_marker().ok().as_ref(), &cluster.map.load(), &self.client.url)
+            .map_err(RequestError::refused)?;
         // A backup from before the store was turned on has no binding.
         if let (Err(_), Ok(marker)) = (self.get_binding(), self.get_marker()) {
             self.bind_store(marker.store_id).await?;
@@ -272,6 +304,6 @@ impl Ownership {
             .max(self.get_binding()?.claim.generation);
         let time_ms = cluster.read_current_time_ms(true).await?;
         let generation = PrefixClaim::get_takeover_generation(previous_generation, time_ms);
-        self.advance_claim(store_id, generation).await
+        self.advance_claim(store_id, generation, true).await
     }
 }

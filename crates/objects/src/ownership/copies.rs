@@ -49,8 +49,7 @@ impl Ownership {
         }
         Err(format!(
             "the nodes {peers:?} use another copy of the prefix; check that object_store_url is the \
-             same store on all storage nodes, and to complete a move, stop the cluster and copy the \
-             new objects again"
+             same store on all storage nodes, and change it only after `forklog cluster move-store`"
         ))
     }
 }

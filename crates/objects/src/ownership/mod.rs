@@ -4,6 +4,7 @@
 mod binding;
 mod claims;
 mod copies;
+mod moves;
 mod suspension;
 
 use std::collections::BTreeSet;
@@ -21,14 +22,12 @@ use tokio::time::{Instant, sleep};
 
 use self::claims::{Confirmation, RenewalTimer};
 use crate::client::StoreClient;
-use crate::marker::{MARKER_KEY, Marker, check_marker};
+use crate::marker::{COPY_MESSAGE, MARKER_KEY, Marker, check_marker};
 use crate::metrics::RequestKind;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(15);
 
-const COPY_MESSAGE: &str = "the cluster was restored from a backup, or a copy of it has claimed the \
-    prefix; stop every other copy, and then run `forklog cluster claim-objects`";
 const UNCONFIRMED_MESSAGE: &str = "the node has not yet found a new claim in the prefix that a \
     majority of the storage nodes find too; if that lasts, check that object_store_url is the same \
     store on all of them, that it is writable, and that the controller has a leader";
@@ -55,7 +54,8 @@ impl Ownership {
             return Err("this node has no cluster map yet".into());
         }
         check_marker(marker.as_ref(), &map)?;
-        marker.ok_or_else(|| "the prefix has no owner yet".into())
+        let message = if map.is_restored() { COPY_MESSAGE } else { "the prefix has no owner yet" };
+        marker.ok_or_else(|| message.into())
     }
 
     fn is_owner_disk(&self, incarnation: u64) -> bool {
@@ -66,7 +66,9 @@ impl Ownership {
 
     /// Returns the stored claim, unless it or the disk's `incarnation` is of a copy of the cluster.
     fn get_stored_claim(&self, incarnation: u64) -> std::result::Result<PrefixClaim, String> {
-        let claim = self.get_marker()?.claim;
+        let marker = self.get_marker()?;
+        self.client.check_use(&marker)?;
+        let claim = marker.claim;
         match &self.client.cluster.map.load().object_store {
             None if claim == PrefixClaim::default() => {
                 Err("uploads start once every storage node has the same object_store_url".into())
@@ -82,7 +84,9 @@ impl Ownership {
     pub fn check_ownership(&self, incarnation: u64) -> std::result::Result<(), String> {
         self.get_stored_claim(incarnation)?;
         self.check_no_diverged_peer()?;
-        if self.is_confirmed() { Ok(()) } else { Err(UNCONFIRMED_MESSAGE.into()) }
+        // The source of a move has the same claim.
+        let is_confirmed = self.is_confirmed() && self.get_marker()?.moved_to.is_none();
+        if is_confirmed { Ok(()) } else { Err(UNCONFIRMED_MESSAGE.into()) }
     }
 
     /// Returns the part of the node's status that concerns ownership.
@@ -98,15 +102,21 @@ impl Ownership {
 
     fn create_marker(&self, store_id: u64, claim: PrefixClaim) -> Marker {
         let cluster = &self.client.cluster;
-        let (cluster_id, cluster_uid) =
-            (cluster.config.cluster_id.clone(), cluster.map.load().cluster_uid);
-        Marker { cluster_id, cluster_uid, store_id, claim }
+        let (cluster_id, map) = (cluster.config.cluster_id.clone(), cluster.map.load());
+        let (origin_uid, restored_uid) =
+            (map.get_origin_uid(), map.is_restored().then_some(map.cluster_uid));
+        Marker { cluster_id, origin_uid, store_id, claim, restored_uid, moved_to: None }
     }
 
-    async fn fetch_or_create_marker(&self) -> io::Result<Option<Marker>> {
+    /// A restored cluster creates one only if `is_claiming`.
+    async fn fetch_or_create_marker(&self, is_claiming: bool) -> io::Result<Option<Marker>> {
         let (marker, cluster) = (self.client.fetch_marker().await?, &self.client.cluster);
         let map = cluster.map.load_full();
-        if marker.is_some() || map.object_store.is_some() || map.version == 0 {
+        if marker.is_some()
+            || map.object_store.is_some()
+            || map.version == 0
+            || map.is_restored() && !is_claiming
+        {
             return Ok(marker);
         }
         let store_id = cluster.environment.generate_random_u64();
@@ -121,7 +131,7 @@ impl Ownership {
     /// Call it before [`Self::check_ownership`] where the result must be current.
     pub async fn refresh_marker(&self) {
         let min_generation = self.confirmation.lock().max_stored_generation;
-        let marker = self.fetch_or_create_marker().await;
+        let marker = self.fetch_or_create_marker(false).await;
         if let Ok(Some(marker)) = &marker {
             self.confirmation.lock().record_generation(marker.claim.generation, min_generation);
         }
@@ -162,7 +172,8 @@ impl Ownership {
                 refresh_time = Instant::now();
                 self.refresh_marker().await;
             }
-            let result = match (&cluster.map.load_full().object_store, self.get_marker()) {
+            let marker = self.get_marker().and_then(|m| self.client.check_use(&m).map(|()| m));
+            let result = match (&cluster.map.load_full().object_store, marker) {
                 (None, Ok(marker))
                     if marker.claim == PrefixClaim::default() && self.get_rank() == 0 =>
                 {

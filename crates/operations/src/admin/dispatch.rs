@@ -8,8 +8,8 @@ use forklog_core::membership::NodeState;
 
 use super::cluster::get_cluster_status;
 use super::fork_lifecycle::{create_or_find_fork, drop_fork};
-use super::membership::{recover_cluster, set_node_state};
-use super::object_store::claim_objects;
+use super::membership::{confirm_disks, recover_cluster, set_node_state};
+use super::object_store::{claim_objects, move_store};
 use super::topics::{describe_topic, list_topics};
 use super::users::{
     accept_fork, alter_user, create_user, describe_user, drop_user, list_users, reset_password,
@@ -108,11 +108,14 @@ async fn dispatch_request(
         AdminRequest::RemoveNode { node_id } => AdminResponse::RemoveNode(
             set_node_state(access, principal, node_id, NodeState::Removing).await?,
         ),
-        AdminRequest::RecoverCluster { lost_node_ids, accepts_data_loss } => {
-            let lost_ids = lost_node_ids.into_iter().collect();
-            AdminResponse::RecoverCluster(
-                recover_cluster(operations, principal, lost_ids, accepts_data_loss).await?,
-            )
+        AdminRequest::RecoverCluster(request) => {
+            AdminResponse::RecoverCluster(recover_cluster(operations, principal, request).await?)
+        }
+        AdminRequest::ConfirmDisks => {
+            AdminResponse::ConfirmDisks(confirm_disks(operations, principal).await?)
+        }
+        AdminRequest::MoveStore { url } => {
+            AdminResponse::MoveStore(move_store(access, principal, url).await?)
         }
         AdminRequest::ListTopics { after_name, limit } => AdminResponse::ListTopics(
             list_topics(&access.names, principal, after_name, limit).await?,

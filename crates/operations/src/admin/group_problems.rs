@@ -51,8 +51,9 @@ pub(super) async fn find_group_problems(
         let shards =
             Vec::from_iter(shards.filter(|s| stalled_groups.contains(&Group::Shard(s.shard_id))));
         let message = format!(
-            "a majority of the replicas of {} has lost data, which affects {}: start the nodes \
-             on their earlier disks if those exist, and then see `forklog cluster recover`",
+            "a majority of the replicas of {} has lost data or is on copied disks, which affects \
+             {}: start the nodes on their earlier disks if those exist, and then see `forklog cluster \
+             confirm-disks` for current copies, or `forklog cluster recover`",
             format_groups(stalled_groups.iter().copied()),
             describe_affected_topics(&map, principal, &shards)
         );

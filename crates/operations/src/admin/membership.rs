@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use forklog_access::{AuditedAction, LogAccess, Principal};
-use forklog_api::{NodeState, RecoveredGroup};
+use forklog_api::{NodeState, RecoveredGroup, RecoveryRequest};
 use forklog_cluster::{
     Result, commit_change, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
 };
@@ -51,14 +51,26 @@ async fn commit_node_state(
     Ok(())
 }
 
-/// With `accepts_data_loss`, it also removes the nodes `lost_ids`.
+/// The controller can be among the groups that wait, so the audit event follows the confirmation.
+pub(crate) async fn confirm_disks(
+    operations: &Operations,
+    principal: &Principal,
+) -> Result<Vec<NodeId>> {
+    let (access, node_ids) = (&operations.access, operations.control.confirm_disks().await?);
+    let action = AuditedAction::new("cluster.confirm_disks", &access.cluster.config.cluster_id);
+    let command = access.guards.audit_command(principal, action, CatalogCommand::NoChange);
+    commit_change(&access.cluster, command).await?;
+    Ok(node_ids)
+}
+
+/// With `accepts_data_loss`, it also removes the lost nodes.
 pub(crate) async fn recover_cluster(
     operations: &Operations,
     principal: &Principal,
-    lost_ids: BTreeSet<NodeId>,
-    accepts_data_loss: bool,
+    request: RecoveryRequest,
 ) -> Result<Vec<RecoveredGroup>> {
-    let groups = operations.control.recover_groups(&lost_ids, accepts_data_loss).await?;
+    let groups = operations.control.recover_groups(&request).await?;
+    let RecoveryRequest { lost_node_ids: lost_ids, accepts_data_loss, .. } = request;
     if accepts_data_loss && lost_ids.is_empty() {
         // No node is removed, so the audit events go with a command that changes nothing.
         for node_id in BTreeSet::from_iter(groups.iter().map(|group| group.survivor_id)) {

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use forklog_access::{AuditedAction, LogAccess, Principal};
-use forklog_api::{Health, ObjectStoreStatus};
-use forklog_cluster::protocol::{ClaimPrefix, GetObjectStatus, ListObjectProblems, ObjectStatus};
+use forklog_api::{Health, NodeConfig, ObjectStoreStatus};
+use forklog_cluster::protocol::{
+    ClaimPrefix, GetObjectStatus, ListObjectProblems, MoveStore, ObjectStatus,
+};
 use forklog_cluster::{Cluster, ClusterView, RequestError, Result, TrafficClass, commit_change};
-use forklog_core::NodeId;
 use forklog_core::catalog::CatalogCommand;
+use forklog_core::{Feature, NodeId};
 use futures::future::{join, join_all};
 use tokio::time::timeout;
 
@@ -95,13 +97,30 @@ pub(crate) async fn describe_object_store(
     Some((total, messages.into_iter().map(|message| (Health::Degraded, message)).collect()))
 }
 
+fn get_controller_leader(cluster: &Cluster) -> Result<NodeId> {
+    let node_id = cluster.gossip.get_view().controller_leader;
+    node_id.ok_or_else(|| RequestError::not_leader("the controller has no leader"))
+}
+
 pub(crate) async fn claim_objects(access: &LogAccess, principal: &Principal) -> Result<()> {
     let cluster = &access.cluster;
-    let node_id = cluster.gossip.get_view().controller_leader;
-    let node_id =
-        node_id.ok_or_else(|| RequestError::not_leader("the controller has no leader"))?;
-    cluster.call(node_id, TrafficClass::Production, ClaimPrefix).await?;
+    cluster.call(get_controller_leader(cluster)?, TrafficClass::Production, ClaimPrefix).await?;
     let action = AuditedAction::new("objects.claim", &cluster.config.cluster_id);
+    let command = access.guards.audit_command(principal, action, CatalogCommand::NoChange);
+    commit_change(cluster, command).await.map(drop)
+}
+
+pub(crate) async fn move_store(
+    access: &LogAccess,
+    principal: &Principal,
+    url: String,
+) -> Result<()> {
+    let cluster = &access.cluster;
+    cluster.require_feature(Feature::Restores, "moving the object store")?;
+    NodeConfig::check_object_store_url(&url).map_err(RequestError::invalid_request)?;
+    let request = MoveStore { destination_url: url.clone() };
+    cluster.call(get_controller_leader(cluster)?, TrafficClass::Production, request).await?;
+    let action = AuditedAction::new("objects.move", &url);
     let command = access.guards.audit_command(principal, action, CatalogCommand::NoChange);
     commit_change(cluster, command).await.map(drop)
 }

@@ -105,11 +105,13 @@ impl<M: StateMachine> Host<M> {
         Ok(())
     }
 
-    /// Call it while the replicas have their assignments of a map, and no node has a later one.
-    pub fn confirm_map(&self) {
-        self.run(Priority::High, |Replicas { replicas, context, .. }| {
-            replicas.values_mut().for_each(|replica| replica.confirm_map(context))
-        });
+    /// The operator states that the disk is current. Its replicas then recover from all other members,
+    /// also if those are recovering too.
+    pub async fn confirm_disk(&self) {
+        self.call(Priority::High, |Replicas { replicas, context, .. }| {
+            replicas.values_mut().for_each(|replica| replica.confirm_disk(context))
+        })
+        .await
     }
 
     /// Deletes this node's replica and its files, given an `assignment` that excludes this node.

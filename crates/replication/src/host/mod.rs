@@ -70,8 +70,10 @@ pub struct GroupStatus {
     pub is_recovering: bool,
     /// The leader lacks entries that this replica has committed.
     pub is_diverged: bool,
-    /// It has lost data, and too few other voters are intact for it to recover.
+    /// It may have lost data, and too few other voters are intact for it to recover.
     pub is_stalled: bool,
+    /// It is stalled until [`Host::confirm_disk`].
+    pub needs_confirmation: bool,
     /// The latest one that this replica knows to be committed.
     pub configuration: Configuration,
 }

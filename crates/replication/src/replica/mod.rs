@@ -63,6 +63,8 @@ pub(crate) struct Context {
     /// one peer share a frame.
     pub heartbeat_phase: u32,
     pub incarnation: u64,
+    /// [`crate::identity::DiskIdentity::is_restored`] at the start.
+    pub is_disk_restored: bool,
     pub last_appended_sequence: u64,
     /// A WAL write has been pending for too long, or the node is shutting down.
     pub is_leadership_disabled: bool,
@@ -95,6 +97,7 @@ impl Context {
             now: Instant::now(),
             heartbeat_phase: 0,
             incarnation,
+            is_disk_restored: false,
             last_appended_sequence: 0,
             is_leadership_disabled: false,
             is_disk_stalled: false,
@@ -267,7 +270,11 @@ impl<M: StateMachine> Replica<M> {
         if has_gap || state.trusted_incarnation == LOST_INCARNATION {
             replica.start_recovery(context, RecoveryCause::DataLoss);
         } else if state.trusted_incarnation != context.incarnation {
-            replica.start_recovery(context, RecoveryCause::SuspectDisk);
+            let cause = match context.is_disk_restored {
+                true => RecoveryCause::Restore,
+                false => RecoveryCause::SuspectDisk,
+            };
+            replica.start_recovery(context, cause);
         }
         replica
     }
@@ -344,6 +351,7 @@ impl<M: StateMachine> Replica<M> {
             configuration: self.membership.committed.clone(),
             is_diverged: self.is_diverged(),
             is_stalled: self.recovery.as_ref().is_some_and(Recovery::is_stalled),
+            needs_confirmation: self.recovery.as_ref().is_some_and(Recovery::needs_confirmation),
             is_recovering: self.recovery.is_some() || self.is_installing_snapshot(),
         }
     }

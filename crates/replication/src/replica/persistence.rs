@@ -42,7 +42,7 @@ impl<M: StateMachine> Replica<M> {
             commit_index: self.get_commit_index(),
             trusted_incarnation: match self.recovery.as_ref().map(|recovery| recovery.cause) {
                 Some(RecoveryCause::DataLoss) => LOST_INCARNATION,
-                Some(RecoveryCause::SuspectDisk) => SUSPECT_INCARNATION,
+                Some(_) => SUSPECT_INCARNATION,
                 None => context.incarnation,
             },
         }

@@ -9,11 +9,8 @@
 //!   any entry that it acknowledged is known to the leader that sent it or was never committed. The
 //!   members are those of the latest committed configuration that any answer names, and of later ones.
 //!
-//! The answers prove nothing in two cases:
-//!
-//! - This replica has lost data, and the recovering voters form a quorum. They alone can have
-//!   committed entries, so it waits until they have recovered without it, or for the operator.
-//! - Its disk names no other voter. The group can have grown since, which only the map shows.
+//! The answers prove nothing if the recovering voters form a quorum, since they alone can have committed
+//! entries. The replica then waits until they have recovered without it, or for the operator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -58,6 +55,10 @@ pub(crate) enum RecoveryCause {
     SuspectDisk,
     /// The disk is empty or corrupt, or a peer has seen a later state of it.
     DataLoss,
+    /// A suspect disk that the operator has confirmed to be current.
+    ConfirmedDisk,
+    /// `forklog restore` has written the disk. Nothing was committed under its new identity.
+    Restore,
 }
 
 pub(super) struct Recovery {
@@ -79,7 +80,6 @@ pub(super) struct Recovery {
     has_seen_entries: bool,
     /// `None` until the first assignment.
     target_voters: Option<Vec<NodeId>>,
-    is_map_confirmed: bool,
     start_time: Instant,
 }
 
@@ -104,7 +104,6 @@ impl Recovery {
             recovering_members: BTreeSet::new(),
             has_seen_entries: has_entries,
             target_voters: None,
-            is_map_confirmed: false,
             start_time: Instant::now(),
         }
     }
@@ -120,7 +119,7 @@ impl Recovery {
 
     fn is_quorum_lost(&self) -> bool {
         let is_recovering = |id| id == self.node_id || self.recovering_members.contains(&id);
-        self.cause == RecoveryCause::DataLoss
+        matches!(self.cause, RecoveryCause::DataLoss | RecoveryCause::SuspectDisk)
             && self.is_group_formed()
             && self.configurations.iter().any(|c| c.has_quorum(is_recovering))
     }
@@ -138,10 +137,15 @@ impl Recovery {
         self.check_completeness();
     }
 
-    /// No node has a later cluster map than that of the last assignment.
-    pub fn confirm_map(&mut self) {
-        self.is_map_confirmed = true;
-        self.check_completeness();
+    pub fn needs_confirmation(&self) -> bool {
+        self.cause == RecoveryCause::SuspectDisk && self.is_stalled()
+    }
+
+    pub fn confirm_disk(&mut self) {
+        if self.cause == RecoveryCause::SuspectDisk {
+            self.cause = RecoveryCause::ConfirmedDisk;
+            self.check_completeness();
+        }
     }
 
     /// Earlier answers may predate `committed`, and then lack entries that only its former members
@@ -198,7 +202,6 @@ impl Recovery {
     }
 
     fn check_completeness(&mut self) {
-        let is_new_group = self.target_voters.is_some() && !self.is_group_formed();
         // A learner whose voters have lost data could never reach the bound that they gave it.
         let is_voter = self.configurations.iter().any(|c| c.is_voter(self.node_id));
         if self.evidence == Evidence::Barrier && (is_voter || !self.is_quorum_lost()) {
@@ -206,7 +209,9 @@ impl Recovery {
         }
         if self.is_quorum_lost() {
             self.evidence = Evidence::Incomplete;
-        } else if (!self.is_sole_voter() || self.is_map_confirmed || is_new_group)
+            // Such a member can return on its earlier disk, which has a longer log.
+            self.bounds.retain(|member, _| !self.recovering_members.contains(member));
+        } else if (!self.is_sole_voter() || self.target_voters.is_some())
             && self.list_peers().iter().all(|peer| self.bounds.contains_key(peer))
         {
             self.evidence = Evidence::AllMembers;
@@ -243,9 +248,9 @@ impl Recovery {
         self.bounds.values().map(|bound| bound.term).max().unwrap_or(0)
     }
 
-    /// Whether all replicas can be old copies, so that none knows the terms that clients have seen.
-    pub fn can_be_group_restore(&self) -> bool {
-        self.cause == RecoveryCause::SuspectDisk
+    /// Whether no replica has raised its term yet, above those that clients have seen since the backup.
+    pub fn is_first_after_restore(&self) -> bool {
+        self.cause == RecoveryCause::Restore
             && self.is_group_formed()
             && self.bounds.values().all(|bound| bound.is_recovering)
     }
@@ -313,7 +318,7 @@ mod tests {
     }
 
     #[test]
-    fn sole_voter_needs_a_confirmed_map_and_the_voters_of_its_target() {
+    fn sole_voter_needs_a_confirmed_disk_and_the_voters_of_its_target() {
         let configuration = create_configuration(1, &[1]);
         for (target_voters, expected_bounded) in [(vec![1], true), (vec![1, 2, 3], false)] {
             let mut recovery =
@@ -324,7 +329,7 @@ mod tests {
             };
             recovery.add_assignment(&assignment, 2);
             assert!(!recovery.is_bounded());
-            recovery.confirm_map();
+            recovery.confirm_disk();
             assert_eq!(recovery.is_bounded(), expected_bounded);
         }
     }
@@ -366,6 +371,7 @@ mod tests {
     #[test]
     fn keeps_the_target_while_the_leader_appends() {
         let mut recovery = create_recovery(&[1, 2, 3]);
+        recovery.confirm_disk();
         recovery.add_report(2, create_report(1, 10), 2);
         recovery.add_report(3, RecoveryReport { is_recovering: true, ..create_report(0, 0) }, 2);
         recovery.add_report(2, create_report(1, 500), 2);

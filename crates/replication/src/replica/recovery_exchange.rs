@@ -6,7 +6,7 @@ use raft::eraftpb::Entry;
 use super::log::LogPosition;
 use super::recovery::{Recovery, RecoveryCause, RecoveryReport};
 use super::{Context, Replica};
-use crate::{Channel, NodeId, StateMachine};
+use crate::{NodeId, StateMachine};
 
 /// Election timeouts without an answer after which a member counts as down.
 const ANSWER_TIMEOUTS: u32 = 2;
@@ -102,8 +102,8 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    pub(crate) fn confirm_map(&mut self, context: &mut Context) {
-        self.update_recovery(context, Recovery::confirm_map);
+    pub(crate) fn confirm_disk(&mut self, context: &mut Context) {
+        self.update_recovery(context, Recovery::confirm_disk);
     }
 
     pub(super) fn update_recovery(
@@ -116,11 +116,7 @@ impl<M: StateMachine> Replica<M> {
         update(recovery);
         self.is_poll_required = true;
         let mut term = recovery.get_highest_term();
-        // A shard's sole voter is the leader that its clients know. It can also be the first node of
-        // a grown cluster, whose views would then ignore the lower terms of the real leaders.
-        let is_only_shard_leader =
-            recovery.is_sole_voter() && context.outbox.channel == Channel::ShardRaft;
-        if recovery.can_be_group_restore() && !is_only_shard_leader {
+        if recovery.is_first_after_restore() {
             term = term.max(self.raft.raft.term) + TERM_AND_VERSION_STEP;
         }
         if !was_bounded && recovery.is_bounded() && term >= self.raft.raft.term {

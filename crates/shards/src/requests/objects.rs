@@ -3,7 +3,7 @@
 use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{
     CheckLocalCopies, ClaimPrefix, GetDeletionDelay, GetObjectStatus, ListObjectProblems,
-    ProbeDeletion, ReadObjectLengths, ReadPrefixClaim, ResponseTo,
+    MoveStore, ProbeDeletion, ReadObjectLengths, ReadPrefixClaim, ResponseTo,
 };
 
 use crate::service::ShardService;
@@ -27,9 +27,20 @@ pub(super) async fn claim_prefix(
     service: &ShardService,
     _: ClaimPrefix,
 ) -> ResponseTo<ClaimPrefix> {
-    let create_error = || RequestError::invalid_request("the cluster has no object store");
-    let tiering = service.tiering.as_ref().ok_or_else(create_error)?;
+    let tiering = service.tiering.as_ref().ok_or_else(create_missing_store_error)?;
     tiering.objects.ownership.claim_prefix(tiering.get_incarnation()).await
+}
+
+pub(super) async fn move_store(
+    service: &ShardService,
+    request: MoveStore,
+) -> ResponseTo<MoveStore> {
+    let tiering = service.tiering.as_ref().ok_or_else(create_missing_store_error)?;
+    tiering.objects.ownership.move_store(tiering.get_incarnation(), &request.destination_url).await
+}
+
+fn create_missing_store_error() -> RequestError {
+    RequestError::invalid_request("the cluster has no object store")
 }
 
 pub(super) async fn read_prefix_claim(

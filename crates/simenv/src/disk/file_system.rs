@@ -73,6 +73,9 @@ impl FileSystem {
     }
 
     pub fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        if self.names.contains_key(path) {
+            return Err(create_path_error(ErrorKind::NotADirectory, path));
+        }
         self.find_directory(path)?;
         let mut names: Vec<String> = (self.directories.keys().chain(self.names.keys()))
             .filter(|entry| entry.parent() == Some(path))

@@ -26,7 +26,7 @@ pub enum DataLossFault {
     OldFileCopy,
     /// The disk is restored from a block snapshot, which keeps file identities.
     OldBlockSnapshot,
-    /// All nodes stop, and restart from copies of their files.
+    /// All nodes stop, and restart from copies of their files, which the operator confirms.
     ClusterCopy,
     WalBitFlip,
     BlobBitFlip,
@@ -164,7 +164,7 @@ impl Nemesis<'_> {
             self.wait_for_fault_duration().await;
             node.start_server()?;
         }
-        Ok(())
+        self.cluster.confirm_disks().await
     }
 
     /// Flips a bit below one of the data directory's `entries`, and then stops the node: these

@@ -292,63 +292,6 @@ fn full_disks_give_an_explicit_error_and_recover_when_space_returns() {
 }
 
 #[test]
-fn stopped_cluster_restored_from_copies_serves_all_records() {
-    run_scenario(async |scenario| {
-        scenario.append_records(TOPIC, 0..305).await?;
-        scenario.cluster.nodes.iter().for_each(|node| node.host.kill_process());
-        for node in &scenario.cluster.nodes {
-            node.host.restore_disk(&node.host.get_disk().copy_files().await);
-        }
-        scenario.restart_cluster().await?;
-        scenario.check_records(TOPIC, 0..305).await
-    });
-}
-
-/// Running clients keep the IDs and the leader epochs of the history that a restore abandons.
-#[test]
-fn restored_cluster_repeats_no_log_id_or_leader_epoch() {
-    for node_count in [1, 3] {
-        let settings = ClusterSettings { node_count, ..ClusterSettings::default() };
-        run_scenario_with(&settings, async |scenario| {
-            let (nodes, client, mut images) = (&scenario.cluster.nodes, &scenario.client, vec![]);
-            let describe_topic = async |name| {
-                client.invalidate_topic_metadata(name);
-                client.get_topic_metadata(name).await
-            };
-            scenario.append_records(TOPIC, 0..10).await?;
-            nodes.iter().for_each(|node| node.host.kill_process());
-            for node in nodes {
-                images.push(node.host.get_disk().copy_files().await);
-            }
-            for _ in 0..5 {
-                scenario.restart_cluster().await?;
-            }
-            client.create_topic("abandoned", 1, &[]).await?;
-            let mut used_ids = vec![describe_topic("abandoned").await?.topic_id];
-            let abandoned_epoch = describe_topic(TOPIC).await?.partitions[0].leader_epoch;
-
-            for name in ["first", "second"] {
-                nodes.iter().zip(&images).for_each(|(node, image)| node.host.restore_disk(image));
-                scenario.restart_cluster().await?;
-                client.create_topic(name, 1, &[]).await?;
-                let topic_id = describe_topic(name).await?.topic_id;
-                assert!(!used_ids.contains(&topic_id), "{name} has the ID {topic_id} again");
-                used_ids.push(topic_id);
-                // The leader of a one-node cluster never changes, so its epoch may fall.
-                let epoch = describe_topic(TOPIC).await?.partitions[0].leader_epoch;
-                assert!(epoch > abandoned_epoch || node_count == 1, "{epoch}");
-            }
-
-            // Only a restore skips IDs.
-            scenario.restart_cluster().await?;
-            client.create_topic("next", 1, &[]).await?;
-            assert_eq!(describe_topic("next").await?.topic_id.as_u128(), used_ids[2].as_u128() + 1);
-            scenario.check_records(TOPIC, 0..10).await
-        });
-    }
-}
-
-#[test]
 fn status_names_the_replica_that_an_undetected_rollback_leaves_diverged() {
     // The new leader's log ends before, and far after, the end of the intact one.
     for (end_id, is_restarted) in [(100, false), (600, false), (600, true)] {

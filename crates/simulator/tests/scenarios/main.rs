@@ -1,6 +1,7 @@
 //! Directed scenarios: each drives a simulated cluster into one known fault of replicated logs.
 
 mod abandoned_segments;
+mod backups;
 mod branches;
 mod capacity;
 mod collection;

@@ -37,20 +37,25 @@ pub fn run_scenario(test: impl AsyncFn(&Scenario) -> Result<()>) {
     run_scenario_with(&ClusterSettings::default(), test);
 }
 
-/// `SIMULATOR_TRACE=FILTER` prints the log of each run.
 pub fn run_scenario_with(settings: &ClusterSettings, test: impl AsyncFn(&Scenario) -> Result<()>) {
+    run_unsupervised(settings, async |scenario| scenario.cluster.supervise(test(scenario)).await);
+}
+
+/// Nodes may stop themselves during `test`. `SIMULATOR_TRACE=FILTER` prints the log of each run.
+pub fn run_unsupervised(settings: &ClusterSettings, test: impl AsyncFn(&Scenario) -> Result<()>) {
     for seed in 0..SEED_COUNT {
         let result = forklog_simenv::run_test(seed, async |simulation| {
             let filter = std::env::var("SIMULATOR_TRACE").ok();
             let _guard = filter.map(|filter| enable_tracing(&filter)).transpose()?;
             let scenario = Scenario::new(Cluster::start(simulation, settings)?);
-            let run_test = async {
+            let prepare_cluster = async {
                 scenario.cluster.wait_until_healthy().await?;
                 scenario.cluster.wait_for_replay_nodes().await?;
                 scenario.client.create_topic(TOPIC, 1, &[]).await?;
-                test(&scenario).await
+                Ok(())
             };
-            scenario.cluster.supervise(run_test).await
+            scenario.cluster.supervise(prepare_cluster).await?;
+            test(&scenario).await
         });
         result.unwrap_or_else(|error| panic!("seed {seed}: {error:?}"));
     }

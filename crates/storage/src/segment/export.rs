@@ -19,7 +19,7 @@ pub struct ChunkHeader<L> {
 
 fn decode_value<T: DeserializeOwned>(format: &Format, bytes: &Bytes) -> Result<T, SegmentError> {
     let payload = format.decode_envelope(bytes);
-    postcard::from_bytes(&payload.map_err(|error| SegmentError::Corrupt(error.to_string()))?)
+    forklog_encoding::decode(&payload.map_err(|error| SegmentError::Corrupt(error.to_string()))?)
         .map_err(|error| SegmentError::Corrupt(format!("malformed {}: {error}", format.name)))
 }
 

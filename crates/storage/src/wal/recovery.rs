@@ -10,7 +10,7 @@ use forklog_env::Environment;
 use super::fragment::RecordAssembler;
 use super::manifest::{FILE_SUFFIX, FileEntry, Manifest};
 use super::writer::ActiveFile;
-use super::{FIRST_COMMIT_POSITION, OpenFile, SealedFile};
+use super::{FIRST_COMMIT_POSITION, OpenFile, SealedFile, Wal};
 use crate::commit::{DecodedCommit, decode_commit, find_commit_from};
 use crate::files::{OPEN_DIRECT, add_path_to_error, allow_not_found, read_prefix, sync_file};
 use crate::format::{Format, create_corruption_error};
@@ -28,6 +28,23 @@ pub(super) struct RecoveredLog {
     pub spare_files: VecDeque<OpenFile>,
     pub next_sequence: u64,
     pub corruption: Option<String>,
+    is_read_only: bool,
+}
+
+impl Wal {
+    /// Calls `on_record` with each record of a closed WAL, and returns the last sequence. It opens no
+    /// file for writing, and fails on corruption.
+    pub async fn read_records(
+        environment: &Environment,
+        directory: &Path,
+        on_record: impl FnMut(u64, Bytes) + Send,
+    ) -> io::Result<u64> {
+        let mut log = RecoveredLog { is_read_only: true, ..RecoveredLog::default() };
+        log.load_manifest(environment, directory).await?;
+        let mut assembler = RecordAssembler::new(log.manifest.first_sequence, on_record);
+        log.replay_files(environment, directory, &mut assembler).await?;
+        Ok(assembler.next_sequence - 1)
+    }
 }
 
 pub(super) async fn recover_log(
@@ -105,9 +122,11 @@ impl RecoveredLog {
         entry: FileEntry,
         assembler: &mut RecordAssembler<impl FnMut(u64, Bytes)>,
     ) -> io::Result<()> {
-        let (file, bytes) = load_file(environment, directory, entry, entry.length).await?;
+        let (file, bytes) = self.load_file(environment, directory, entry, entry.length).await?;
         // A killed process may have written its last commit without syncing it.
-        sync_file(environment, &*file.file, &file.path).await;
+        if !self.is_read_only {
+            sync_file(environment, &*file.file, &file.path).await;
+        }
         let active_file = self.active_file.insert(ActiveFile {
             file,
             position: FIRST_COMMIT_POSITION,
@@ -134,7 +153,8 @@ impl RecoveredLog {
         directory: &Path,
         entry: FileEntry,
     ) -> io::Result<()> {
-        let (file, bytes) = load_file(environment, directory, entry, SPARE_SCAN_LENGTH).await?;
+        let (file, bytes) =
+            self.load_file(environment, directory, entry, SPARE_SCAN_LENGTH).await?;
         check_file_length(&file).await?;
         let generation = entry.get_sector_generation();
         if find_commit_from(&bytes, FIRST_COMMIT_POSITION as usize, generation).is_some() {
@@ -159,19 +179,27 @@ impl RecoveredLog {
         self.spare_files.clear();
         self.is_manifest_durable = false;
     }
-}
 
-async fn load_file(
-    environment: &Environment,
-    directory: &Path,
-    entry: FileEntry,
-    length: u64,
-) -> io::Result<(OpenFile, Bytes)> {
-    let file = allow_not_found(OpenFile::open(environment, directory, entry, OPEN_DIRECT).await)?
-        .ok_or_else(|| create_corruption_error("the file is missing"))?;
-    let bytes = read_prefix(&*file.file, length).await?;
-    Format::WAL.check_header(&bytes)?;
-    Ok((file, bytes))
+    async fn load_file(
+        &self,
+        environment: &Environment,
+        directory: &Path,
+        entry: FileEntry,
+        length: u64,
+    ) -> io::Result<(OpenFile, Bytes)> {
+        let file = if self.is_read_only {
+            let path = entry.get_path(directory);
+            let file = environment.disk.open_buffered_read_only(&path).await;
+            file.map(|file| OpenFile { entry, path, file })
+        } else {
+            OpenFile::open(environment, directory, entry, OPEN_DIRECT).await
+        };
+        let file =
+            allow_not_found(file)?.ok_or_else(|| create_corruption_error("the file is missing"))?;
+        let bytes = read_prefix(&*file.file, length).await?;
+        Format::WAL.check_header(&bytes)?;
+        Ok((file, bytes))
+    }
 }
 
 async fn check_file_length(file: &OpenFile) -> io::Result<()> {

@@ -121,10 +121,11 @@ pub fn build_admin_request(variant: &str, operands: &Operands) -> Option<Value> 
     let Operands { name, new_name, group_id, .. } = operands;
     let (filter, limits) = (json!({"headers": []}), json!({"record_count": 9, "byte_count": 999}));
     let fields = match variant {
-        "cluster_status" | "init_cluster" | "claim_objects" | "list_users" => {
+        "cluster_status" | "init_cluster" | "claim_objects" | "confirm_disks" | "list_users" => {
             return Some(variant.into());
         }
         "drain_node" | "resume_node" | "remove_node" => json!({"node_id": 99}),
+        "move_store" => json!({"url": "file:///missing"}),
         "recover_cluster" => json!({"lost_node_ids": [99], "accepts_data_loss": false}),
         "list_topics" | "list_forks" | "list_branches" | "get_fork_usage" => json!({"limit": 1000}),
         "get_traffic" => json!({"after_ms": 0}),

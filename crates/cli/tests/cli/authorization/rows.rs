@@ -90,6 +90,8 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Operation::Admin("remove_node"), Admin),
     (Operation::Admin("init_cluster"), Admin),
     (Operation::Admin("claim_objects"), Admin),
+    (Operation::Admin("confirm_disks"), Admin),
+    (Operation::Admin("move_store"), Admin),
     (Operation::Admin("recover_cluster"), Admin),
     (Operation::Admin("list_topics"), Authenticated),
     (Operation::Admin("list_forks"), Authenticated),

@@ -320,7 +320,10 @@ pub async fn describe_cluster(scenario: &Scenario) -> Result<Value> {
     }
     description["users"] = scenario.execute_json(json!("list_users")).await?;
     let request = json!({"list_audit_events": {"after_sequence": 0, "limit": 1000}});
-    description["audit_events"] = scenario.execute_json(request).await?;
+    let mut events: Vec<Value> = serde_json::from_value(scenario.execute_json(request).await?)?;
+    // Opening an archive adds these.
+    events.retain(|event| event["action"] != "cluster.confirm_disks");
+    description["audit_events"] = events.into();
     let nodes = scenario.cluster.nodes[0].get_cluster_status().await?.nodes;
     description["nodes"] =
         nodes.iter().map(|node| json!([node.node_id, node.rack, node.state])).collect();

@@ -122,6 +122,7 @@ async fn start_from_files(cluster: &Cluster, files: &Files) -> Result<()> {
         install_node_files(node, files).await?;
     }
     cluster.start_servers()?;
+    cluster.supervise(cluster.confirm_disks()).await?;
     cluster.supervise(cluster.wait_until_healthy()).await
 }
 

@@ -2,9 +2,7 @@
 
 use forklog_api::Health;
 use forklog_client::OffsetQuery;
-use forklog_client::{Client, ClientConfig};
 use forklog_simenv::DiskImage;
-use forklog_simulator::Cluster;
 
 use super::lost_majority::recover_cluster;
 use super::*;
@@ -26,7 +24,7 @@ async fn copy_and_grow(scenario: &Scenario) -> Result<DiskImage> {
 async fn recover_copy_and_grow(scenario: &Scenario) -> Result<DiskImage> {
     scenario.cluster.nodes[1..3].iter().for_each(Node::destroy);
     sleep(Duration::from_secs(5)).await;
-    recover_cluster(scenario.cluster.get_node(1), &[2, 3], true).await?;
+    recover_cluster(scenario, scenario.cluster.get_node(1), &[2, 3], true).await?;
     sleep(Duration::from_secs(10)).await;
     copy_and_grow(scenario).await
 }
@@ -96,7 +94,7 @@ fn copy_of_the_one_node_period_that_no_peer_reaches_waits_for_one() {
         first.start_server()?;
         scenario.check_no_service(TOPIC).await;
         let error = format!("{:#}", first.check_readiness().unwrap_err());
-        assert!(error.contains("without seed_addresses"), "{error}");
+        assert!(error.contains("confirm-disks"), "{error}");
         scenario.cluster.start_servers()?;
         scenario.cluster.wait_until_healthy().await?;
         scenario.check_records(TOPIC, 0..20).await
@@ -116,7 +114,7 @@ fn copy_of_the_only_survivor_of_a_forced_recovery_waits_for_a_peer() {
             survivor.start_server()?;
             scenario.check_no_service(TOPIC).await;
             let error = format!("{:#}", survivor.check_readiness().unwrap_err());
-            assert!(error.contains("its own peer address"), "{error}");
+            assert!(error.contains("confirm-disks"), "{error}");
             scenario.cluster.start_servers()?;
             scenario.cluster.wait_until_healthy().await?;
             scenario.check_records(TOPIC, 0..20).await
@@ -125,25 +123,23 @@ fn copy_of_the_only_survivor_of_a_forced_recovery_waits_for_a_peer() {
 }
 
 #[test]
-fn copy_of_the_only_survivor_serves_once_its_settings_name_no_other_node() {
+fn copy_of_the_only_survivor_serves_once_it_is_confirmed() {
     run_scenario_with(&create_settings(3, 0, 1), async |scenario| {
-        let mut survivor = scenario.cluster.get_node(1).clone();
-        let image = recover_copy_and_grow(scenario).await?;
-        survivor.config.initial_nodes.clear();
-        survivor.config.seed_addresses = vec![survivor.config.peer_address.clone()];
-        survivor.host.restore_disk(&image);
-        survivor.start_server()?;
+        restore_first_node(scenario, &recover_copy_and_grow(scenario).await?)?;
+        scenario.check_no_service(TOPIC).await;
+        scenario.cluster.confirm_disks().await?;
         scenario.check_records(TOPIC, 0..10).await
     });
 }
 
-/// With these settings, the node cannot be told from the restore of a one-node cluster.
 #[test]
-fn copy_of_the_one_node_period_that_ran_alone_stops_when_its_peers_return() {
+fn wrongly_confirmed_copy_of_the_one_node_period_stops_when_its_peers_return() {
     run_scenario_with(&create_settings(1, 2, 1), async |scenario| {
         let image = copy_and_grow(scenario).await?;
         scenario.cluster.isolate_node(scenario.cluster.get_node(1));
         let first = restore_first_node(scenario, &image)?;
+        check_end_offsets(scenario, &first, 20).await;
+        first.execute_admin(AdminRequest::ConfirmDisks).await?;
         wait_until(TIMEOUT, async || first.check_readiness()).await?;
         scenario.cluster.get_network().heal_links(1.0);
         wait_until(TIMEOUT, async || {
@@ -174,14 +170,6 @@ fn wal_that_corruption_cuts_back_to_one_voter_waits_for_the_later_voters() {
         scenario.cluster.start_servers()?;
         scenario.cluster.wait_until_healthy().await?;
         scenario.check_records(TOPIC, 0..20).await
-    });
-}
-
-#[test]
-fn restored_one_node_cluster_serves_without_the_operator() {
-    run_scenario_with(&create_settings(1, 0, 1), async |scenario| {
-        restore_first_node(scenario, &copy_and_grow(scenario).await?)?;
-        scenario.check_records(TOPIC, 0..10).await
     });
 }
 
@@ -271,223 +259,59 @@ fn node_that_returns_after_all_its_peers_were_replaced_catches_up() {
     });
 }
 
-#[test]
-fn node_that_missed_a_running_member_refuses_a_forced_recovery() {
+/// While node 3 is down, node 4 replaces `replaced_id` and gets ten records. Node 1 then stops, and
+/// node 3, which knows no address of node 4, is returned.
+async fn miss_replacement(scenario: &Scenario, replaced_id: u32) -> Result<Node> {
+    let (cluster, first) = (&scenario.cluster, scenario.cluster.get_node(1));
+    let mut returning = cluster.get_node(3).clone();
+    returning.host.kill_process();
+    cluster.start_spare_node()?;
+    sleep(Duration::from_secs(10)).await;
+    let request = AdminRequest::RemoveNode { node_id: replaced_id };
+    scenario.execute_until_accepted(first, request).await?;
+    scenario.wait_until_vacant(first, replaced_id).await?;
+    sleep(Duration::from_secs(5)).await;
+    scenario.append_records(TOPIC, 0..10).await?;
+    first.host.kill_process();
+    returning.config.seed_addresses.clear();
+    Ok(returning)
+}
+
+fn create_settings_without_rebuilds() -> ClusterSettings {
     let mut settings = create_settings(3, 1, 1);
     settings.node_config.rebuild_timeout_ms = 3_600_000;
-    run_scenario_with(&settings, async |scenario| {
-        let (cluster, first) = (&scenario.cluster, scenario.cluster.get_node(1));
-        let mut returning = cluster.get_node(3).clone();
-        returning.host.kill_process();
-        cluster.start_spare_node()?;
-        sleep(Duration::from_secs(10)).await;
-        scenario.execute_until_accepted(first, AdminRequest::RemoveNode { node_id: 2 }).await?;
-        scenario.wait_until_vacant(first, 2).await?;
-        sleep(Duration::from_secs(5)).await;
-        scenario.append_records(TOPIC, 0..10).await?;
-        first.host.kill_process();
-        returning.config.seed_addresses.clear();
-        returning.start_server()?;
-        sleep(Duration::from_secs(10)).await;
-        let error = recover_cluster(&returning, &[1, 2], true).await.unwrap_err().to_string();
-        assert!(error.contains("seed_addresses=node-4:9094"), "{error}");
+    settings
+}
 
-        returning.host.kill_process();
-        returning.config.seed_addresses = vec!["node-4:9094".into()];
-        returning.start_server()?;
+#[test]
+fn returning_node_forms_a_majority_with_a_member_that_it_has_missed() {
+    run_scenario_with(&create_settings_without_rebuilds(), async |scenario| {
+        miss_replacement(scenario, 2).await?.start_server()?;
+        sleep(Duration::from_secs(10)).await;
         scenario.check_records(TOPIC, 0..10).await
     });
 }
 
 #[test]
-fn node_that_replaced_members_after_the_backup_changes_nothing_in_the_restored_cluster() {
-    run_scenario_with(&create_settings(3, 2, 1), async |scenario| {
-        let (cluster, mut images) = (&scenario.cluster, Vec::new());
-        let (first_nodes, later_node) = (&cluster.nodes[..3], cluster.get_node(4));
-        scenario.append_records(TOPIC, 0..10).await?;
-        first_nodes.iter().for_each(|node| node.host.kill_process());
-        for node in first_nodes {
-            images.push(node.host.get_disk().copy_files().await);
-        }
-        cluster.start_servers()?;
-        scenario.join_spare_nodes().await?;
-        for node_id in [2, 3] {
-            // The simulator does not restart a node that has exited as removed.
-            cluster.get_node(node_id).host.kill_process();
-            scenario
-                .execute_until_accepted(later_node, AdminRequest::RemoveNode { node_id })
-                .await?;
-            scenario.wait_until_vacant(later_node, node_id).await?;
-            sleep(Duration::from_secs(5)).await;
-        }
-        for index in 0..50 {
-            scenario.client.create_topic(&format!("abandoned-{index}"), 1, &[]).await?;
-        }
-        cluster.nodes.iter().for_each(|node| node.host.kill_process());
-        first_nodes.iter().zip(&images).for_each(|(node, image)| node.host.restore_disk(image));
-        first_nodes.iter().try_for_each(Node::start_server)?;
-        // The earlier client knows only the later nodes.
-        let config = ClientConfig::new(&first_nodes[0].config.kafka_address, "service");
-        let client = Client::new(scenario.client.get_environment().clone(), config);
-        let scenario = Scenario { cluster: cluster.clone(), client };
-        scenario.append_records(TOPIC, 10..20).await?;
+fn node_that_missed_a_running_member_refuses_a_forced_recovery() {
+    for replaced_id in [2, 3] {
+        run_scenario_with(&create_settings_without_rebuilds(), async |scenario| {
+            let (cluster, returning) =
+                (&scenario.cluster, miss_replacement(scenario, replaced_id).await?);
+            cluster.get_node(2).host.kill_process();
+            cluster.isolate_node(&returning);
+            returning.start_server()?;
+            sleep(Duration::from_secs(1)).await;
+            let error =
+                recover_cluster(scenario, &returning, &[1, 2], true).await.unwrap_err().to_string();
+            assert!(
+                error.contains("the survivor 4 is no storage node in the cluster map"),
+                "{error}"
+            );
 
-        later_node.start_server()?;
-        sleep(Duration::from_secs(10)).await;
-        let nodes = first_nodes[0].get_cluster_status().await?.nodes;
-        assert_eq!(Vec::from_iter(nodes.iter().map(|node| node.node_id)), [1, 2, 3]);
-        scenario.check_records(TOPIC, 0..20).await
-    });
-}
-
-#[test]
-fn node_that_joined_after_the_backup_changes_nothing_in_the_restored_cluster() {
-    run_scenario_with(&create_settings(3, 1, 3), async |scenario| {
-        let (cluster, mut images) = (&scenario.cluster, Vec::new());
-        let (first_nodes, later_node) = (&cluster.nodes[..3], cluster.get_node(4));
-        first_nodes.iter().for_each(|node| node.host.kill_process());
-        for node in first_nodes {
-            images.push(node.host.get_disk().copy_files().await);
-        }
-        cluster.start_servers()?;
-        scenario.join_spare_nodes().await?;
-        for index in 0..50 {
-            scenario.client.create_topic(&format!("abandoned-{index}"), 1, &[]).await?;
-        }
-        later_node.host.kill_process();
-        first_nodes.iter().zip(&images).for_each(|(node, image)| node.host.restore_disk(image));
-        first_nodes.iter().try_for_each(Node::start_server)?;
-        scenario.client.create_topic("restored", 1, &[]).await?;
-        scenario.append_records("restored", 0..10).await?;
-
-        later_node.start_server()?;
-        sleep(Duration::from_secs(10)).await;
-        assert_eq!(first_nodes[0].get_cluster_status().await?.nodes.len(), 3);
-        scenario.create_fork(FORK, "restored").await?;
-        scenario.check_records(FORK, 0..10).await?;
-        later_node.host.erase_disk();
-        cluster.start_servers()?;
-        cluster.wait_until_healthy().await
-    });
-}
-
-/// Copies nodes 1 to 3, adds node 4 and 50 topics, and then stops all and restores the copies.
-async fn abandon_later_node(scenario: &Scenario) -> Result<()> {
-    let (cluster, mut images) = (&scenario.cluster, Vec::new());
-    scenario.append_records(TOPIC, 0..10).await?;
-    cluster.nodes.iter().for_each(|node| node.host.kill_process());
-    for node in &cluster.nodes[..3] {
-        images.push(node.host.get_disk().copy_files().await);
-    }
-    cluster.start_servers()?;
-    scenario.join_spare_nodes().await?;
-    for index in 0..50 {
-        scenario.client.create_topic(&format!("abandoned-{index}"), 1, &[]).await?;
-    }
-    sleep(Duration::from_secs(2)).await;
-    cluster.nodes.iter().for_each(|node| node.host.kill_process());
-    cluster.nodes.iter().zip(&images).for_each(|(node, image)| node.host.restore_disk(image));
-    Ok(())
-}
-
-#[test]
-fn restored_cluster_answers_no_request_of_a_later_node() {
-    run_scenario_with(&create_settings(3, 1, 1), async |scenario| {
-        abandon_later_node(scenario).await?;
-        scenario.cluster.nodes.iter().try_for_each(Node::start_server)?;
-        for _ in 0..40 {
-            sleep(Duration::from_millis(500)).await;
-            let request = AdminRequest::ListTopics { after_name: None, limit: 100 };
-            let result = scenario.cluster.get_node(4).execute_admin(request).await;
-            assert!(result.is_err(), "node 4 answered {result:?}");
-        }
-        // Node 4 reports a higher map version than the restored cluster has.
-        scenario.query_leader(scenario.cluster.get_node(1)).await.map(drop)
-    });
-}
-
-#[test]
-fn restored_cluster_keeps_a_later_node_out_of_its_views() {
-    run_scenario_with(&create_settings(3, 1, 1), async |scenario| {
-        abandon_later_node(scenario).await?;
-        scenario.cluster.nodes.iter().try_for_each(Node::start_server)?;
-        sleep(Duration::from_secs(20)).await;
-        let request = serde_json::from_value(serde_json::json!({
-            "append_records": {"name": TOPIC, "records": [{"key": "a"}], "idempotency_key": "1"}
-        }))?;
-        scenario.cluster.get_node(1).execute_admin(request).await?;
-        for node in &scenario.cluster.nodes[..3] {
-            assert_eq!(node.get_metric("live_nodes")?, 3);
-        }
-        Ok(())
-    });
-}
-
-#[test]
-fn erased_node_of_a_restored_cluster_takes_no_map_from_a_later_node() {
-    run_scenario_with(&create_settings(3, 1, 1), async |scenario| {
-        abandon_later_node(scenario).await?;
-        let (cluster, mut erased) = (&scenario.cluster, scenario.cluster.get_node(3).clone());
-        erased.config.seed_addresses.clear();
-        erased.host.erase_disk();
-        [cluster.get_node(4), &erased].into_iter().try_for_each(Node::start_server)?;
-        sleep(Duration::from_secs(10)).await;
-        cluster.nodes[..2].iter().try_for_each(Node::start_server)?;
-        sleep(Duration::from_secs(10)).await;
-        for node in &cluster.nodes[..3] {
-            let status = node.get_cluster_status().await?;
-            assert_eq!((status.nodes.len(), status.topic_count), (3, 1));
-        }
-        Ok(())
-    });
-}
-
-/// Runs only node 1 and node 4, which is among its seeds, and then only nodes 1 to 3.
-async fn run_beside_later_node(cluster: &Cluster) -> Result<()> {
-    cluster.nodes.iter().for_each(|node| node.host.kill_process());
-    [4, 1].into_iter().try_for_each(|node_id| cluster.get_node(node_id).start_server())?;
-    sleep(Duration::from_secs(15)).await;
-    cluster.get_node(4).host.kill_process();
-    cluster.nodes[1..3].iter().try_for_each(Node::start_server)?;
-    sleep(Duration::from_secs(10)).await;
-    let nodes = cluster.get_node(1).get_cluster_status().await?.nodes;
-    assert_eq!(Vec::from_iter(nodes.iter().map(|node| node.node_id)), [1, 2, 3]);
-    Ok(())
-}
-
-#[test]
-fn restored_node_that_starts_before_its_peers_takes_no_map_from_a_later_node() {
-    for replaced_ids in [&[][..], &[2, 3]] {
-        run_scenario_with(&create_settings(3, 2, 1), async |scenario| {
-            let (cluster, mut images) = (&scenario.cluster, Vec::new());
-            let (first_nodes, later_node) = (&cluster.nodes[..3], cluster.get_node(4));
-            scenario.append_records(TOPIC, 0..10).await?;
-            first_nodes.iter().for_each(|node| node.host.kill_process());
-            for node in first_nodes {
-                images.push(node.host.get_disk().copy_files().await);
-            }
-            cluster.start_servers()?;
-            scenario.join_spare_nodes().await?;
-            for &node_id in replaced_ids {
-                cluster.get_node(node_id).host.kill_process();
-                let request = AdminRequest::RemoveNode { node_id };
-                scenario.execute_until_accepted(later_node, request).await?;
-                scenario.wait_until_vacant(later_node, node_id).await?;
-                sleep(Duration::from_secs(5)).await;
-            }
-            for index in 0..100 {
-                scenario.client.create_topic(&format!("abandoned-{index}"), 1, &[]).await?;
-            }
-            cluster.nodes.iter().for_each(|node| node.host.kill_process());
-            first_nodes.iter().zip(&images).for_each(|(node, image)| node.host.restore_disk(image));
-
-            run_beside_later_node(cluster).await?;
-            let config = ClientConfig::new(&first_nodes[0].config.kafka_address, "service");
-            let client = Client::new(scenario.client.get_environment().clone(), config);
-            let scenario = Scenario { cluster: cluster.clone(), client };
-            scenario.append_records(TOPIC, 10..20).await?;
-            run_beside_later_node(cluster).await?;
-            scenario.check_records(TOPIC, 0..20).await
+            returning.destroy();
+            recover_cluster(scenario, cluster.get_node(4), &[1, 2, 3], true).await?;
+            scenario.check_records(TOPIC, 0..10).await
         });
     }
 }

@@ -1,18 +1,23 @@
 //! The operator's recovery of groups that have lost two replicas.
 
-use forklog_api::{AdminResponse, Health, RecoveredGroup};
+use forklog_api::{AdminResponse, Health, RecoveredGroup, RecoveryRequest};
 use forklog_client::OffsetQuery;
 use forklog_simenv::DiskImage;
 
 use super::*;
 
 pub(super) async fn recover_cluster(
+    scenario: &Scenario,
     node: &Node,
     lost_node_ids: &[u32],
     accepts_data_loss: bool,
 ) -> Result<Vec<RecoveredGroup>> {
-    let request =
-        AdminRequest::RecoverCluster { lost_node_ids: lost_node_ids.into(), accepts_data_loss };
+    let member_ids = scenario.cluster.list_members().into_iter().map(Node::get_id);
+    let request = AdminRequest::RecoverCluster(RecoveryRequest {
+        lost_node_ids: lost_node_ids.iter().copied().collect(),
+        survivor_node_ids: member_ids.filter(|id| !lost_node_ids.contains(id)).collect(),
+        accepts_data_loss,
+    });
     match node.execute_admin(request).await? {
         AdminResponse::RecoverCluster(groups) => Ok(groups),
         response => anyhow::bail!("expected recovered groups, but got {response:?}"),
@@ -23,12 +28,12 @@ impl Scenario {
     /// Recovers the groups whose majority has restarted without its data, and waits for their replicas.
     pub async fn accept_data_loss(&self) -> Result<()> {
         sleep(Duration::from_secs(5)).await;
-        ensure!(!recover_cluster(&self.cluster.nodes[0], &[], true).await?.is_empty());
+        ensure!(!recover_cluster(self, &self.cluster.nodes[0], &[], true).await?.is_empty());
         self.cluster.wait_until_healthy().await
     }
 
     /// Checks that no node answers for `topic` during 20 s.
-    pub(super) async fn check_no_service(&self, topic: &str) {
+    pub async fn check_no_service(&self, topic: &str) {
         for node in self.cluster.list_members().into_iter().cycle().take(100) {
             sleep(Duration::from_millis(200)).await;
             if let Ok(connection) = self.connect(node).await {
@@ -110,7 +115,7 @@ fn two_replaced_disks_of_three_nodes_lose_nothing_that_the_third_has() {
     run_scenario(async |scenario| {
         scenario.append_records(TOPIC, 0..500).await?;
         scenario.create_fork(FORK, TOPIC).await?;
-        assert_eq!(recover_cluster(&scenario.cluster.nodes[0], &[], true).await?, []);
+        assert_eq!(recover_cluster(scenario, &scenario.cluster.nodes[0], &[], true).await?, []);
         sleep(Duration::from_secs(1)).await;
         scenario.cluster.nodes[..2].iter().for_each(|node| node.host.erase_disk());
         scenario.cluster.start_servers()?;
@@ -184,16 +189,16 @@ fn recovery_from_a_lagging_survivor_loses_only_what_it_lacks() {
         for (lost_node_ids, expected) in
             [(&[1][..], "node 2 is down"), (&[1, 2, 4], "node 4 is up")]
         {
-            let error = recover_cluster(survivor, lost_node_ids, true).await.unwrap_err();
+            let error = recover_cluster(scenario, survivor, lost_node_ids, true).await.unwrap_err();
             assert!(error.to_string().contains(expected), "{error}");
         }
-        let groups = recover_cluster(survivor, &[1, 2], false).await?;
+        let groups = recover_cluster(scenario, survivor, &[1, 2], false).await?;
         let summaries = groups.iter().map(|g| (g.shard_id, g.survivor_id, g.is_survivor_suspect));
         assert_eq!(Vec::from_iter(summaries), [(None, 3, false), (Some(0), 3, false)]);
         sleep(Duration::from_secs(5)).await;
         assert_eq!(survivor.get_cluster_status().await?.shards[0].leader, None);
 
-        assert_eq!(recover_cluster(survivor, &[1, 2], true).await?, groups);
+        assert_eq!(recover_cluster(scenario, survivor, &[1, 2], true).await?, groups);
         scenario.append_records(TOPIC, 600..610).await?;
         scenario.join_spare_nodes().await?;
         scenario.wait_until_vacant(survivor, 1).await?;
@@ -226,7 +231,7 @@ fn dead_node_and_wiped_replica_wait_for_the_operator() {
         sleep(3 * REBUILD_TIMEOUT).await;
         assert_eq!(intact.get_cluster_status().await?.shards[0].leader, None);
 
-        let groups = recover_cluster(cluster.get_node(4), &[2], true).await?;
+        let groups = recover_cluster(scenario, cluster.get_node(4), &[2], true).await?;
         assert!(
             groups.len() == 2 && groups.iter().all(|group| group.survivor_id == 1),
             "{groups:?}"
@@ -271,7 +276,8 @@ fn recovery_drops_forks_of_lost_records_and_trims_no_new_record() {
         survivor.start_server()?;
 
         let groups =
-            wait_until(TIMEOUT, async || recover_cluster(survivor, lost_ids, true).await).await?;
+            wait_until(TIMEOUT, async || recover_cluster(scenario, survivor, lost_ids, true).await)
+                .await?;
         assert_eq!(groups.iter().map(|group| group.dropped_fork_count).sum::<u64>(), 1);
         assert_eq!(Vec::from_iter(groups.iter().flat_map(|group| &group.dropped_forks)), ["cut"]);
         scenario.append_records(topic, 500..600).await?;

@@ -21,7 +21,11 @@ use crate::scenario::*;
 
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(10);
 
-fn create_settings(node_count: u32, spare_node_count: u32, shard_count: u32) -> ClusterSettings {
+pub fn create_settings(
+    node_count: u32,
+    spare_node_count: u32,
+    shard_count: u32,
+) -> ClusterSettings {
     let mut settings =
         ClusterSettings { node_count, spare_node_count, ..ClusterSettings::default() };
     settings.node_config.initial_shard_count = Some(shard_count);
@@ -35,17 +39,17 @@ fn count_replicas(status: &ClusterStatus, node_id: u32) -> usize {
 }
 
 impl Scenario {
-    async fn join_spare_nodes(&self) -> Result<()> {
+    pub async fn join_spare_nodes(&self) -> Result<()> {
         while self.cluster.start_spare_node()?.is_some() {}
         self.cluster.wait_until_healthy().await
     }
 
-    async fn execute_until_accepted(&self, node: &Node, request: AdminRequest) -> Result<()> {
+    pub async fn execute_until_accepted(&self, node: &Node, request: AdminRequest) -> Result<()> {
         wait_until(TIMEOUT, async || node.execute_admin(request.clone()).await.map(drop)).await
     }
 
     /// Waits until `observer` sees no replica on `node_id`, and none that moves.
-    async fn wait_until_vacant(&self, observer: &Node, node_id: u32) -> Result<ClusterStatus> {
+    pub async fn wait_until_vacant(&self, observer: &Node, node_id: u32) -> Result<ClusterStatus> {
         wait_until(TIMEOUT, async || {
             let status = observer.get_cluster_status().await?;
             ensure!(count_replicas(&status, node_id) == 0 && status.moves.is_empty(), "{status:?}");

@@ -47,7 +47,7 @@ fn recovery_discards_the_abandoned_entries_of_a_former_controller_leader() {
         survivor.start_server()?;
         sleep(Duration::from_secs(3)).await;
 
-        recover_cluster(observer, &lost_ids, true).await?;
+        recover_cluster(scenario, observer, &lost_ids, true).await?;
         sleep(Duration::from_secs(3)).await;
         let topics =
             scenario.execute_json(json!({"list_topics": {"limit": 100}})).await?.to_string();
@@ -90,7 +90,8 @@ fn recovery_drops_a_fork_whose_prefix_the_survivor_has_with_abandoned_records() 
         survivor.start_server()?;
 
         let groups =
-            wait_until(TIMEOUT, async || recover_cluster(survivor, lost_ids, true).await).await?;
+            wait_until(TIMEOUT, async || recover_cluster(scenario, survivor, lost_ids, true).await)
+                .await?;
         assert_eq!(Vec::from_iter(groups.iter().flat_map(|g| &g.dropped_forks)), ["replaced"]);
         scenario.check_records("whole", 0..10).await?;
         // The survivor cannot know that these were never acknowledged.
@@ -120,7 +121,7 @@ fn fork_that_is_created_during_a_recovery_gets_no_id_of_a_lost_entry() {
         let (topic, survivor, lost_ids) = &lose_controller_majority(scenario).await?;
         let options = ForkOptions::new(topic);
         let (recovery, creation) = join(
-            recover_cluster(survivor, lost_ids, true),
+            recover_cluster(scenario, survivor, lost_ids, true),
             scenario.client.create_fork(FORK, &options),
         )
         .await;
@@ -144,10 +145,10 @@ fn recovery_that_a_crash_interrupts_still_withdraws_the_shares() {
             survivor.host.cut_power();
             anyhow::Ok(())
         };
-        join(recover_cluster(survivor, lost_ids, true), crash_after_force).await.1?;
+        join(recover_cluster(scenario, survivor, lost_ids, true), crash_after_force).await.1?;
         survivor.start_server()?;
         sleep(Duration::from_secs(5)).await;
-        recover_cluster(survivor, lost_ids, true).await?;
+        recover_cluster(scenario, survivor, lost_ids, true).await?;
         assert_eq!(describe_fork(scenario, "shared").await?.unwrap()["shared_with"], json!([]));
         Ok(())
     });

@@ -4,7 +4,9 @@ mod deletion;
 mod failures;
 mod fork_points;
 mod lost_objects;
+mod moves;
 mod ownership;
+mod restores;
 mod stalls;
 mod tiering;
 

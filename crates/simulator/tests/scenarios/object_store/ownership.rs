@@ -13,7 +13,7 @@ const OWNER_URL: &str = "s3://bucket/prefix/owner";
 
 impl Scenario {
     /// Stops all nodes and copies their volumes. The result stops them again, and restores the copies.
-    fn take_volume_snapshots(&self) -> impl Fn() {
+    pub(super) fn take_volume_snapshots(&self) -> impl Fn() {
         let nodes = &self.cluster.nodes;
         nodes.iter().for_each(|node| node.host.cut_power());
         let images = Vec::from_iter(nodes.iter().map(|node| node.host.get_disk().take_snapshot()));

@@ -15,7 +15,7 @@ const READ_ONLY_REQUESTS: &str = "cluster_status list_topics describe_topic get_
     read_records wait_for_records search_records diff_fork get_group_lag list_forks describe_fork \
     get_fork_usage list_branches describe_branch list_users describe_user list_audit_events";
 /// These check their own precondition when they run, and success ends it permanently.
-const SELF_CHECKING_REQUESTS: &str = "init_cluster recover_cluster";
+const SELF_CHECKING_REQUESTS: &str = "init_cluster recover_cluster confirm_disks move_store";
 /// No request undoes these, so a late one replaces no later decision.
 const IRREVOCABLE_REQUESTS: &str = "claim_objects";
 

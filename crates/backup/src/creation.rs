@@ -1,0 +1,100 @@
+//! Writes one node's part of a backup.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::path::{self, Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use forklog_api::CLUSTER_MAP_FILE_NAME;
+use forklog_cluster::{
+    DirectoryOwner, INCOMPLETE_RESTORE_FILE_NAME, OWNER_FILE_NAME, SUPERSEDED_FILE_NAME,
+    lock_data_directory,
+};
+use forklog_core::catalog::ClusterMap;
+use forklog_core::encode;
+use forklog_env::{Disk, Environment};
+use forklog_replication::DiskSummary;
+use forklog_storage::write_checked_file;
+
+use crate::archive::{ArchiveReader, write_archive};
+use crate::manifest::{
+    CONTROLLER_DIRECTORY, DirectoryState, Manifest, NodeSummary, SHARDS_DIRECTORY,
+    get_manifest_path, read_value,
+};
+
+/// Whether the entry `name` of a data directory holds none of the node's state.
+pub(crate) fn is_ignored(name: &str) -> bool {
+    name == "lost+found" || name.starts_with('.') || name.ends_with(".tmp")
+}
+
+/// Returns the relative path of each file to back up.
+async fn list_files(disk: &dyn Disk, data_directory: &Path) -> Result<Vec<PathBuf>> {
+    let (mut pending_paths, mut file_paths) = (vec![PathBuf::new()], Vec::new());
+    while let Some(path) = pending_paths.pop() {
+        match disk.list_directory(&data_directory.join(&path)).await {
+            Ok(mut names) => {
+                names.retain(|name| !is_ignored(name) && name != SUPERSEDED_FILE_NAME);
+                pending_paths.extend(names.iter().map(|name| path.join(name)));
+            }
+            Err(error) if error.kind() == ErrorKind::NotADirectory => file_paths.push(path),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(file_paths)
+}
+
+async fn read_state(environment: &Environment, data_directory: &Path) -> Result<DirectoryState> {
+    let names = environment.disk.list_directory(data_directory).await?;
+    let has_entry = |expected: &str| names.iter().any(|name| name == expected);
+    ensure!(!has_entry(INCOMPLETE_RESTORE_FILE_NAME), "its restore has not finished");
+    let owner: Option<DirectoryOwner> =
+        read_value(environment, &data_directory.join(OWNER_FILE_NAME)).await?;
+    let map: Option<ClusterMap> =
+        read_value(environment, &data_directory.join(CLUSTER_MAP_FILE_NAME)).await?;
+    let (Some((_, node_id, _)), Some(map), true) = (owner, map, has_entry(SHARDS_DIRECTORY)) else {
+        bail!("it is not the data directory of a storage node that is in a cluster");
+    };
+    let mut disks = BTreeMap::new();
+    for name in [SHARDS_DIRECTORY, CONTROLLER_DIRECTORY] {
+        if has_entry(name) {
+            let summary = DiskSummary::read(environment, &data_directory.join(name)).await?;
+            disks.insert(name.to_owned(), summary);
+        }
+    }
+    let ClusterMap { version: map_version, cluster_uid, predecessor_uids, topology, .. } = map;
+    Ok(DirectoryState { node_id, cluster_uid, predecessor_uids, map_version, topology, disks })
+}
+
+/// Adds the stopped node in `data_directory`, which it only reads, to `backup_directory`. A repetition
+/// verifies the result.
+pub async fn create_backup(
+    environment: &Environment,
+    data_directory: &Path,
+    backup_directory: &Path,
+) -> Result<NodeSummary> {
+    let disk = &*environment.disk;
+    ensure!(
+        !path::absolute(backup_directory)?.starts_with(path::absolute(data_directory)?),
+        "the backup directory must be outside the data directory"
+    );
+    let _lock = lock_data_directory(environment, data_directory).await?;
+    let state = read_state(environment, data_directory).await;
+    let state = state.with_context(|| format!("cannot back up {}", data_directory.display()))?;
+    let node_id = state.node_id;
+    disk.create_directory(backup_directory).await?;
+    if let Some(manifest) = Manifest::read(environment, backup_directory, node_id).await? {
+        ensure!(
+            manifest.state == state,
+            "{} has another backup of node {node_id}; give each backup its own directory",
+            backup_directory.display()
+        );
+        ArchiveReader::open(disk, backup_directory, node_id).await?.verify_files(&manifest).await?;
+        return Ok(manifest.get_summary());
+    }
+    let paths = list_files(disk, data_directory).await?;
+    let files = write_archive(disk, (backup_directory, node_id), data_directory, paths).await?;
+    let (manifest, path) =
+        (Manifest { state, files }, get_manifest_path(backup_directory, node_id));
+    write_checked_file(environment, &path, &encode(&manifest)).await?;
+    Ok(manifest.get_summary())
+}

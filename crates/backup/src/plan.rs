@@ -1,0 +1,75 @@
+//! What all nodes of one restore must agree on: the backup, and the identity of the new cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use forklog_core::shard::have_same_producer_tag;
+use forklog_core::{NodeId, encode};
+use forklog_env::Environment;
+use forklog_storage::write_checked_file;
+use serde::{Deserialize, Serialize};
+
+use crate::backup_set::{BackupSet, BackupSummary};
+use crate::manifest::{Manifest, read_value};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RestorePlan {
+    pub cluster_uid: u64,
+    pub predecessor_uids: Vec<u64>,
+    /// By member. One without a digest starts empty.
+    pub manifest_digests: BTreeMap<NodeId, Option<u64>>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct PlanSummary {
+    /// Of the new cluster, in hexadecimal.
+    pub cluster_uid: String,
+    /// Each must be restored, also one that the backup lacks.
+    pub node_ids: Vec<NodeId>,
+    pub backup: BackupSummary,
+}
+
+fn generate_cluster_uid(environment: &Environment, predecessor_uids: &[u64]) -> u64 {
+    loop {
+        let cluster_uid = environment.generate_random_u64();
+        let is_ambiguous = |&other_uid| have_same_producer_tag(cluster_uid, other_uid);
+        if cluster_uid != 0 && !predecessor_uids.iter().any(is_ambiguous) {
+            return cluster_uid;
+        }
+    }
+}
+
+/// Checks the manifests in `backup_directory`, and writes a plan to `plan_path`. It keeps one that is
+/// there for the same backup, since nodes can have been restored with it.
+pub async fn plan_restore(
+    environment: &Environment,
+    backup_directory: &Path,
+    excluded_ids: &BTreeSet<NodeId>,
+    plan_path: &Path,
+) -> Result<PlanSummary> {
+    let set = BackupSet::load(environment, backup_directory, excluded_ids).await?;
+    let latest = set.get_latest_state();
+    let node_ids = Vec::from_iter(latest.topology.iter_members().map(|(node_id, _)| node_id));
+    let compute_digest = |&id| (id, set.0.get(&id).map(Manifest::compute_digest));
+    let manifest_digests = node_ids.iter().map(compute_digest).collect();
+    let cluster_uid = match read_value::<RestorePlan>(environment, plan_path).await? {
+        Some(plan) => {
+            ensure!(
+                plan.manifest_digests == manifest_digests,
+                "{} is a plan for another backup or other nodes; choose a new file",
+                plan_path.display()
+            );
+            plan.cluster_uid
+        }
+        None => {
+            let predecessor_uids = [&latest.predecessor_uids[..], &[latest.cluster_uid]].concat();
+            let cluster_uid = generate_cluster_uid(environment, &predecessor_uids);
+            let plan = RestorePlan { cluster_uid, predecessor_uids, manifest_digests };
+            write_checked_file(environment, plan_path, &encode(&plan)).await?;
+            cluster_uid
+        }
+    };
+    let cluster_uid = format!("{cluster_uid:016x}");
+    Ok(PlanSummary { cluster_uid, node_ids, backup: set.get_summary() })
+}

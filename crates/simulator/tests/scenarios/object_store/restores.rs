@@ -1,0 +1,86 @@
+//! A restored cluster, and the prefix of its original.
+
+use forklog_api::AdminRequest;
+use tokio::time::sleep;
+
+use super::*;
+
+const CLAIM_ADVICE: &str = "forklog cluster claim-objects";
+
+impl Scenario {
+    /// Starts a restored cluster with the records 0 to 299, and checks that it changes no object.
+    async fn run_drill(&self) -> Result<()> {
+        let expected = self.get_store().list_objects();
+        self.cluster.nodes.iter().try_for_each(|n| restart_with_url(n, Some(OBJECT_STORE_URL)))?;
+        self.wait_for_problem(CLAIM_ADVICE).await?;
+        self.check_records(TOPIC, 0..300).await?;
+        self.append_records(TOPIC, 1000..1300).await?;
+        sleep(TIMEOUT).await;
+        ensure!(self.get_store().list_objects() == expected, "the drill has changed the store");
+        Ok(())
+    }
+
+    async fn claim_after_drill(&self) -> Result<()> {
+        let claim = async || self.cluster.nodes[0].execute_admin(AdminRequest::ClaimObjects).await;
+        wait_until(TIMEOUT, claim).await?;
+        self.cluster.wait_until_segments_are_deleted().await?;
+        self.check_records(TOPIC, (0..300).chain(1000..1300)).await
+    }
+}
+
+#[test]
+fn a_drill_that_starts_before_its_original_changes_no_object_and_suspends_nothing() {
+    run_store_scenario(async |scenario| {
+        scenario.append_evicted_records(0..300).await?;
+        let backup = scenario.back_up_cluster().await?;
+        let resume_original = scenario.take_volume_snapshots();
+        scenario.restore_cluster(&backup).await?;
+        scenario.run_drill().await?;
+
+        resume_original();
+        scenario.cluster.start_servers()?;
+        scenario.append_evicted_records(300..600).await?;
+        scenario.client.delete_topic(TOPIC).await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        assert_eq!(scenario.cluster.list_objects(), [].into());
+        Ok(())
+    });
+}
+
+#[test]
+fn each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner() {
+    run_store_scenario(async |scenario| {
+        scenario.append_evicted_records(0..300).await?;
+        let backup = scenario.back_up_cluster().await?;
+        let resume_original = scenario.take_volume_snapshots();
+        for _ in 0..2 {
+            scenario.restore_cluster(&backup).await?;
+            scenario.run_drill().await?;
+            scenario.claim_after_drill().await?;
+        }
+        let resume_owner = scenario.take_volume_snapshots();
+        resume_original();
+        scenario.run_drill().await?;
+        resume_owner();
+        scenario.restart_cluster().await?;
+        scenario.client.delete_topic(TOPIC).await?;
+        scenario.cluster.wait_until_objects_are_deleted().await
+    });
+}
+
+#[test]
+fn a_restore_from_before_the_store_changes_no_object_until_it_claims_the_prefix() {
+    for has_original_uploaded in [false, true] {
+        run_scenario(async |scenario| {
+            scenario.append_records(TOPIC, 0..300).await?;
+            let (backup, nodes) = (scenario.back_up_cluster().await?, &scenario.cluster.nodes);
+            if has_original_uploaded {
+                nodes.iter().try_for_each(|n| restart_with_url(n, Some(OBJECT_STORE_URL)))?;
+                scenario.append_evicted_records(300..600).await?;
+            }
+            scenario.restore_cluster(&backup).await?;
+            scenario.run_drill().await?;
+            scenario.claim_after_drill().await
+        });
+    }
+}

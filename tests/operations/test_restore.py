@@ -1,0 +1,111 @@
+"""`forklog backup` and `forklog restore` on real files, and clients that run across a restore."""
+
+import contextlib
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import confluent_kafka
+import pytest
+
+from support.backups import back_up_cluster, restore_cluster, run_checked_tool, run_tool
+from support.clients import ConfluentClient, make_values
+from support.cluster import Cluster, run_cluster
+from support.waiting import TIMEOUT_S, wait_until
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with run_cluster(tmp_path, ["initial_shard_count=1", "wal_file_size_kb=256"]) as cluster:
+        yield cluster
+
+
+def expect_error(expected: str, *arguments: object) -> None:
+    result = run_tool(*arguments)
+    assert (result.returncode, expected in result.stderr) == (1, True), result.stderr
+
+
+def test_commands_overwrite_nothing_and_use_a_plan_once(cluster: Cluster, tmp_path: Path) -> None:
+    data_dir, copy_dir = Path(cluster.nodes[1].data_dir), tmp_path / "copy"
+    create = ["backup", "create", "--data-dir"]
+    expect_error("in use by another process", *create, data_dir, "--to", tmp_path / "early")
+    cluster.kill_nodes(cluster.nodes, signal.SIGTERM)
+    expect_error("must be outside", *create, data_dir, "--to", data_dir / "backup")
+    expect_error("not the data directory", *create, data_dir / "shards", "--to", tmp_path / "wrong")
+    subprocess.run(["cp", "-al", data_dir, copy_dir], check=True)
+    change_times = {path: path.stat().st_ctime_ns for path in data_dir.rglob("*")}
+    backup = back_up_cluster(cluster.directory)
+    assert {path: path.stat().st_ctime_ns for path in data_dir.rglob("*")} == change_times
+    cluster.restart_nodes(cluster.nodes)
+    cluster.kill_nodes(cluster.nodes)
+    run_checked_tool(*create, copy_dir, "--to", backup)
+    expect_error("has another backup of node 1", *create, data_dir, "--to", backup)
+    assert "has 3 nodes" in run_checked_tool("backup", "verify", "--from", backup)
+    expect_error("is a backup", *cluster.nodes[1].command[1:], "--data-dir", backup)
+
+    selection = ["--from", backup, "--plan", tmp_path / "plan"]
+    restore = ["restore", "node", *selection, "--node-id=1", "--data-dir", data_dir]
+    expect_error("does not exist", *restore)
+    run_checked_tool("restore", "plan", *selection)
+    expect_error("is not empty", *restore)
+    shutil.rmtree(data_dir)
+    assert "Restored node 1" in run_checked_tool(*restore)
+    assert "already restored" in run_checked_tool(*restore)
+    shutil.rmtree(data_dir)
+    expect_error("make a new plan", *restore)
+
+
+@pytest.mark.parametrize("protocol", ["classic", "consumer"])
+def test_running_group_member_continues_from_the_restored_offset(
+    cluster: Cluster, confluent: ConfluentClient, topic: str, protocol: str
+) -> None:
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "auto.offset.reset": "earliest"}
+    config |= {"group.id": "billing", "group.protocol": protocol}
+    with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
+
+        def produce_and_consume(prefix: str, count: int) -> None:
+            expected = make_values(prefix, count)
+            confluent.produce_values(topic, {0: expected})
+            values = []
+
+            def has_last_value() -> bool:
+                values.extend(m.value() for m in consumer.consume(100, 0.1) if not m.error())
+                return expected[-1] in values
+
+            wait_until(has_last_value, "the last record")
+            assert values == expected
+
+        consumer.subscribe([topic])
+        produce_and_consume("early", 5)
+        consumer.commit(asynchronous=False)
+        cluster.kill_nodes(cluster.nodes)
+        backup = back_up_cluster(cluster.directory)
+        cluster.restart_nodes(cluster.nodes)
+        produce_and_consume("abandoned", 5)
+        cluster.kill_nodes(cluster.nodes)
+        restore_cluster(cluster.directory, backup)
+        cluster.restart_nodes(cluster.nodes)
+        produce_and_consume("restored", 20)
+
+
+def test_running_producer_stores_nothing_in_the_restored_cluster(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
+    producer = confluent_kafka.Producer(config)
+    producer.produce(topic, b"early", partition=0)
+    assert producer.flush(TIMEOUT_S) == 0
+    cluster.kill_nodes(cluster.nodes)
+    restore_cluster(cluster.directory, back_up_cluster(cluster.directory))
+    cluster.restart_nodes(cluster.nodes)
+    producer.produce(topic, b"late", partition=0)
+    log_paths = list(cluster.directory.glob("restarted-node-*.log"))
+    wait_until(
+        lambda: any("producer ID from another cluster" in path.read_text() for path in log_paths),
+        "the refusal of the producer",
+    )
+    assert producer.flush(0) == 1
+    producer.purge()
+    assert [record.value for record in confluent.read_topic(topic)] == [b"early"]
