@@ -1,7 +1,7 @@
-//! Advances the clock on which leases are measured, only over time for which every node that can
-//! serve a fork has reported its uses. See `journal/decisions/fork-leases.md`.
+//! Renews the leases of used forks, and advances the clock on which leases are measured. See
+//! `journal/decisions/fork-leases.md` and `journal/decisions/expiry-delay.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,17 +9,17 @@ use forklog_cluster::Result;
 use forklog_cluster::protocol::{ForkUse, UseReport, UsedForks};
 use forklog_core::catalog::{Catalog, CatalogCommand, ForkScope, MAX_TICK_MS};
 use forklog_core::fork::ForkDescriptor;
-use forklog_core::{NodeId, TopicId};
+use forklog_core::{Feature, TopicId};
 use forklog_replication::ReplicaError;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use crate::machine::CONTROLLER_GROUP_ID;
 use crate::replica::CatalogReplica;
+use crate::use_reports::ReportTable;
 
 /// The clock stops this far past the time that all nodes have reported.
 const MAX_UNREPORTED_MS: u64 = 2000;
-const MAX_REPORT_AGE: Duration = Duration::from_secs(5);
 /// Bounds one call on the controller's task.
 const USES_PER_READ: usize = 1024;
 const FORKS_PER_READ: usize = 10_000;
@@ -69,35 +69,52 @@ fn list_due_renewals(catalog: &Catalog, uses: Vec<ForkUse>) -> (Vec<TopicId>, Ve
     (Vec::from_iter(fork_ids), wide_uses)
 }
 
-/// Scans [`FORKS_PER_READ`] forks after `after_name`. Returns those of `wide_uses` that are due for a
-/// renewal, and the name after which the scan continues.
-fn scan_due_renewals(
-    catalog: &Catalog,
-    wide_uses: &[ForkUse],
-    after_name: &str,
-) -> (Vec<TopicId>, Option<String>) {
-    let is_used = |fork: &ForkDescriptor| {
-        wide_uses.iter().filter(|item| item.scope.contains_fork(fork)).any(|item| {
-            match &item.forks {
-                UsedForks::OwnedBy(name) => {
-                    fork.owner == *name || fork.shared_with.iter().any(|user| user.name == *name)
-                }
-                _ => true,
-            }
-        })
-    };
-    let forks = catalog.iter_forks_after(after_name).take(FORKS_PER_READ);
-    let forks = Vec::from_iter(forks.map(|fork| &*fork.descriptor));
-    let due_forks = forks.iter().filter(|fork| is_used(fork) && is_renewal_due(catalog, fork));
-    let last_name = forks.get(FORKS_PER_READ - 1).map(|fork| fork.name.clone());
-    (due_forks.map(|fork| fork.id).collect(), last_name)
+fn is_used(fork: &ForkDescriptor, wide_uses: &[ForkUse]) -> bool {
+    wide_uses.iter().filter(|item| item.scope.contains_fork(fork)).any(|item| match &item.forks {
+        UsedForks::OwnedBy(name) => {
+            fork.owner == *name || fork.shared_with.iter().any(|user| user.name == *name)
+        }
+        _ => true,
+    })
 }
 
-async fn renew_forks(replica: &CatalogReplica, fork_ids: Vec<TopicId>) -> Result<()> {
-    if !fork_ids.is_empty() {
-        replica.commit(&CatalogCommand::RenewForks { fork_ids, lease_ms: None }).await?;
+fn create_renewal(fork_ids: Vec<TopicId>) -> CatalogCommand {
+    CatalogCommand::RenewForks { fork_ids, lease_ms: None }
+}
+
+/// Scans all forks, and commits a command for the selected ones of each [`FORKS_PER_READ`].
+async fn change_selected_forks(
+    replica: &CatalogReplica,
+    is_selected: impl Fn(&Catalog, &ForkDescriptor) -> bool + Clone + Send + 'static,
+    create_command: fn(Vec<TopicId>) -> CatalogCommand,
+) -> Result<()> {
+    let mut next_name = Some(String::new());
+    while let Some(after_name) = next_name {
+        let is_selected = is_selected.clone();
+        let scan_forks = move |catalog: &Catalog| {
+            let forks = catalog.iter_forks_after(&after_name).take(FORKS_PER_READ);
+            let forks = Vec::from_iter(forks.map(|fork| &*fork.descriptor));
+            let selected_forks = forks.iter().filter(|fork| is_selected(catalog, fork));
+            let last_name = forks.get(FORKS_PER_READ - 1).map(|fork| fork.name.clone());
+            (Vec::from_iter(selected_forks.map(|fork| fork.id)), last_name)
+        };
+        let (fork_ids, last_name) = replica.read_confirmed(scan_forks).await?;
+        if !fork_ids.is_empty() {
+            replica.commit(&create_command(fork_ids)).await?;
+        }
+        next_name = last_name;
     }
     Ok(())
+}
+
+/// Call it when a process can have lost uses, of any fork.
+pub(crate) async fn extend_leases(replica: &CatalogReplica) -> Result<()> {
+    let create_command = match replica.cluster.supports(Feature::BoundedExpiryDelay) {
+        true => |fork_ids| CatalogCommand::ExtendLeases { fork_ids },
+        false => create_renewal,
+    };
+    let can_extend = |catalog: &Catalog, fork: &ForkDescriptor| catalog.can_extend_lease(fork.id);
+    change_selected_forks(replica, can_extend, create_command).await
 }
 
 /// Renews the leases of the report's forks, and returns the clock's time.
@@ -114,16 +131,16 @@ pub(crate) async fn accept_uses(
         let uses = uses.to_vec();
         let list_ids = move |catalog: &Catalog| list_due_renewals(catalog, uses);
         let (fork_ids, unlisted_uses) = replica.read_confirmed(list_ids).await?;
-        renew_forks(replica, fork_ids).await?;
+        if !fork_ids.is_empty() {
+            replica.commit(&create_renewal(fork_ids)).await?;
+        }
         wide_uses.extend(unlisted_uses);
     }
-    let mut next_name = (!wide_uses.is_empty()).then(String::new);
-    while let Some(after_name) = next_name {
-        let uses = wide_uses.clone();
-        let scan_forks = move |catalog: &Catalog| scan_due_renewals(catalog, &uses, &after_name);
-        let (fork_ids, last_name) = replica.read_confirmed(scan_forks).await?;
-        renew_forks(replica, fork_ids).await?;
-        next_name = last_name;
+    if !wide_uses.is_empty() {
+        let is_due = move |catalog: &Catalog, fork: &ForkDescriptor| {
+            is_used(fork, &wide_uses) && is_renewal_due(catalog, fork)
+        };
+        change_selected_forks(replica, is_due, create_renewal).await?;
     }
     let clock_ms = replica.read_local(Catalog::get_clock_ms).await;
     // A forced recovery can set the clock back.
@@ -132,30 +149,27 @@ pub(crate) async fn accept_uses(
     Ok(clock_ms)
 }
 
-/// What the leader knows of each member.
-#[derive(Default)]
-struct ReportTable {
-    reports: BTreeMap<NodeId, (UseReport, Instant)>,
-}
-
-impl ReportTable {
-    /// The time of the clock up to which all uses are known. It is 0 while a member is silent, since a
-    /// dead node cannot be told from one that only its clients reach. It is also 0 while clients
-    /// cannot use their forks: a shard has no known leader, or no replay node serves.
-    fn find_reported_ms(&mut self, replica: &CatalogReplica) -> u64 {
-        let (map, view, now) =
-            (replica.cluster.map.load(), replica.cluster.gossip.get_view(), Instant::now());
-        self.reports.retain(|_, (_, time)| now - *time < MAX_REPORT_AGE);
-        let get_reported_ms =
-            |node_id| self.reports.get(&node_id).map_or(0, |(report, _)| report.clock_ms);
-        let storage_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
-        let node_ids = storage_ids.chain(map.replay.iter_members().map(|(node_id, _)| node_id));
-        let are_agents_served =
-            !map.replay.is_in_use() || map.replay.iter_serving_ids().next().is_some();
-        let reported_ms = node_ids.map(get_reported_ms).min().filter(|_| are_agents_served);
-        let has_leader = |shard_id| view.get_shard(shard_id).leader.is_some();
-        reported_ms.filter(|_| (0..map.topology.active_shard_count).all(has_leader)).unwrap_or(0)
-    }
+/// Returns the entry that accounts for `elapsed_ms`, or `None` if that time does not count.
+async fn plan_tick(
+    replica: &CatalogReplica,
+    table: &ReportTable,
+    elapsed_ms: u64,
+) -> Option<CatalogCommand> {
+    let cluster = &replica.cluster;
+    let read_clock = |catalog: &Catalog| catalog.has_leases().then(|| catalog.get_clock_ms());
+    let clock_ms = replica.read_local(read_clock).await?;
+    let max_delay_ms =
+        cluster.supports(Feature::BoundedExpiryDelay).then_some(cluster.config.rebuild_timeout_ms);
+    let reported_ms = table.find_reported_ms(max_delay_ms.unwrap_or(u64::MAX));
+    let (elapsed_ms, stalled_ms) = match clock_ms < reported_ms + MAX_UNREPORTED_MS {
+        true => (elapsed_ms, 0),
+        false if max_delay_ms.is_some() => (0, elapsed_ms),
+        false => return None,
+    };
+    let time_ms = cluster.get_current_time_ms();
+    let command =
+        CatalogCommand::AdvanceClock { elapsed_ms, reported_ms, time_ms, stalled_ms, max_delay_ms };
+    table.are_forks_served(cluster).then_some(command)
 }
 
 /// The clock advances by this leader's monotonic time, so neither a wall clock nor downtime can end
@@ -169,25 +183,20 @@ pub(crate) async fn advance_lease_clock(
     let (mut last_tick, mut was_counting) = (Instant::now(), false);
     loop {
         sleep_until(last_tick + Duration::from_millis(MAX_TICK_MS / 2)).await;
+        let elapsed = std::mem::replace(&mut last_tick, Instant::now()).elapsed();
+        let (term, elapsed_ms) = (get_term(), MAX_TICK_MS.min(elapsed.as_millis() as u64));
+        table.advance_time(&replica.cluster, elapsed_ms);
         while let Ok(report) = reports.try_recv() {
-            table.reports.insert(report.node_id, (report, Instant::now()));
+            table.add_report(&report);
         }
-        let term = get_term();
-        let (mut is_counting, mut reported_ms) = (false, 0);
-        if replica.is_leader() {
-            reported_ms = table.find_reported_ms(&replica);
-            let can_advance = move |catalog: &Catalog| {
-                catalog.has_leases() && catalog.get_clock_ms() < reported_ms + MAX_UNREPORTED_MS
-            };
-            is_counting = replica.read_local(can_advance).await;
-        } else {
-            table = ReportTable::default();
+        if !replica.is_leader() {
+            (table, was_counting) = (ReportTable::default(), false);
+            continue;
         }
-        let elapsed_ms =
-            std::mem::replace(&mut last_tick, Instant::now()).elapsed().as_millis() as u64;
-        if std::mem::replace(&mut was_counting, is_counting) && is_counting {
-            let time_ms = replica.cluster.get_current_time_ms();
-            let command = CatalogCommand::AdvanceClock { elapsed_ms, reported_ms, time_ms };
+        let command = plan_tick(&replica, &table, elapsed_ms).await;
+        if std::mem::replace(&mut was_counting, command.is_some())
+            && let Some(command) = command
+        {
             // Another leader may have counted the time since.
             was_counting = replica.commit(&command).await.is_ok() && get_term() == term;
         }

@@ -21,6 +21,7 @@ mod restore;
 mod revocation;
 mod service;
 mod usage;
+mod use_reports;
 
 pub use self::machine::CONTROLLER_GROUP_ID;
 pub use self::replica::CatalogReplica;

@@ -46,6 +46,8 @@ define_features! {
     ShortOffsetRetention since 6,
     /// `forklog restore`, `cluster confirm-disks` and `cluster move-store`.
     Restores since 6,
+    /// Stalls and crashes delay the expiry of a fork by a bounded time.
+    BoundedExpiryDelay since 6,
     /// Values can have tagged fields.
     TaggedFields since 6,
     /// A connection's earlier request never makes its later one late, and nodes exchange catalog

@@ -1,6 +1,6 @@
 //! Collects for the controller each use of a fork that has not renewed its lease by itself: one that
-//! failed, was abandoned, or is still in progress. Leases run only as far as every node has
-//! reported: see `controller/src/lease_clock.rs`.
+//! failed, was abandoned, or is still in progress. Leases wait a bounded time for each node's
+//! report: see `controller/src/lease_clock.rs`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -165,7 +165,7 @@ impl UseTracker {
         self.add_use(fork_use, Instant::now() + MIN_REPORTED_DURATION)
     }
 
-    /// Call it just before the process exits. Unless it succeeds, the node's next start renews all forks.
+    /// Call it just before the process exits. Unless it succeeds, the node's next start extends all leases.
     pub async fn report_final_uses(&self, cluster: &Cluster) {
         let (node_id, start_time) = (cluster.config.node_id, Instant::now());
         let leader = cluster.gossip.get_view().controller_leader;

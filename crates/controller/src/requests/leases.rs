@@ -1,13 +1,11 @@
 //! Lookups of descriptors, and the leases of descriptors and forks.
 
 use forklog_cluster::protocol::{
-    ConfirmCleanStop, ForkUse, LookUpDescriptors, RenewLeases, Resolve, ResolveUnconfirmed,
-    ResponseTo, UsedForks,
+    ConfirmCleanStop, LookUpDescriptors, RenewLeases, Resolve, ResolveUnconfirmed, ResponseTo,
 };
-use forklog_core::catalog::ForkScope;
 
 use crate::controller::Controller;
-use crate::lease_clock::accept_uses;
+use crate::lease_clock::{accept_uses, extend_leases};
 use crate::resolution::{self, answer_queries};
 
 pub(super) async fn resolve_keys(
@@ -33,12 +31,12 @@ pub(super) async fn look_up_descriptors(
 
 pub(super) async fn renew_leases(
     controller: &Controller,
-    RenewLeases { holder, queries, mut report }: RenewLeases,
+    RenewLeases { holder, queries, report }: RenewLeases,
 ) -> ResponseTo<RenewLeases> {
     let replica = &controller.replica;
     // A process reports the time 0 until its first report is acknowledged.
     if report.clock_ms == 0 && controller.processes.follows_unclean_stop(replica, holder) {
-        report.uses.push(ForkUse { forks: UsedForks::All, scope: ForkScope::All });
+        extend_leases(replica).await?;
     }
     let clock_ms = accept_uses(replica, &controller.use_reports, report).await?;
     controller.processes.record_process(replica, holder);

@@ -113,11 +113,19 @@ impl Catalog {
             CatalogCommand::RenewForks { fork_ids, lease_ms } => {
                 fork_ids.into_iter().for_each(|fork_id| self.renew_fork(fork_id, lease_ms));
             }
+            CatalogCommand::ExtendLeases { fork_ids } => self.extend_leases(fork_ids),
             CatalogCommand::Tick { elapsed_ms, time_ms } => {
-                self.advance_clock(elapsed_ms, u64::MAX, time_ms);
+                self.advance_clock(elapsed_ms, u64::MAX, None, time_ms);
             }
-            CatalogCommand::AdvanceClock { elapsed_ms, reported_ms, time_ms } => {
-                for name in self.advance_clock(elapsed_ms, reported_ms, time_ms) {
+            CatalogCommand::AdvanceClock {
+                elapsed_ms,
+                reported_ms,
+                time_ms,
+                stalled_ms,
+                max_delay_ms,
+            } => {
+                self.counters.stalled_ms += stalled_ms;
+                for name in self.advance_clock(elapsed_ms, reported_ms, max_delay_ms, time_ms) {
                     self.record_name(&RequestGuard::default(), &name);
                 }
             }

@@ -10,7 +10,7 @@ use forklog_api::Secret;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
-use super::forks::Lease;
+use super::leases::Lease;
 use super::{Catalog, CatalogError, CatalogResult, ForkEntry, ForkScope, NewFork, TailUsage};
 use crate::TopicId;
 
@@ -98,7 +98,7 @@ impl Catalog {
         self.insert_branch(
             Arc::new(branch),
             copied_offsets,
-            Lease::start(lease_ms, self.counters.clock_ms),
+            Lease::start(lease_ms, self.get_lease_time()),
         );
         self.dirty_keys.extend([Key::Branch(branch_id), Key::Lease(branch_id)]);
         for fork in forks {
@@ -116,7 +116,7 @@ impl Catalog {
         copied_offsets: CopiedOffsets,
         lease: Lease,
     ) {
-        self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, branch.id)));
+        self.expirations.insert_lease(branch.id, &lease);
         self.charge_fork(branch.id, &branch.owner);
         self.branch_ids.insert(branch.name.clone(), branch.id);
         self.branches.insert(
@@ -140,9 +140,7 @@ impl Catalog {
         for fork_id in entry.fork_ids {
             self.drop_fork(fork_id);
         }
-        if let Some(expiry_ms) = entry.lease.get_expiry_ms() {
-            self.expirations.remove(&(expiry_ms, branch_id));
-        }
+        self.expirations.remove_lease(branch_id, &entry.lease);
         self.release_fork(branch_id, &entry.branch.owner, TailUsage::default());
         self.branch_ids.remove(&entry.branch.name);
         self.dirty_keys.extend([Key::Branch(branch_id), Key::Lease(branch_id)]);

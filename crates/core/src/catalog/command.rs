@@ -170,7 +170,18 @@ pub enum CatalogCommand {
         elapsed_ms: u64,
         reported_ms: u64,
         time_ms: i64,
+        /// The time for which the clock has waited instead.
+        #[tag(80)]
+        stalled_ms: u64,
+        /// A lease also ends once it is overdue by this much, whatever `reported_ms` is.
+        #[tag(81)]
+        max_delay_ms: Option<u64>,
     } = 29,
+    /// Restarts leases after a node has lost uses, except those that it has restarted since their
+    /// last renewal.
+    ExtendLeases {
+        fork_ids: Vec<TopicId>,
+    } = 80,
     /// Decides that the live continuous forks stop receiving their topics' records. Since protocol
     /// version 4.
     StopForks = 30,

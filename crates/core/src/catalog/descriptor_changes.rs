@@ -36,6 +36,7 @@ impl CatalogCommand {
             // A descriptor lease ends with `Catalog::get_covered_ms`, before its fork can expire.
             Self::Tick { .. } | Self::AdvanceClock { .. } => None,
             Self::RenewForks { lease_ms: None, .. }
+            | Self::ExtendLeases { .. }
             | Self::Bootstrap { .. }
             | Self::Topology(_)
             | Self::Replay(_)

@@ -4,47 +4,16 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use forklog_api::{AuditEvent, FORK_PARTITIONS, parse_partition_ranges};
-use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
+use super::leases::{Lease, LeaseTime, MAX_TICK_MS};
 use super::{
     Catalog, CatalogError, CatalogResult, ForkScope, NewFork, Subject, TailUsage, UserReference,
 };
 use crate::fork::{FollowedSource, ForkDescriptor, PrefixTable};
 use crate::{Feature, Placement, TopicId};
 
-/// The most that one tick adds to the clock, so that a pause of the cluster uses up no lease.
-pub const MAX_TICK_MS: u64 = 500;
-/// The tick in flight and the next can both count time from before a renewal.
-const CLOCK_SLACK_MS: u64 = 2 * MAX_TICK_MS;
-const MAX_EXPIRATIONS_PER_TICK: usize = 2000;
 const MAX_RECENTLY_EXPIRED_NAMES: usize = 4096;
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Lease {
-    /// -1 for no expiry.
-    length_ms: i64,
-    /// Until this time on the catalog's clock, use needs no renewal. The lease runs from here, so a
-    /// fork outlives each use by its full length, at the cost of a commit each tenth of it.
-    covered_until_ms: u64,
-}
-
-impl Lease {
-    pub fn start(length_ms: i64, clock_ms: u64) -> Self {
-        Self {
-            length_ms,
-            covered_until_ms: clock_ms + (length_ms.max(0) as u64 / 10).max(MAX_TICK_MS),
-        }
-    }
-
-    pub fn get_expiry_ms(&self) -> Option<u64> {
-        Some(
-            self.covered_until_ms
-                .saturating_add(self.length_ms.try_into().ok()?)
-                .saturating_add(CLOCK_SLACK_MS),
-        )
-    }
-}
 
 pub struct ForkEntry {
     pub descriptor: Arc<ForkDescriptor>,
@@ -149,6 +118,10 @@ impl Catalog {
         self.counters.clock_ms
     }
 
+    pub(super) fn get_lease_time(&self) -> LeaseTime {
+        LeaseTime { clock_ms: self.counters.clock_ms, stalled_ms: self.counters.stalled_ms }
+    }
+
     pub fn has_leases(&self) -> bool {
         !self.expirations.is_empty()
     }
@@ -177,7 +150,13 @@ impl Catalog {
     pub fn get_covered_ms(&self, fork_id: TopicId) -> Option<u64> {
         let (_, lease) = self.find_lease(fork_id)?;
         lease.get_expiry_ms()?;
-        Some(lease.covered_until_ms.saturating_sub(self.counters.clock_ms))
+        Some(lease.get_covered_ms(self.get_lease_time()))
+    }
+
+    /// Whether `ExtendLeases` would restart the fork's lease.
+    pub fn can_extend_lease(&self, fork_id: TopicId) -> bool {
+        self.get_covered_ms(fork_id) == Some(0)
+            && self.find_lease(fork_id).is_some_and(|(_, lease)| !lease.is_extended)
     }
 
     /// Whether `scope` contained a fork `name` that has expired. Best effort, for error messages.
@@ -288,7 +267,7 @@ impl Catalog {
         self.compress_offsets(&mut descriptor);
         let fork_id = descriptor.id;
         self.dirty_keys.extend([Key::Fork(fork_id), Key::Lease(fork_id)]);
-        self.insert_fork(descriptor, Lease::start(lease_ms, self.counters.clock_ms));
+        self.insert_fork(descriptor, Lease::start(lease_ms, self.get_lease_time()));
         if self.map.supports(Feature::FirstAncestors)
             && self.forks[&fork_id].find_first_ancestor_id().is_none()
             && let Some(parent) = self.forks.get(&fork.parent_id)
@@ -309,7 +288,7 @@ impl Catalog {
     pub(super) fn insert_fork(&mut self, descriptor: ForkDescriptor, lease: Lease) {
         self.retain_baselines(&descriptor);
         self.fork_bytes += descriptor.estimate_memory_bytes();
-        self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, descriptor.id)));
+        self.expirations.insert_lease(descriptor.id, &lease);
         self.add_to_user_index(&descriptor);
         self.charge_fork(descriptor.id, &descriptor.owner);
         self.add_tail_reader(&descriptor);
@@ -331,19 +310,32 @@ impl Catalog {
     }
 
     /// `id` is that of a fork or a branch.
-    pub(super) fn renew_fork(&mut self, id: TopicId, length_ms: Option<i64>) {
+    fn restart_lease(&mut self, id: TopicId, length_ms: Option<i64>, is_extended: bool) {
         let Some((id, previous)) = self.find_lease(id) else { return };
-        if let Some(expiry_ms) = previous.get_expiry_ms() {
-            self.expirations.remove(&(expiry_ms, id));
-        }
-        let lease = Lease::start(length_ms.unwrap_or(previous.length_ms), self.counters.clock_ms);
-        self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, id)));
+        self.expirations.remove_lease(id, &previous);
+        let length_ms = length_ms.unwrap_or(previous.length_ms);
+        let mut lease = Lease::start(length_ms, self.get_lease_time());
+        lease.is_extended = is_extended;
+        self.expirations.insert_lease(id, &lease);
         self.dirty_keys.insert(Key::Lease(id));
         match self.branches.get_mut(&id) {
             Some(branch) => branch.lease = lease,
             None => self.forks.get_mut(&id).expect("the lease was found").lease = lease,
         }
-        if length_ms.is_some() {
+    }
+
+    pub(super) fn extend_leases(&mut self, fork_ids: Vec<TopicId>) {
+        for fork_id in fork_ids {
+            if self.can_extend_lease(fork_id) {
+                self.restart_lease(fork_id, None, true);
+            }
+        }
+    }
+
+    /// `id` is that of a fork or a branch.
+    pub(super) fn renew_fork(&mut self, id: TopicId, length_ms: Option<i64>) {
+        self.restart_lease(id, length_ms, false);
+        if length_ms.is_some() && self.find_lease(id).is_some() {
             // Nodes must not rely on the coverage of the earlier lease.
             self.last_change_index = self.counters.index;
         }
@@ -354,9 +346,7 @@ impl Catalog {
         self.fork_counts.change_count(&entry, -1);
         self.dirty_keys.extend(entry.stored_first_ancestor_id.map(|_| Key::FirstAncestor(fork_id)));
         let ForkEntry { descriptor, lease, tail_usage, .. } = entry;
-        if let Some(expiry_ms) = lease.get_expiry_ms() {
-            self.expirations.remove(&(expiry_ms, fork_id));
-        }
+        self.expirations.remove_lease(fork_id, &lease);
         self.release_baselines(&descriptor);
         self.fork_bytes -= descriptor.estimate_memory_bytes();
         self.remove_from_user_index(&descriptor);
@@ -389,14 +379,11 @@ impl Catalog {
         &mut self,
         elapsed_ms: u64,
         reported_ms: u64,
+        max_delay_ms: Option<u64>,
         time_ms: i64,
     ) -> Vec<Subject> {
         self.counters.clock_ms += elapsed_ms.min(MAX_TICK_MS);
-        let expired = self
-            .expirations
-            .iter()
-            .take_while(|(expiry_ms, _)| *expiry_ms <= self.counters.clock_ms.min(reported_ms));
-        let ids = Vec::from_iter(expired.take(MAX_EXPIRATIONS_PER_TICK).map(|(_, id)| *id));
+        let ids = self.expirations.list_expired(self.get_lease_time(), reported_ms, max_delay_ms);
         let names = ids.iter().filter_map(|&id| self.find_name(id)).collect();
         for id in ids {
             let owner = self.find_owner(id).map(str::to_owned).unwrap_or_default();

@@ -168,6 +168,7 @@ impl Catalog {
             | ExpireRecords { .. }
             | Tick { .. }
             | AdvanceClock { .. }
+            | ExtendLeases { .. }
             | StopForks
             | FinishStop { .. }
             | ChargeTails(_)

@@ -13,6 +13,7 @@ mod followers;
 mod fork_point_bounds;
 mod forks;
 mod late_requests;
+mod leases;
 mod membership;
 mod object_store;
 mod pins;
@@ -40,8 +41,9 @@ pub use self::cluster_map::{ClusterMap, Topic};
 pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
 pub use self::descriptor_changes::ForkSelector;
 pub use self::fork_point_bounds::ForkPointBounds;
-pub use self::forks::{ForkEntry, MAX_TICK_MS};
+pub use self::forks::ForkEntry;
 pub use self::late_requests::RequestGuard;
+pub use self::leases::MAX_TICK_MS;
 pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand, StoreMove};
 pub use self::pins::{CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range};
 pub use self::promotions::{PromotionStart, StartedPromotion};
@@ -67,6 +69,9 @@ struct Counters {
     partition_total: u64,
     /// Time during which the controller had a leader. Leases are measured on it.
     clock_ms: u64,
+    /// Time during which forks were served, but the clock waited for a node's report.
+    #[tag(80)]
+    stalled_ms: u64,
     /// The sequence of the last audit event.
     audit_sequence: u64,
 }
@@ -95,8 +100,7 @@ pub struct Catalog {
     branch_ids: BTreeMap<String, TopicId>,
     audit_pages: audit::AuditPages,
     audit_shares: audit::AuditShares,
-    /// (expiry on the catalog's clock, fork or branch)
-    expirations: BTreeSet<(u64, TopicId)>,
+    expirations: leases::Expirations,
     /// By bucket of names: the root and the epoch base of the last topic or fork dropped there.
     epoch_floors: BTreeMap<u32, (TopicId, u32)>,
     /// The controller's term when it last skipped the IDs of an abandoned history, or 0.

@@ -25,8 +25,13 @@ fn reuse_is_detected_after_a_burst_of_fork_requests() {
     };
     let mut commands = vec![create_fork("expired"), record_name("deleted-topic".into(), true)];
     commands.extend((0..70_000).map(|index| record_name(format!("fork-{index}"), false)));
-    let tick =
-        CatalogCommand::AdvanceClock { elapsed_ms: MAX_TICK_MS, reported_ms: u64::MAX, time_ms: 0 };
+    let tick = CatalogCommand::AdvanceClock {
+        elapsed_ms: MAX_TICK_MS,
+        reported_ms: u64::MAX,
+        time_ms: 0,
+        stalled_ms: 0,
+        max_delay_ms: None,
+    };
     commands.extend(vec![tick; 10]);
     commands.extend(["expired", "deleted-topic", "fork-0"].map(create_fork));
     for command in commands {

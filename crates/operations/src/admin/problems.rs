@@ -146,10 +146,7 @@ fn explain_absence(view: &ClusterView, node_id: NodeId, replica_count: u32) -> P
             format!("its last report was {age_s} s ago, and {state}")
         },
     );
-    let message = format!(
-        "node {node_id} is down, with {replica_count} replicas: {cause}; no fork expires until it \
-         returns or is removed"
-    );
+    let message = format!("node {node_id} is down, with {replica_count} replicas: {cause}");
     (Health::Degraded, message)
 }
 

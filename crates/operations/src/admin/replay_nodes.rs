@@ -26,8 +26,8 @@ pub(super) fn find_replay_problems(nodes: &[ReplayNodeStatus]) -> Vec<(Health, S
     };
     let explain_absence = |&ReplayNodeStatus { node_id, .. }: &ReplayNodeStatus| {
         let message = format!(
-            "replay node {node_id} is down or cut off, and {effect}; no fork expires until you start \
-             it, or run `forklog cluster remove {node_id}`"
+            "replay node {node_id} is down or cut off, and {effect}; start it, or run \
+             `forklog cluster remove {node_id}`"
         );
         (Health::Degraded, message)
     };

@@ -19,19 +19,24 @@ use crate::scenario::*;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Scenario {
-    async fn create_leased_fork(&self, name: &str, parent: &str, lease_s: i64) -> Result<()> {
+    pub(super) async fn create_leased_fork(
+        &self,
+        name: &str,
+        parent: &str,
+        lease_s: i64,
+    ) -> Result<()> {
         let options = ForkOptions { lease_ms: Some(lease_s * 1000), ..ForkOptions::new(parent) };
         Ok(self.client.create_fork(name, &options).await.map(drop)?)
     }
 
     /// Renews no lease.
-    async fn list_live_forks(&self) -> Result<Vec<String>> {
+    pub(super) async fn list_live_forks(&self) -> Result<Vec<String>> {
         let page = self.execute_json(json!({"list_forks": {"limit": 100}})).await?;
         let forks = page["forks"].as_array().context("no forks")?;
         Ok(forks.iter().filter_map(|fork| Some(fork["name"].as_str()?.into())).collect())
     }
 
-    async fn wait_for_expiry(&self, name: &str, max_wait: Duration) -> Result<()> {
+    pub(super) async fn wait_for_expiry(&self, name: &str, max_wait: Duration) -> Result<()> {
         wait_until(max_wait, async || {
             ensure!(!self.list_live_forks().await?.contains(&name.into()), "{name} exists");
             Ok(())
@@ -39,7 +44,7 @@ impl Scenario {
         .await
     }
 
-    async fn find_lease_clock_node(&self) -> Result<&Node> {
+    pub(super) async fn find_lease_clock_node(&self) -> Result<&Node> {
         let status = self.get_roles().await?.0.get_cluster_status().await?;
         Ok(self.cluster.get_node(status.controller_leader.context("no controller")?))
     }
@@ -180,7 +185,7 @@ fn fetch_that_waits_for_longer_than_the_lease_keeps_its_fork() {
 }
 
 #[test]
-fn fork_outlives_any_isolation_of_the_node_that_its_client_reaches() {
+fn fork_outlives_a_long_isolation_of_the_node_that_its_client_reaches() {
     run_scenario(async |scenario| {
         let node = scenario.cluster.list_other_nodes(scenario.find_lease_clock_node().await?)[0];
         scenario.create_leased_fork(FORK, TOPIC, 15).await?;
@@ -228,20 +233,6 @@ fn graceful_restart_and_new_node_renew_no_lease() {
         node.start_server()?;
         scenario.cluster.start_spare_node()?;
         scenario.wait_for_expiry(FORK, Duration::from_secs(40)).await
-    });
-}
-
-#[test]
-fn dead_node_delays_expiry_until_its_removal() {
-    let settings = ClusterSettings { node_count: 4, ..ClusterSettings::default() };
-    run_scenario_with(&settings, async |scenario| {
-        let node = scenario.cluster.list_other_nodes(scenario.find_lease_clock_node().await?)[0];
-        scenario.create_leased_fork(FORK, TOPIC, 3).await?;
-        node.destroy();
-        sleep(Duration::from_secs(120)).await;
-        assert_eq!(scenario.list_live_forks().await?, [FORK]);
-        scenario.client.execute_admin(AdminRequest::RemoveNode { node_id: node.get_id() }).await?;
-        scenario.wait_for_expiry(FORK, Duration::from_secs(25)).await
     });
 }
 

@@ -1,6 +1,7 @@
 //! The fork catalog when its voters stop or lose their disks.
 
 mod descriptor_leases;
+mod expiry_delay;
 mod leases;
 mod map_leases;
 mod stale_maps;
