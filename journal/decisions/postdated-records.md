@@ -46,3 +46,24 @@ comes from the child's request alone.
 
 A branch capped copied group offsets at the fork point, but left them below a history start, where a consumer on its defaults
 resets to the end. They are now clamped at both ends.
+
+## The limit of a search
+
+The bisection, and the timer of 1 s that [later preceded it](../bugs/forks/long-postdated-run.md), made a fork's content depend on
+the node's speed, and could omit ordinary records between two runs. The search is now exact, and refuses the creation after 64 MiB
+of decoded windows with a postdated record. The options were reasoned about, not measured.
+
+| Option | Assessment |
+| --- | --- |
+| Refuse after a time | The same request succeeds on an idle node and fails on a busy one. |
+| Count records | 100,000 compressed records of 200 kB took over 1 s, and millions of small ones take less. |
+| One limit for a node's whole query | The outcome depends on which node leads which partitions. |
+| A minimum timestamp in each chunk's summary | It would skip whole runs without a refusal, but changes the formats of checkpoints, manifests and mirrors, and old chunks lack it. |
+| Bytes for each partition | Chosen. The first partition above it ends the query, and below it the work is linear in the partitions. |
+
+A time that is left to the first use needs no limit of its own. Creation leaves it only if the summaries show that no postdated
+record can decide it, within 16 chunks, and searches at once otherwise. So a fork that exists is never refused later.
+`chains_of_forks_by_time_equal_a_search_of_all_records` compares both paths with a model.
+
+New topics also get Kafka's `message.timestamp.after.max.ms` of 1 hour. The objection in the first table does not apply to them, and the
+upgrade exempts existing topics. Forks have no limit, since a what-if scenario can have tomorrow's events.

@@ -28,8 +28,9 @@ impl LogAccess {
     ) -> Result<AppendResult> {
         let partition = target.check_partition(partition)?;
         target.check_batch_size(&batch)?;
-        let (_, batch) = validate_batch(batch)
+        let (header, batch) = validate_batch(batch)
             .map_err(|error| RequestError::new(error.get_error_code(), error))?;
+        target.check_timestamp(&self.cluster, header.max_timestamp)?;
         let address = principal.create_address(target, target.get_source(partition).into());
         let PartitionAddress { class, shard_id, .. } = address;
         let append = DirectAppend { address, batch, condition };

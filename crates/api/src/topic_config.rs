@@ -23,6 +23,7 @@ pub const RETENTION_MS: &str = "retention.ms";
 pub const RETENTION_BYTES: &str = "retention.bytes";
 pub const LOCAL_RETENTION_MS: &str = "local.retention.ms";
 pub const MAX_MESSAGE_BYTES: &str = "max.message.bytes";
+pub const MESSAGE_TIMESTAMP_AFTER_MAX_MS: &str = "message.timestamp.after.max.ms";
 pub const PRODUCER_IDEMPOTENCE_REQUIRED: &str = "producer.idempotence.required";
 
 /// The length at which an error message truncates the input that it quotes.

@@ -7,8 +7,8 @@ use forklog_admission::MemoryUse;
 use forklog_api::{
     FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MIN_CREATED_AT_MS, FORK_MODE, FORK_OFFSETS,
     FORK_PARENT, FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_STOPPED, LOCAL_RETENTION_MS,
-    MAX_MESSAGE_BYTES, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED, REQUEST_ID_TAG, RETENTION_BYTES,
-    RETENTION_MS, format_fork_offsets, format_partitions,
+    MAX_MESSAGE_BYTES, MESSAGE_TIMESTAMP_AFTER_MAX_MS, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED,
+    REQUEST_ID_TAG, RETENTION_BYTES, RETENTION_MS, format_fork_offsets, format_partitions,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::fork::ForkDescriptor;
@@ -144,6 +144,12 @@ async fn describe_topic(
                 LOCAL_RETENTION_MS,
                 config.local_retention_ms.unwrap_or(access.cluster.config.local_retention_ms),
                 config.local_retention_ms.is_none(),
+                false,
+            ));
+            entries.push(create_entry(
+                MESSAGE_TIMESTAMP_AFTER_MAX_MS,
+                target.get_max_timestamp_lead_ms(&access.cluster),
+                config.max_timestamp_lead_ms.is_none(),
                 false,
             ));
             let accepts_promotions = config.accepts_promotions;

@@ -16,6 +16,7 @@ mod reader;
 mod shard_access;
 mod tail_quotas;
 mod target;
+mod timestamp_limit;
 mod unconfirmed_lookup;
 mod watcher_sweep;
 mod watchers;

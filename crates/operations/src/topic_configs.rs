@@ -1,8 +1,8 @@
 //! Parses the values of topic configs.
 
 use forklog_api::{
-    FORK_PROMOTE_ENABLE, LOCAL_RETENTION_MS, MAX_MESSAGE_BYTES, PRODUCER_IDEMPOTENCE_REQUIRED,
-    RETENTION_BYTES, RETENTION_MS,
+    FORK_PROMOTE_ENABLE, LOCAL_RETENTION_MS, MAX_MESSAGE_BYTES, MESSAGE_TIMESTAMP_AFTER_MAX_MS,
+    PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::catalog::{INHERITED_LOCAL_RETENTION, TopicConfig};
@@ -73,6 +73,10 @@ pub(crate) fn set_config(config: &mut TopicConfig, name: &str, value: Option<&st
             set_explicit_default(config, name, is_explicit)
         }
         MAX_MESSAGE_BYTES => config.max_batch_bytes = value.map(parse_batch_limit).transpose()?,
+        MESSAGE_TIMESTAMP_AFTER_MAX_MS => {
+            config.max_timestamp_lead_ms =
+                value.map(|value| parse_integer(name, value, 0)).transpose()?
+        }
         _ => match FIXED_CONFIGS.iter().find(|(fixed_name, _)| *fixed_name == name) {
             Some((_, fixed)) if value.is_none_or(|value| value.trim() == *fixed) => {
                 set_explicit_default(config, name, value.is_some())

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_access::{AuditedAction, LogAccess, Permission, Principal, check_reference};
-use forklog_api::{RETENTION_BYTES, RETENTION_MS};
+use forklog_api::{MESSAGE_TIMESTAMP_AFTER_MAX_MS, RETENTION_BYTES, RETENTION_MS};
 use forklog_cluster::protocol::TopicKey;
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, enforce_map,
@@ -65,6 +65,13 @@ fn omit_unsupported_fields(cluster: &Cluster, config: &mut TopicConfig) {
     }
 }
 
+fn check_config_version(access: &LogAccess, config: &TopicConfig) -> Result<()> {
+    if config.max_timestamp_lead_ms.is_some() {
+        access.cluster.require_feature(Feature::TimestampLimits, MESSAGE_TIMESTAMP_AFTER_MAX_MS)?;
+    }
+    Ok(())
+}
+
 /// Returns the topic's ID, which is 0 with `is_dry_run`.
 pub async fn create_topic(
     access: &LogAccess,
@@ -80,6 +87,7 @@ pub async fn create_topic(
     check_partition_count(partition_count)?;
     let mut config = TopicConfig::default();
     configs.iter().try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
+    check_config_version(access, &config)?;
     omit_unsupported_fields(&access.cluster, &mut config);
     if is_dry_run {
         return Ok(0);
@@ -132,6 +140,7 @@ pub async fn alter_topic(
     };
     let mut config = if is_incremental { topic.config.clone() } else { TopicConfig::default() };
     changes.iter().try_for_each(|(name, value)| set_config(&mut config, name, *value))?;
+    check_config_version(access, &config)?;
     omit_unsupported_fields(&access.cluster, &mut config);
     if !is_dry_run {
         let (topic_id, expected) = (topic.placement.root_id, topic.config.clone());

@@ -11,11 +11,10 @@ use forklog_core::fork::Prefix;
 use forklog_core::shard::{LogSource, Shard};
 use forklog_logs::PartitionReader;
 use futures::future::try_join_all;
-use tokio::time::Instant;
 
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
-use crate::time_search::{SCAN_TIMEOUT, TimeSearch};
+use crate::time_search::TimeSearch;
 
 /// The part of a partition that a request selects.
 #[derive(Clone, Copy)]
@@ -32,7 +31,8 @@ impl Cut {
     }
 
     /// Cuts `contents` by resident summaries, and leaves its timestamps to the first use. Returns
-    /// `None` if that could give another result than [`Self::resolve_prefix`].
+    /// `None` if that could give another result than [`Self::resolve_prefix`], so no first use
+    /// has to search postdated records, and only a creation can be refused for them.
     fn bound_prefix(
         self,
         shard: &Shard,
@@ -69,12 +69,11 @@ impl Cut {
         self,
         reader: &PartitionReader<'_>,
         contents: Prefix,
-        scan_deadline: Instant,
     ) -> Result<Prefix> {
         let mut prefix = reader.resolve_prefix(contents).await?;
         let (partition, start, end) =
             (reader.address.source.log_id.partition, prefix.start, prefix.end);
-        let mut search = TimeSearch::new(reader, &prefix, scan_deadline);
+        let mut search = TimeSearch::new(reader, &prefix);
         let (end_offset, point_time_ms) = match self.point {
             PointRequest::Timestamp(time_ms) => (search.find_offset(time_ms).await?, Some(time_ms)),
             PointRequest::Offset(offset) if !(start..=end).contains(&offset) => {
@@ -102,7 +101,6 @@ pub(crate) async fn answer_point_query(
 ) -> Result<Vec<(u32, Prefix)>> {
     let QueryPoints { catalog_index, principal_key, history_ms, shards } = query;
     let now_ms = service.cluster.read_current_time_ms(history_ms.is_some()).await?;
-    let scan_deadline = Instant::now() + SCAN_TIMEOUT;
     let answer_shard = |(shard_id, mut partitions): (ShardId, Vec<PartitionQuery>)| async move {
         let create_reader = |source| {
             service.open_partition(PartitionAddress {
@@ -157,7 +155,7 @@ pub(crate) async fn answer_point_query(
                     PointRequest::ResolvedForkPoint => {
                         Box::pin(reader.resolve_source()).await?.address.source.prefix.clone()
                     }
-                    _ => Box::pin(cut.resolve_prefix(&reader, prefix, scan_deadline)).await?,
+                    _ => Box::pin(cut.resolve_prefix(&reader, prefix)).await?,
                 };
             }
             prefixes.push((partition, prefix));

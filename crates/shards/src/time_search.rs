@@ -4,22 +4,21 @@
 //! that is not postdated if that is earlier. See `journal/decisions/postdated-records.md`.
 
 use std::ops::Range;
-use std::time::Duration;
 
+use forklog_api::{FORK_HISTORY_MS, FORK_OFFSETS, FORK_TIMESTAMP};
 use forklog_cluster::protocol::PartitionAddress;
-use forklog_cluster::{Result, convert_batch_error};
+use forklog_cluster::{RequestError, Result, convert_batch_error};
 use forklog_core::LogId;
 use forklog_core::fork::{MAX_TIMESTAMP_LEAD_MS, Prefix, is_postdated};
 use forklog_core::shard::{Chunk, Location, ReadError};
 use forklog_logs::{PartitionReader, Piece, ShardAccess};
 use forklog_storage::{AppendMark, MAX_BLOCK_LENGTH};
-use tokio::time::Instant;
 
-/// A query scans runs of postdated records for this long. A producer with a fast clock can make a
-/// whole log one run.
-pub(crate) const SCAN_TIMEOUT: Duration = Duration::from_secs(1);
-/// After [`SCAN_TIMEOUT`], the end of a longer run is found by bisection, which can find that of a later run.
-const MAX_SCANNED_RUN_LENGTH: i64 = 1024;
+/// A search fails once it has decoded this much of the windows that have a postdated record. A
+/// producer with a fast clock can make a whole log one run of those.
+const MAX_SCANNED_BYTES: usize = 64 << 20;
+/// A smaller window counts as this much, for its call on the shard host.
+const MIN_WINDOW_BYTES: usize = 1 << 10;
 const MAX_WINDOW_LENGTH: usize = 65_536;
 
 #[derive(Clone, Copy)]
@@ -39,19 +38,15 @@ impl RecordTime {
 pub(crate) struct TimeSearch<'a> {
     reader: &'a PartitionReader<'a>,
     prefix: &'a Prefix,
-    scan_deadline: Instant,
+    scanned_bytes: usize,
     /// The consecutive records that were read last.
     window: Vec<RecordTime>,
 }
 
 impl<'a> TimeSearch<'a> {
     /// `prefix` is resolved.
-    pub fn new(
-        reader: &'a PartitionReader<'a>,
-        prefix: &'a Prefix,
-        scan_deadline: Instant,
-    ) -> Self {
-        Self { reader, prefix, scan_deadline, window: Vec::new() }
+    pub fn new(reader: &'a PartitionReader<'a>, prefix: &'a Prefix) -> Self {
+        Self { reader, prefix, scanned_bytes: 0, window: Vec::new() }
     }
 
     /// Returns the offset of the first record that counts as at or after `time_ms`, or the end.
@@ -83,24 +78,10 @@ impl<'a> TimeSearch<'a> {
 
     /// Returns the first record from `offset` that is not postdated.
     async fn skip_postdated_records(&mut self, mut offset: i64) -> Result<Option<RecordTime>> {
-        let mut scan_end = offset + MAX_SCANNED_RUN_LENGTH;
         while offset < self.prefix.end {
             let record = self.read_record(offset).await?;
             if !record.is_postdated() {
                 return Ok(Some(record));
-            }
-            if offset == scan_end && Instant::now() < self.scan_deadline {
-                scan_end += MAX_SCANNED_RUN_LENGTH;
-                tokio::task::yield_now().await;
-            } else if offset == scan_end {
-                scan_end = self.prefix.end;
-                while scan_end - offset > MAX_SCANNED_RUN_LENGTH {
-                    let middle = offset.midpoint(scan_end);
-                    match self.read_record(middle).await?.is_postdated() {
-                        true => offset = middle,
-                        false => scan_end = middle,
-                    }
-                }
             }
             offset += 1;
         }
@@ -180,13 +161,30 @@ impl<'a> TimeSearch<'a> {
     /// `offset` is in the prefix.
     async fn read_record(&mut self, offset: i64) -> Result<RecordTime> {
         if self.get_window_from(offset).is_empty() {
-            self.window = self.read_window(offset).await?;
+            if self.scanned_bytes >= MAX_SCANNED_BYTES {
+                return Err(self.create_limit_error());
+            }
+            let byte_count;
+            (self.window, byte_count) = self.read_window(offset).await?;
+            if self.window.iter().any(RecordTime::is_postdated) {
+                self.scanned_bytes += byte_count.max(MIN_WINDOW_BYTES);
+                tokio::task::yield_now().await;
+            }
         }
         Ok(*self.get_window_from(offset).first().ok_or(ReadError::Unavailable)?)
     }
 
-    /// Reads the records from `offset` in one cached batch, or in about one block.
-    async fn read_window(&self, offset: i64) -> Result<Vec<RecordTime>> {
+    fn create_limit_error(&self) -> RequestError {
+        RequestError::refused(format!(
+            "partition {} has over {} MiB of records to search that are dated more than a minute after their append; use {FORK_OFFSETS} without {FORK_TIMESTAMP} and {FORK_HISTORY_MS}, and correct the producer's timestamps",
+            self.reader.address.source.log_id.partition,
+            MAX_SCANNED_BYTES >> 20
+        ))
+    }
+
+    /// Reads the records from `offset` in one cached batch, or in about one block. Also returns their
+    /// size after decompression.
+    async fn read_window(&self, offset: i64) -> Result<(Vec<RecordTime>, usize)> {
         let (offsets, candidate) = self.find_candidate(offset, i64::MIN).await?;
         let (location, last_append_time_ms) = candidate.ok_or(ReadError::Unavailable)?;
         let marks = match &location {
@@ -197,21 +195,26 @@ impl<'a> TimeSearch<'a> {
         };
         let piece =
             Piece { location, offset, end_offset: offsets.end, max_bytes: MAX_BLOCK_LENGTH };
-        let mut window = Vec::new();
+        let (mut window, mut byte_count) = (Vec::new(), 0);
         for batch in self.reader.read_piece(piece).await? {
             let mark = marks.get(marks.partition_point(|m| m.end_offset <= batch.base_offset));
             let append_time_ms = mark.map_or(last_append_time_ms, |mark| mark.max_append_time_ms);
-            for record in batch.decode().map_err(convert_batch_error)?.iter() {
+            let records = batch.decode().map_err(convert_batch_error)?;
+            byte_count += records.get_size();
+            for record in records.iter() {
                 let record = record.map_err(convert_batch_error)?;
                 if record.offset >= offset {
                     let (offset, timestamp) = (record.offset, record.timestamp);
                     window.push(RecordTime { offset, timestamp, append_time_ms });
                 }
                 if window.len() == MAX_WINDOW_LENGTH {
-                    return Ok(window);
+                    return Ok((window, byte_count));
                 }
             }
+            if byte_count >= MAX_BLOCK_LENGTH && !window.is_empty() {
+                break;
+            }
         }
-        Ok(window)
+        Ok((window, byte_count))
     }
 }

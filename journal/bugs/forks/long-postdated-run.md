@@ -12,7 +12,7 @@ the fork point to its end, from the object store too, and would pass the 30 s of
 
 **Fix.** A query scans for up to 1 s, for all its partitions together, and bisects only afterwards.
 
-**Still open.** Runs that take longer to read, also because the node is slow: `tests/known_bugs/long_postdated_run_truncates_fork.py`. An exact search needs a new summary in each chunk.
+**Still open.** Runs that take longer to read, also because the node is slow. A [limit on the search](../../decisions/postdated-records.md#the-limit-of-a-search) has since replaced the bisection.
 
 **Test.** `ordinary_records_between_two_long_postdated_runs_decide_the_fork_point`.
 

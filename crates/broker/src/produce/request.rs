@@ -323,7 +323,9 @@ impl PartitionAppend {
     /// Whether a config in the cluster map has refused the batch. A fork's configs never change.
     fn breaks_topic_config(&self, topics: &[(TopicName, Result<Target>)]) -> bool {
         self.result.as_ref().is_err_and(|error| {
-            error.is(ResponseError::MessageTooLarge) || error.is(ResponseError::PolicyViolation)
+            error.is(ResponseError::MessageTooLarge)
+                || error.is(ResponseError::InvalidTimestamp)
+                || error.is(ResponseError::PolicyViolation)
         }) && matches!(topics[self.topic_index].1, Ok(Target::Topic(_)))
     }
 }
@@ -389,6 +391,12 @@ impl Client {
                            producer, or producer.idempotence.required=false on the topic";
             return Err(RequestError::new(ResponseError::PolicyViolation, message));
         }
+        let refusal = match target.check_timestamp(&self.access.cluster, header.max_timestamp) {
+            Err(error) if header.producer_id < 0 || !context.is_response_expected => {
+                return Err(error);
+            }
+            result => refusal.or(result.err()),
+        };
         let shard_id = target.get_placement().get_shard_id(partition);
         let source = context.sources.get_source(target, partition)?;
         if refusal.is_some() {

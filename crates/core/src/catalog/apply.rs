@@ -38,6 +38,7 @@ impl Catalog {
             }
             CatalogCommand::RaiseProtocolVersion { version } => {
                 if version > self.map.protocol_version {
+                    self.exempt_topics_from_timestamp_limit(version);
                     self.get_map_mut().protocol_version = version;
                     self.recount_quota_usages();
                 }

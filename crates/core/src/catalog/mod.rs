@@ -24,6 +24,7 @@ mod requests;
 mod restore;
 mod rewind;
 mod stops;
+mod timestamp_limits;
 mod tombstones;
 mod topic_config;
 mod usage;

@@ -37,6 +37,9 @@ pub struct TopicConfig {
     pub max_batch_bytes: Option<u32>,
     #[serde(skip)]
     pub local_retention_ms: Option<i64>,
+    /// `message.timestamp.after.max.ms`, for which `i64::MAX` is no limit.
+    #[tag(80)]
+    pub max_timestamp_lead_ms: Option<i64>,
     /// The configs that were set, but whose default is their only value or has no `None` here.
     #[tag(110)]
     pub explicit_defaults: BTreeSet<String>,

@@ -23,5 +23,6 @@ mod reads;
 mod replay_nodes;
 mod replica;
 mod retention;
+mod timestamp_limits;
 mod usage;
 mod wide_forks;

@@ -9,7 +9,8 @@ use forklog_access::{
 use forklog_api::{
     BRANCH_SEPARATOR, BRANCH_USER_PREFIX, BranchOptions, BranchSummary, CreatedBranch, Credential,
     FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP,
-    MAX_MESSAGE_BYTES, Role, Secret, format_fork_offsets, is_relative_time, parse_time,
+    MAX_MESSAGE_BYTES, MESSAGE_TIMESTAMP_AFTER_MAX_MS, Role, Secret, format_fork_offsets,
+    is_relative_time, parse_time,
 };
 use forklog_cluster::protocol::{FindBranch, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
@@ -267,6 +268,9 @@ pub(crate) async fn create_private_topic(
     let name = principal.get_stored_name(name.into());
     let configs = [
         config.max_batch_bytes.map(|size| (MAX_MESSAGE_BYTES.into(), size.to_string())),
+        config
+            .max_timestamp_lead_ms
+            .map(|lead_ms| (MESSAGE_TIMESTAMP_AFTER_MAX_MS.into(), lead_ms.to_string())),
         config.accepts_promotions.then(|| (FORK_PROMOTE_ENABLE.into(), true.to_string())),
     ];
     let fork = NewFork {

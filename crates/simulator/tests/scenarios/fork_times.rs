@@ -5,9 +5,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use forklog_api::{AdminError, AdminErrorKind, FORK_PARENT, FORK_TIMESTAMP, ForkMode};
-use forklog_client::{BatchBuilder, Client, Compression, ForkOptions, OffsetQuery, TopicPartition};
+use forklog_api::{
+    AdminError, AdminErrorKind, FORK_PARENT, FORK_TIMESTAMP, ForkMode,
+    MESSAGE_TIMESTAMP_AFTER_MAX_MS,
+};
+use forklog_client::{
+    BatchBuilder, Client, Compression, ForkOptions, OffsetQuery, ResponseError, TopicPartition,
+};
 use forklog_simulator::{ClusterSettings, Node};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -95,6 +102,7 @@ impl<'a> Forker<'a> {
 #[test]
 fn postdated_records_in_a_backfill_move_no_fork_point_or_history_start() {
     run_scenario(async |scenario| {
+        scenario.set_topic_config(MESSAGE_TIMESTAMP_AFTER_MAX_MS, i64::MAX).await?;
         let forker = Forker::new(scenario);
         let mut timestamps = forker.list_backfill_timestamps();
         for index in [0, 5, 555, 577, 595].into_iter().chain(100..200) {
@@ -129,7 +137,8 @@ fn postdated_records_in_a_backfill_move_no_fork_point_or_history_start() {
 #[test]
 fn postdated_records_of_a_live_log_count_with_their_append_time() {
     run_scenario(async |scenario| {
-        scenario.client.create_topic("skewed", 1, &[]).await?;
+        let config = (MESSAGE_TIMESTAMP_AFTER_MAX_MS.into(), i64::MAX.to_string());
+        scenario.client.create_topic("skewed", 1, &[config]).await?;
         let forker = Forker::new(scenario);
         for minute in 0..3 {
             sleep(Duration::from_secs(if minute == 0 { 20 } else { 60 })).await;
@@ -209,6 +218,7 @@ fn fork_by_time_is_created_while_trims_far_below_its_point_never_pause() {
 #[test]
 fn long_run_of_postdated_records_in_a_backfill_moves_no_fork_point() {
     run_scenario(async |scenario| {
+        scenario.set_topic_config(MESSAGE_TIMESTAMP_AFTER_MAX_MS, i64::MAX).await?;
         let forker = Forker::new(scenario);
         forker.append_timestamps(TOPIC, &[forker.start_time_ms + DAY_MS; 4000], 500).await?;
         forker.append_timestamps(TOPIC, &forker.list_backfill_timestamps(), 500).await?;
@@ -342,6 +352,7 @@ fn wrong_clock_of_one_of_two_live_nodes_moves_no_relative_time_or_default_timest
 #[test]
 fn ordinary_records_between_two_long_postdated_runs_decide_the_fork_point() {
     run_scenario(async |scenario| {
+        scenario.set_topic_config(MESSAGE_TIMESTAMP_AFTER_MAX_MS, i64::MAX).await?;
         let forker = Forker::new(scenario);
         let runs = [(1100, 1440), (100, -180), (5000, 1440), (100, -60)];
         let timestamps = runs.map(|(count, minute)| vec![forker.get_time_ms(minute); count]);
@@ -352,5 +363,116 @@ fn ordinary_records_between_two_long_postdated_runs_decide_the_fork_point() {
             scenario.restart_cluster().await?;
         }
         Ok(())
+    });
+}
+
+#[test]
+fn search_past_its_limit_refuses_the_fork_and_names_the_partition() {
+    run_scenario(async |scenario| {
+        let (client, forker) = (&scenario.client, Forker::new(scenario));
+        client.create_topic("wide", 2, &[]).await?;
+        let append_run = async |size_mib: usize, minute: i64| {
+            for _ in 0..size_mib {
+                let mut builder = BatchBuilder::new();
+                builder.append_record(forker.get_time_ms(minute), None, Some(&[0; 1 << 20]), &[]);
+                let stamp = client.init_producer_id().await?.create_stamp(0);
+                let batch = builder.finish(Compression::Zstd, stamp);
+                scenario.append_batch(&TopicPartition::new("wide", 1), &batch).await?;
+            }
+            anyhow::Ok(())
+        };
+        let by_time =
+            ForkOptions { timestamp: Some(forker.get_time_ms(-120)), ..ForkOptions::new("wide") };
+        append_run(60, 30).await?;
+        append_run(1, -180).await?;
+        client.create_fork("below-limit", &by_time).await?;
+        let partition = TopicPartition::new("below-limit", 1);
+        assert_eq!(client.list_offset(&partition, OffsetQuery::Latest).await?.offset, 61);
+
+        append_run(5, 30).await?;
+        append_run(1, -150).await?;
+        let by_history = ForkOptions { history_ms: Some(MINUTE_MS), ..ForkOptions::new("wide") };
+        for options in [by_time, by_history] {
+            let error = client.create_fork(FORK, &options).await.unwrap_err();
+            assert_eq!(error.get_code(), Some(ResponseError::PolicyViolation), "{error}");
+            let message = error.to_string();
+            assert!(message.contains("partition 1") && message.contains("fork.offsets"), "{error}");
+        }
+        let by_offset = ForkOptions { offsets: [(1, 67)].into(), ..ForkOptions::new("wide") };
+        Ok(client.create_fork(FORK, &by_offset).await.map(drop)?)
+    });
+}
+
+/// A time is resolved at creation or on first use, depending on the postdated records near it.
+#[test]
+fn chains_of_forks_by_time_equal_a_search_of_all_records() {
+    let seed = Cell::new(0);
+    run_scenario(async |scenario| {
+        let mut random = SmallRng::seed_from_u64(seed.replace(seed.get() + 1));
+        let forker = Forker::new(scenario);
+        let (mut timestamps, postdated_ms) =
+            (forker.list_backfill_timestamps(), forker.get_time_ms(30));
+        timestamps.iter_mut().for_each(|time| *time -= random.random_range(0..20) * MINUTE_MS);
+        (0..3).for_each(|_| timestamps[random.random_range(300..599)] = postdated_ms);
+        forker.append_timestamps(TOPIC, &timestamps, 7).await?;
+        let find_offset = |mut offsets: Range<i64>, minute| {
+            let end = offsets.end;
+            let is_match = |offset: &i64| {
+                let time = timestamps[*offset as usize..end as usize].iter();
+                let time = time.copied().find(|time| *time != postdated_ms);
+                time.is_none_or(|time| time >= forker.get_time_ms(minute))
+            };
+            offsets.find(is_match).unwrap_or(end)
+        };
+        for _ in ["cached", "sealed"] {
+            for _ in 0..10 {
+                let (mut parent, mut offsets, mut minute) = (TOPIC.to_owned(), 0..600, -20);
+                for _depth in 0..3 {
+                    minute -= random.random_range(-5..200);
+                    let history = random.random_bool(0.5).then(|| random.random_range(1..400));
+                    let end = find_offset(offsets.clone(), minute);
+                    let find_start = |length| find_offset(offsets.clone(), minute - length);
+                    offsets = history.map_or(offsets.start, find_start)..end;
+                    let point = Point::Minute(minute);
+                    parent = forker.check_fork(&parent, point, history, offsets.clone()).await?;
+                }
+            }
+            scenario.restart_cluster().await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn topic_refuses_a_timestamp_above_its_limit_unless_the_batch_is_stored() {
+    run_scenario(async |scenario| {
+        let (client, forker) = (&scenario.client, Forker::new(scenario));
+        let configs = client.describe_configs(TOPIC).await?;
+        assert_eq!(configs[MESSAGE_TIMESTAMP_AFTER_MAX_MS].value.as_deref(), Some("3600000"));
+        let prepare_batch = async |minute| {
+            let mut builder = BatchBuilder::new();
+            for timestamp in [0, forker.get_time_ms(minute)] {
+                builder.append_record(timestamp, None, Some(create_value(minute).as_bytes()), &[]);
+            }
+            let stamp = client.init_producer_id().await?.create_stamp(0);
+            anyhow::Ok(builder.finish(Compression::None, stamp))
+        };
+        let (leader, partition) = (scenario.get_roles().await?.0, &get_partition(TOPIC));
+        leader.host.set_clock_offset_ms(-DAY_MS);
+        let connection = scenario.connect(leader).await?;
+        let (accepted, refused) = (prepare_batch(59).await?, prepare_batch(61).await?);
+        assert_eq!(connection.produce(partition, accepted.clone()).await?, 0);
+        let error = connection.produce(partition, refused.clone()).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ResponseError::InvalidTimestamp), "{error}");
+        let records = json!([{"timestamp_ms": forker.get_time_ms(61)}]);
+        let append = json!({"name": TOPIC, "records": records, "expected_offset": 2});
+        let error = scenario.execute_json(json!({"append_records": append})).await.unwrap_err();
+        assert!(error.to_string().contains(MESSAGE_TIMESTAMP_AFTER_MAX_MS), "{error}");
+
+        scenario.set_topic_config(MESSAGE_TIMESTAMP_AFTER_MAX_MS, 0).await?;
+        assert_eq!(connection.produce(partition, accepted).await?, 0);
+        scenario.create_fork(FORK, TOPIC).await?;
+        scenario.append_batch(&get_partition(FORK), &refused).await?;
+        scenario.check_records(FORK, [59, 59, 61, 61]).await
     });
 }
