@@ -18,6 +18,8 @@ class Branch(Resource):
     Attributes:
         kafka_config: The librdkafka properties with which an unchanged application runs on it.
         token: Its credential, for `Client`, the `forklog` command and the HTTP API.
+        point_time_ms: With `at` and `copy_groups`, the time of its branch point, in epoch
+            milliseconds. Otherwise None.
     """
 
     def __init__(self, settings: Settings, api: HttpApi, created: Mapping[str, Any]) -> None:
@@ -25,6 +27,7 @@ class Branch(Resource):
         self._id: int = created["id"]
         self.token: str = created["token"]
         self.kafka_config: dict[str, str] = created["kafka_config"]
+        self.point_time_ms: int | None = created.get("point_time_ms")
         self._owner_api = api
         # The owner's bootstrap servers are known to be reachable from here.
         servers = {"bootstrap.servers": settings.kafka_config["bootstrap.servers"]}

@@ -134,7 +134,9 @@ class Client:
 
         Args:
             copy_groups: The consumer groups that start from their committed offsets, as names or
-                as prefixes that end in `*`. The other arguments are those of `fork`.
+                as prefixes that end in `*`. With `at`, the topics and these groups start where
+                they were at the latest branch point before that time. The other arguments are
+                those of `fork`.
         """
         body = {
             "name": generate_name("branch") if name is None else name,

@@ -57,7 +57,7 @@ def test_new_fork_has_every_record_that_its_parent_reports(
         deletion.result()
 
 
-def test_copied_offset_is_raised_to_the_history_start(
+def test_copied_offset_below_the_history_start_is_refused(
     confluent: ConfluentClient, api: HttpClient, topic: str
 ) -> None:
     api.append_records(topic, [{"value": "old", "timestamp_ms": 1}] * 5 + [{"value": "new"}])
@@ -66,6 +66,10 @@ def test_copied_offset_is_raised_to_the_history_start(
     with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
         consumer.commit(offsets=partitions, asynchronous=False)
     options = {"name": topic, "topics": [topic], "history_ms": 3_600_000, "copy_groups": [topic]}
+    response = api.send_request("POST", "/v1/branches", options)
+    assert response.status == 400 and b"5 to 6; inherit more history" in response.body
+    with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
+        consumer.commit(offsets=[confluent_kafka.TopicPartition(topic, 0, 5)], asynchronous=False)
     config |= api.fetch_json("POST", "/v1/branches", options)["kafka_config"]
     with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
         assert consumer.committed(partitions, TIMEOUT_S)[0].offset == 5

@@ -293,8 +293,11 @@ def test_follow_marks_skipped_records_and_outlasts_a_failed_request(
     expect(page.get_by_role("alert")).to_have_count(0)
 
 
-def test_shows_and_finds_unusual_records_exactly(page: Page, api: HttpClient, topic: str) -> None:
+def test_shows_and_finds_unusual_records_exactly(
+    page: Page, cluster: Cluster, api: HttpClient, topic: str
+) -> None:
     timestamp_ms = 2**53 + 1
+    cluster.run_command("topic", "alter", topic, f"--config=message.timestamp.after.max.ms={2**53}")
     record = {"key": {"base64": "/wA="}, "value": "\x01\u202eab", "timestamp_ms": timestamp_ms}
     api.append_records(topic, [record])
     page.goto(f"/#/records?name={topic}")

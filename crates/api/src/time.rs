@@ -1,7 +1,7 @@
 //! A duration and a point in time as a user writes them.
 
 use std::borrow::Cow;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_untagged::UntaggedEnumVisitor;
@@ -18,6 +18,16 @@ pub const TIME_DESCRIPTION: &str = "Epoch milliseconds, an RFC 3339 time such as
 /// repeated request stays the same. In JSON it can also be a number.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Time(pub String);
+
+/// Formats a time in RFC 3339 if it can be, and otherwise as epoch milliseconds.
+pub fn format_time_ms(time_ms: i64) -> String {
+    const YEAR_10000_MS: i64 = 253_402_300_800_000;
+    if !(0..YEAR_10000_MS).contains(&time_ms) {
+        return time_ms.to_string();
+    }
+    let time = UNIX_EPOCH + Duration::from_millis(time_ms as u64);
+    humantime::format_rfc3339_seconds(time).to_string()
+}
 
 /// Parses a duration such as `90s` or `1h30m`, of at most `i64::MAX` milliseconds.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {

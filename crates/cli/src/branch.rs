@@ -68,7 +68,8 @@ struct CreateArguments {
     /// Fork points of one topic; repeatable [default: --at, or the end]
     #[arg(long, value_name = "TOPIC=PARTITION:OFFSET,...", value_parser = parse_topic_offsets)]
     offsets: Vec<(String, BTreeMap<u32, i64>)>,
-    /// Fork at the first record at or after a time: -2h, 2030-01-31T08:00:00Z or epoch milliseconds
+    /// Fork at the first record at or after a time: -2h, 2030-01-31T08:00:00Z or epoch milliseconds.
+    /// With --copy-groups, start the topics and the groups where they were at that time
     #[arg(long = "at", alias = "timestamp", value_name = "TIME", allow_hyphen_values = true)]
     #[arg(value_parser = parse_cluster_time)]
     timestamp: Option<Time>,
@@ -123,11 +124,13 @@ pub async fn run_branch(
     match arguments.command {
         BranchCommand::Create(arguments) => {
             let created = execute_admin!(client, CreateBranch(arguments.into()))?;
-            let BranchSummary { name, topics, .. } = &created.branch;
+            let BranchSummary { name, topics, point_time_ms, .. } = &created.branch;
+            let point = point_time_ms.map(|time_ms| format!(" at {}", format_time_ms(time_ms)));
             output.print_result(&created, || {
                 format!(
-                    "Created branch {name} of {}.\n{}",
+                    "Created branch {name} of {}{}.\n{}",
                     topics.join(", "),
+                    point.unwrap_or_default(),
                     format_credential(&created.credential)
                 )
             })
@@ -192,6 +195,7 @@ fn format_description(branch: &BranchSummary) -> String {
         ("Topics", format_list(&branch.topics)),
         ("Mode", branch.mode.to_string()),
         ("Copied groups", branch.copied_group_count.to_string()),
+        ("Branch point", format_optional(branch.point_time_ms.map(format_time_ms))),
         ("Created", format_time_ms(branch.created_at_ms)),
         ("Lease", format_duration_ms(branch.lease_ms)),
         ("Expiry", format_expiry(branch.expires_at_ms)),

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+pub use forklog_api::format_time_ms;
 use forklog_client::StartOffset;
 
 /// The value of a topic config that has no limit.
@@ -76,16 +77,6 @@ pub fn format_duration_ms(duration_ms: i64) -> String {
         }
         Err(_) => "unlimited".into(),
     }
-}
-
-/// Formats a time in RFC 3339 if it can be, and otherwise as epoch milliseconds.
-pub fn format_time_ms(time_ms: i64) -> String {
-    const YEAR_10000_MS: i64 = 253_402_300_800_000;
-    if !(0..YEAR_10000_MS).contains(&time_ms) {
-        return time_ms.to_string();
-    }
-    let time = UNIX_EPOCH + Duration::from_millis(time_ms as u64);
-    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 pub fn format_expiry(expires_at_ms: Option<i64>) -> String {

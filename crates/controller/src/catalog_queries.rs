@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode};
 use forklog_cluster::protocol::{
-    CatalogQuery, CheckAdminLogin, CheckNameNotReused, DescribeBranch, FindBranch,
+    CatalogQuery, CheckAdminLogin, CheckNameNotReused, DescribeBranch, FindBranch, FindBranchPoint,
     FindDroppedBranches, GetCopiedOffsets, GetMapVersion, GetQuotaUsage, GetStartOffsets,
     GetStartedPromotion, GetUserVersion, GroupOffsets, HasOtherName, HasUnfinishedStop,
     ListAuditEvents, ListBranches, ListInexactSources, ListRevokedPromotions,
@@ -46,6 +46,11 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
         CatalogQuery::GetCopiedOffsets(request) => {
             respond_now(request, |GetCopiedOffsets { branch_id, group_id }| {
                 Ok(get_copied_offsets(catalog, branch_id, group_id))
+            })
+        }
+        CatalogQuery::FindBranchPoint(request) => {
+            respond_now(request, |FindBranchPoint { time_ms, topic_ids }| {
+                Ok(catalog.get_branch_points().find_point(time_ms, |id| topic_ids.contains(&id)))
             })
         }
         CatalogQuery::CheckNameNotReused(request) => {
@@ -128,6 +133,7 @@ fn summarize_branch(catalog: &Catalog, entry: &BranchEntry, now_ms: i64) -> Bran
         topics,
         mode: modes.find(|&mode| mode == ForkMode::Continuous).unwrap_or_default(),
         copied_group_count: entry.copied_offsets.len() as u32,
+        point_time_ms: branch.point_time_ms,
         created_at_ms: branch.created_at_ms,
         lease_ms: catalog.get_lease_ms(branch.id),
         expires_at_ms: catalog

@@ -10,6 +10,7 @@ use forklog_env::Pool;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::backlogs::BacklogTable;
+use crate::branch_points::record_branch_points;
 use crate::lease_clock::{MAX_QUEUED_REPORT_COUNT, advance_lease_clock};
 use crate::maintenance::{maintain_catalog, maintain_pin_table};
 use crate::node_processes::ProcessTable;
@@ -63,6 +64,8 @@ impl Controller {
         environment.spawn(Pool::Background, maintain_quotas(replica.clone(), quotas.clone()));
         environment.spawn(Pool::Background, plan_placement(replica.clone(), pin_budget.clone()));
         environment.spawn(Pool::Background, controller.replay_nodes.clone().maintain_set());
+        let point_budget = controller.admission.memory.budget.branch_points;
+        environment.spawn(Pool::Fork, record_branch_points(replica.clone(), point_budget));
         controller
     }
 

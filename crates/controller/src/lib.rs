@@ -2,6 +2,7 @@
 //! thread, WAL or connection with production. Its leader also plans where replicas go.
 
 mod backlogs;
+mod branch_points;
 mod catalog_queries;
 mod controller;
 mod fork_summaries;

@@ -48,6 +48,8 @@ define_features! {
     Restores since 6,
     /// Stalls and crashes delay the expiry of a fork by a bounded time.
     BoundedExpiryDelay since 6,
+    /// The catalog records branch points.
+    BranchPoints since 6,
     /// Topics limit how far a timestamp can be ahead of the present.
     TimestampLimits since 6,
     /// Values can have tagged fields.

@@ -1,6 +1,7 @@
 //! The replicated state machines and the fork logic. Nothing here performs I/O, reads a clock or
 //! draws a random number.
 
+pub mod branch_point;
 pub mod catalog;
 mod changes;
 mod feature;

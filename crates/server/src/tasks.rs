@@ -25,7 +25,7 @@ pub(crate) async fn measure_metadata(storage: Arc<StorageServices>, memory: Arc<
         if let Some(controller) = storage.controller.get_replica() {
             memory.record(
                 Component::Catalog,
-                controller.read_local(Catalog::estimate_fork_bytes).await,
+                controller.read_local(Catalog::estimate_memory_bytes).await,
             );
             memory.record(Component::PinTable, storage.controller.estimate_pin_table_bytes());
         }

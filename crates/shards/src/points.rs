@@ -83,6 +83,16 @@ impl Cut {
             }
             PointRequest::Offset(offset) if self.history_ms.is_none() => (offset, None),
             PointRequest::Offset(offset) => (offset, search.find_time(offset).await?),
+            PointRequest::BranchPoint { offset: Some(offset), .. }
+                if !(start..=end).contains(&offset) =>
+            {
+                return Err(RequestError::invalid_config(format!(
+                    "the branch point is at offset {offset} of partition {partition}, which now has only the offsets {start} to {end}; choose a later time"
+                )));
+            }
+            PointRequest::BranchPoint { offset, time_ms } => {
+                (offset.unwrap_or(start), Some(time_ms))
+            }
             _ if self.history_ms.is_none() => return Ok(prefix),
             _ => (end, None),
         };
@@ -133,7 +143,10 @@ pub(crate) async fn answer_point_query(
                 let pending_cut = bounded.is_none().then(|| (cut, source.clone()));
                 let contents = bounded.unwrap_or(contents);
                 let is_below_end = match point {
-                    PointRequest::Offset(offset) => is_resolved && offsets.contains(offset),
+                    PointRequest::Offset(offset)
+                    | PointRequest::BranchPoint { offset: Some(offset), .. } => {
+                        is_resolved && offsets.contains(offset)
+                    }
                     PointRequest::Timestamp(_) => contents.end < offsets.end,
                     _ => false,
                 };

@@ -1,5 +1,6 @@
 //! Passes each request to a shard's replica to the handler of its feature.
 
+mod branch_points;
 mod groups;
 mod logs;
 mod objects;
@@ -24,6 +25,9 @@ impl ShardService {
 
                 GetGroupOffsets => groups::get_offsets,
                 ListGroupOffsets => groups::list_offsets,
+
+                ListProductionOffsets => branch_points::list_production_offsets,
+                GetEndOffsets => branch_points::read_end_offsets,
 
                 QueryPoints => points::answer_point_query,
                 CloseTopic => logs::close_topic,

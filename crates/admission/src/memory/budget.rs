@@ -29,6 +29,7 @@ pub struct MemoryBudget {
     pub fork_offsets: u64,
     pub fork_members: u64,
     pub controller_log: u64,
+    pub branch_points: u64,
     /// For the whole process.
     limit: u64,
 }
@@ -66,6 +67,8 @@ impl MemoryBudget {
             fork_offsets: total.max(MIN_ENFORCED_LIMIT) * 10 / 100,
             fork_members: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
             controller_log: (total / 64).min(disk_share / 4).min(segment_share).min(32 * MIB),
+            // The checkpoint has them too, and takes up to three times its size while it is rewritten.
+            branch_points: (total / 16).min(disk_share / 4).min(320 * MIB),
             limit: total.max(MIN_ENFORCED_LIMIT),
         }
     }

@@ -26,7 +26,8 @@ pub struct BranchOptions {
     /// `fork.offsets`, by topic.
     #[serde(default)]
     pub offsets: BTreeMap<String, BTreeMap<u32, i64>>,
-    /// `fork.timestamp` for all topics.
+    /// `fork.timestamp` for all topics. With `copy_groups`, the topics and groups instead start from
+    /// the latest branch point that was recorded at or before this time.
     pub timestamp: Option<crate::Time>,
     /// `fork.history.ms` for all topics.
     pub history_ms: Option<i64>,
@@ -41,7 +42,8 @@ pub struct BranchOptions {
     pub password: Option<Secret>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[forklog_encoding::wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq, ToSchema)]
 pub struct BranchSummary {
     pub name: String,
     pub id: u64,
@@ -54,6 +56,9 @@ pub struct BranchSummary {
     pub mode: crate::ForkMode,
     /// The number of consumer groups that start from copied offsets.
     pub copied_group_count: u32,
+    /// With `timestamp` and `copy_groups`: the time of the branch point that gave all its offsets.
+    #[tag(80)]
+    pub point_time_ms: Option<i64>,
     pub created_at_ms: i64,
     /// -1 if the branch never expires.
     pub lease_ms: i64,

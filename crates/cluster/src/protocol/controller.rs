@@ -1,12 +1,13 @@
 //! Requests to the controller's leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_api::{
     AuditEvent, BranchPage, BranchSummary, ForkPage, ForkSummary, ForkUsage, QuotaUsage,
 };
+use forklog_core::branch_point::BranchPoint;
 use forklog_core::catalog::{
     Branch, CatalogCommand, CatalogError, CatalogResult, ForkScope, MergedPin, RequestOrigin,
     StartedPromotion, StoppedPin,
@@ -89,6 +90,8 @@ define_requests! {
         ListBranches { scope: ForkScope, after_name: String, limit: u32 } -> BranchPage = 3;
         /// Reads one group or all, for the branch's forks. The offsets are not capped.
         GetCopiedOffsets { branch_id: TopicId, group_id: Option<String> } -> GroupOffsets = 4;
+        /// The latest one at or before `time_ms`, without other topics than `topic_ids`.
+        FindBranchPoint { time_ms: i64, topic_ids: BTreeSet<TopicId> } -> Option<BranchPoint> = 80;
         GetMapVersion -> u64 = 5;
         GetUserVersion { name: String } -> Option<u64> = 6;
         GetQuotaUsage { owner: String } -> QuotaUsage = 7;

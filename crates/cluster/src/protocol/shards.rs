@@ -1,6 +1,6 @@
 //! Requests to a shard's replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use forklog_core::catalog::{PrefixClaim, ShardHoldings};
@@ -41,6 +41,16 @@ define_requests! {
             topic_ids: Vec<TopicId>,
             patterns: Vec<String>,
         } -> GroupOffsets = 5;
+        /// Reads the offsets that production's groups have committed for `topic_ids`.
+        ListProductionOffsets {
+            shard_ids: Vec<ShardId>,
+            topic_ids: BTreeSet<TopicId>,
+        } -> GroupOffsets = 80;
+        /// It omits logs that were never written. Without `requires_quorum`, a lease suffices.
+        GetEndOffsets {
+            shards: BTreeMap<ShardId, Vec<LogId>>,
+            requires_quorum: bool,
+        } -> Vec<(LogId, i64)> = 81;
         GetShardSnapshot { shard_id: ShardId } -> Bytes = 6;
         /// A segment whose chunks were all deleted has no manifest.
         DescribeSegment { segment_id: SegmentId, class: TransferClass } -> Option<SegmentManifest> = 7;
@@ -146,6 +156,12 @@ pub enum PointRequest {
     /// Records that are certain to precede the fork point at this time. It reads none. Since
     /// protocol version 5.
     BeforeTimestamp(i64) = 6,
+    /// The end offset at `time_ms`, from which a history is measured. Without one, the partition did
+    /// not exist yet, and has no records.
+    BranchPoint {
+        offset: Option<i64>,
+        time_ms: i64,
+    } = 80,
 }
 
 pub type PartitionQuery = (LogSource, PointRequest);

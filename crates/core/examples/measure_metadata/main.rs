@@ -5,6 +5,7 @@
 //!
 //! It writes checkpoint files under `TMPDIR`, which must support direct I/O.
 
+mod branch_points;
 mod catalog;
 mod report;
 mod shards;
@@ -26,7 +27,8 @@ use crate::catalog::ForkKind;
 use crate::report::{print_memory, print_size};
 
 const USAGE: &str = "the scenario is one of: history SEGMENT_MIB, uploaded DAYS SEGMENT_MIB, seal, \
-                     tails TAILS_PER_SEAL, forks end|timestamp|history|mixed|one-partition";
+                     tails TAILS_PER_SEAL, forks end|timestamp|history|mixed|one-partition, \
+                     branch-points DAYS BUDGET_MIB";
 
 async fn open_checkpoint(directory: &Path, index: usize) -> Result<CheckpointFile> {
     let path = directory.join(index.to_string());
@@ -76,6 +78,9 @@ async fn main() -> Result<()> {
         ["history", segment_mib] => shards::measure_history(directory, segment_mib.parse()?).await,
         ["uploaded", days, segment_mib] => {
             shards::measure_uploaded_history(directory, days.parse()?, segment_mib.parse()?).await
+        }
+        ["branch-points", days, budget_mib] => {
+            branch_points::measure(directory, days.parse()?, budget_mib.parse()?).await
         }
         ["seal"] => shards::measure_seal(),
         ["tails", count] => shards::measure_tails(directory, count.parse()?).await,

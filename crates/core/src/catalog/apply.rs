@@ -132,6 +132,7 @@ impl Catalog {
             }
 
             // Branches
+            CatalogCommand::ChangeBranchPoints(change) => self.change_branch_points(*change),
             CatalogCommand::CreateBranch(branch) => return self.create_branch(*branch),
             CatalogCommand::CreatePrivateTopic { fork, partition_count } => {
                 return self.create_private_topic(*fork, partition_count);

@@ -18,7 +18,8 @@ pub const MAX_FORKS_PER_BRANCH: usize = 1000;
 const MAX_BRANCH_COUNT: usize = 100_000;
 
 /// Everything about a branch that never changes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[forklog_encoding::wire_format]
+#[derive(Clone, Debug)]
 pub struct Branch {
     /// Assigned by the catalog.
     pub id: TopicId,
@@ -30,6 +31,9 @@ pub struct Branch {
     pub parent: Option<(TopicId, String)>,
     pub created_at_ms: i64,
     pub password_hash: Secret,
+    /// The time of the branch point that it started from.
+    #[tag(80)]
+    pub point_time_ms: Option<i64>,
 }
 
 /// By group ID: the encoded offsets that the group had committed for the parents of a branch's forks.
@@ -92,6 +96,9 @@ impl Catalog {
             return Err(CatalogError::LimitExceeded(format!(
                 "a cluster has at most {MAX_BRANCH_COUNT} branches"
             )));
+        }
+        if branch.point_time_ms.is_some() {
+            self.check_offsets_are_retained(&copied_offsets)?;
         }
         let branch_id = self.allocate_id();
         branch.id = branch_id;

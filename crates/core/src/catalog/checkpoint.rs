@@ -11,7 +11,7 @@ use super::audit::AuditPageKey;
 use super::baselines::{BaselineKey, get_columns_mut};
 use crate::changes::ChangeList;
 use crate::fork::ForkDescriptor;
-use crate::{Change, TopicId, decode, encode};
+use crate::{Change, TopicId, branch_point, decode, encode};
 
 #[wire_format]
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +43,7 @@ pub(super) enum Key {
     IdSkipTerm = 17,
     /// By fork. Since protocol version 5.
     FirstAncestor(TopicId) = 18,
+    BranchPoint(branch_point::EntryKey) = 80,
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -54,6 +55,7 @@ fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
 impl Catalog {
     pub fn take_checkpoint(&mut self) -> Vec<Change> {
         self.dirty_keys.insert(Key::Counters);
+        self.dirty_keys.extend(self.branch_points.take_dirty_keys().map(Key::BranchPoint));
         let mut changes = ChangeList::default();
         for key in std::mem::take(&mut self.dirty_keys) {
             let value = match &key {
@@ -84,6 +86,7 @@ impl Catalog {
                     .get(id)
                     .map(|entry| encode(&(&entry.branch, &entry.copied_offsets))),
                 Key::TailUsage(id) => self.get_tail_usage(*id).map(encode),
+                Key::BranchPoint(key) => self.branch_points.get_entry(key).cloned(),
                 Key::AuditShares => Some(encode(&self.audit_shares)),
                 Key::AuditPage(key) => self.audit_pages.get(key).map(encode),
                 Key::Baseline(key) => self.baselines.get(key).map(|(baseline, _)| encode(baseline)),
@@ -109,6 +112,7 @@ impl Catalog {
                 Key::RequestHistory(key) => {
                     catalog.request_history.insert_entry(key, decode(&value)?)
                 }
+                Key::BranchPoint(key) => catalog.branch_points.restore_entry(key, &value)?,
                 Key::AuditShares => catalog.audit_shares = decode(&value)?,
                 Key::Stops => catalog.stops = decode(&value)?,
                 Key::Promotion(_) => catalog.insert_promotion(decode(&value)?),

@@ -182,6 +182,7 @@ pub enum CatalogCommand {
     ExtendLeases {
         fork_ids: Vec<TopicId>,
     } = 80,
+    ChangeBranchPoints(Box<crate::branch_point::BranchPointChange>) = 81,
     /// Decides that the live continuous forks stop receiving their topics' records. Since protocol
     /// version 4.
     StopForks = 30,

@@ -37,6 +37,7 @@ impl CatalogCommand {
             Self::Tick { .. } | Self::AdvanceClock { .. } => None,
             Self::RenewForks { lease_ms: None, .. }
             | Self::ExtendLeases { .. }
+            | Self::ChangeBranchPoints(_)
             | Self::Bootstrap { .. }
             | Self::Topology(_)
             | Self::Replay(_)

@@ -97,8 +97,8 @@ impl Catalog {
         self.forks.len()
     }
 
-    pub fn estimate_fork_bytes(&self) -> u64 {
-        self.fork_bytes
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        self.fork_bytes + self.branch_points.get_byte_count()
     }
 
     /// The forks whose names sort after `name`, in name order.

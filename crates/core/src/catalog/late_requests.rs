@@ -169,6 +169,7 @@ impl Catalog {
             | Tick { .. }
             | AdvanceClock { .. }
             | ExtendLeases { .. }
+            | ChangeBranchPoints(_)
             | StopForks
             | FinishStop { .. }
             | ChargeTails(_)

@@ -4,6 +4,7 @@
 mod apply;
 mod audit;
 mod baselines;
+mod branch_points;
 mod branches;
 mod checkpoint;
 mod cluster_map;
@@ -54,6 +55,7 @@ pub use self::rewind::{RECOVERY_DROP_ACTION, ShardRewind};
 pub use self::topic_config::{INHERITED_LOCAL_RETENTION, TopicConfig};
 pub use self::usage::{ForkBytes, ShardHoldings, ShardPass, UsageTable};
 pub use self::users::{ForkScope, MAX_SHARES_PER_FORK, User, UserReference};
+use crate::branch_point::BranchPointTable;
 use crate::{LogId, Placement, TopicId};
 
 /// Names that share a bucket share a floor for their leader epochs.
@@ -99,6 +101,7 @@ pub struct Catalog {
     dropped_tail_usages: BTreeMap<TopicId, TailUsage>,
     branches: BTreeMap<TopicId, BranchEntry>,
     branch_ids: BTreeMap<String, TopicId>,
+    branch_points: BranchPointTable,
     audit_pages: audit::AuditPages,
     audit_shares: audit::AuditShares,
     expirations: leases::Expirations,

@@ -189,6 +189,7 @@ impl Catalog {
             }
             self.dirty_keys.insert(Key::StartOffsets(root_id));
         }
+        self.rewind_branch_points(shard_id, end_offsets);
         let forks = self.forks.values().filter(|fork| has_lost_records(&fork.descriptor));
         let fork_ids: Vec<_> = forks.map(|fork| fork.descriptor.id).collect();
         self.release_index = self.counters.index;

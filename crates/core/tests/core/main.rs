@@ -1,5 +1,6 @@
 //! Tests of the catalog and the shards through their public API.
 
+mod branch_points;
 mod cluster;
 mod conditional_appends;
 mod configurations;

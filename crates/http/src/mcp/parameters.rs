@@ -262,7 +262,8 @@ pub(super) struct CreateBranch {
     name: Option<String>,
     /// The topics to fork.
     topics: Vec<String>,
-    /// Branch at this time. The default is now.
+    /// Branch at this time. The default is now. With copy_groups, the topics and groups start where
+    /// they were shortly before it, at the returned point_time_ms.
     #[serde(default)]
     #[schemars(schema_with = "create_time_schema")]
     at: Option<Time>,

@@ -23,8 +23,9 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use futures::{StreamExt, TryStreamExt};
 
-use super::group_offsets::copy_group_offsets;
+use super::group_offsets::{encode_copied_offsets, query_current_offsets};
 use super::management::describe_branch;
+use super::start::BranchStart;
 use crate::forks::{
     commit_creation, confirm_fork_starts, create_new_fork, prepare_fork, reserve_creation_memory,
 };
@@ -120,18 +121,23 @@ async fn resolve_parents<'a>(
     futures::future::try_join_all(Vec::from_iter(topics.into_iter().map(resolve))).await
 }
 
+/// A relative time means one instant for all topics.
+async fn resolve_timestamp(cluster: &Cluster, options: &BranchOptions) -> Result<Option<i64>> {
+    let Some(time) = &options.timestamp else { return Ok(None) };
+    let now_ms = cluster.read_current_time_ms(is_relative_time(&time.0)).await?;
+    parse_time(&time.0, now_ms)
+        .map(Some)
+        .map_err(|error| RequestError::invalid_config(format!("{FORK_TIMESTAMP}: {error}")))
+}
+
 async fn prepare_forks(
     access: &LogAccess,
     principal: &Principal,
     options: &BranchOptions,
     parents: &[(&String, Target)],
+    start: &BranchStart,
+    timestamp: Option<i64>,
 ) -> Result<Vec<NewFork>> {
-    // A relative time means one instant for all topics.
-    let is_relative = options.timestamp.as_ref().is_some_and(|time| is_relative_time(&time.0));
-    let now_ms = access.cluster.read_current_time_ms(is_relative).await?;
-    let timestamp = options.timestamp.as_ref().map(|time| parse_time(&time.0, now_ms)).transpose();
-    let timestamp = timestamp
-        .map_err(|error| RequestError::invalid_config(format!("{FORK_TIMESTAMP}: {error}")))?;
     let preparations = parents.iter().map(|(topic, parent)| async move {
         let name = format!("{}{BRANCH_SEPARATOR}{topic}", options.name);
         let result = prepare_fork(
@@ -139,7 +145,8 @@ async fn prepare_forks(
             principal,
             name,
             parent,
-            &list_fork_configs(options, (topic, parent), timestamp),
+            &list_fork_configs(options, (topic, parent), start.point_time_ms.or(timestamp)),
+            |partition, point| start.select_fork_point(options, (topic, parent), partition, point),
         )
         .await;
         result.map_err(|error| RequestError {
@@ -159,6 +166,7 @@ async fn prepare_forks(
         }
         prepared.push(fork);
     }
+    start.check_offsets_are_inherited(options, parents, &prepared)?;
     Ok(prepared)
 }
 
@@ -226,12 +234,20 @@ async fn commit_branch(
     let partition_count =
         targets.iter().map(|target| target.get_placement().partition_count as usize).sum();
     let _permit = reserve_creation_memory(access, principal, partition_count).await;
-    // Before the fork points, so that the branch has the output of all input below these offsets.
-    let copied_offsets =
-        copy_group_offsets(access, principal, parent.as_ref(), targets, &options.copy_groups)
-            .await?;
+    let (timestamp, patterns) =
+        (resolve_timestamp(&access.cluster, options).await?, &options.copy_groups);
+    let start = match timestamp.filter(|_| !patterns.is_empty()) {
+        Some(time_ms) => {
+            BranchStart::query_branch_point(access, principal, options, &parents, time_ms).await?
+        }
+        // Before the fork points, so that the branch has the output of all input below these offsets.
+        None => BranchStart::from_current_offsets(
+            query_current_offsets(access, principal, parent.as_ref(), targets, patterns).await?,
+        ),
+    };
+    let copied_offsets = encode_copied_offsets(&start.groups)?;
     let prepare_command = || async {
-        let forks = prepare_forks(access, principal, options, &parents).await?;
+        let forks = prepare_forks(access, principal, options, &parents, &start, timestamp).await?;
         let branch = Branch {
             id: 0,
             name: name.clone(),
@@ -240,6 +256,7 @@ async fn commit_branch(
             parent: parent.as_ref().map(|parent| (parent.id, parent.name.clone())),
             created_at_ms: forks[0].created_at_ms,
             password_hash: password_hash.clone(),
+            point_time_ms: start.point_time_ms,
         };
         let branch = NewBranch {
             branch,

@@ -22,15 +22,15 @@ const MAX_COPIED_BYTES: usize = 1 << 20;
 
 /// Returns the offsets of `targets` in the groups that match `patterns`, in `parent` or in production.
 /// For a fork outside a branch, those of the principal's own groups take precedence.
-pub(crate) async fn copy_group_offsets(
+pub(crate) async fn query_current_offsets(
     access: &LogAccess,
     principal: &Principal,
     parent: Option<&BranchSummary>,
     targets: Vec<Target>,
     patterns: &[String],
-) -> Result<CopiedOffsets> {
+) -> Result<GroupOffsets> {
     if patterns.is_empty() {
-        return Ok(CopiedOffsets::new());
+        return Ok(GroupOffsets::new());
     }
     let topic_ids: Vec<_> = targets.iter().map(Target::get_id).collect();
     let namespace =
@@ -75,11 +75,17 @@ pub(crate) async fn copy_group_offsets(
             groups.entry(group_id).or_default().extend(selected);
         }
     }
-    groups.retain(|_, offsets| !offsets.is_empty());
-    let copied: CopiedOffsets = groups
-        .into_iter()
-        .map(|(group_id, offsets)| (group_id, encode(&Vec::from_iter(offsets))))
-        .collect();
+    let groups = groups.into_iter().map(|(group_id, mut offsets)| {
+        // A negative offset, such as -1, means that the group has none.
+        offsets.retain(|_, offset| *offset >= 0);
+        (group_id, Vec::from_iter(offsets))
+    });
+    Ok(groups.filter(|(_, offsets)| !offsets.is_empty()).collect())
+}
+
+pub(crate) fn encode_copied_offsets(groups: &GroupOffsets) -> Result<CopiedOffsets> {
+    let copied: CopiedOffsets =
+        groups.iter().map(|(group_id, offsets)| (group_id.clone(), encode(offsets))).collect();
     if copied.iter().map(|(group_id, offsets)| group_id.len() + offsets.len()).sum::<usize>()
         > MAX_COPIED_BYTES
     {
@@ -107,6 +113,7 @@ pub async fn get_initial_offsets(
 }
 
 /// Clamps the copied offsets of `groups` to the inherited offsets. That can take a query of each fork.
+/// It moves only an offset that was outside the parent's own range, or that release 0.3 or earlier copied.
 pub async fn clamp_copied_offsets(
     access: &LogAccess,
     principal: &Principal,

@@ -3,6 +3,7 @@
 mod creation;
 mod group_offsets;
 mod management;
+mod start;
 
 pub(crate) use self::creation::{create_branch, create_private_topic};
 pub use self::group_offsets::{clamp_copied_offsets, get_initial_offsets};

@@ -125,7 +125,9 @@ async fn attempt_creation(
     let _permit = reserve_creation_memory(access, principal, inherited_count).await;
     let name = principal.get_stored_name(name.into());
     let prepare_command = || async {
-        let fork = prepare_fork(access, principal, name.clone(), &parent, configs).await?;
+        let fork =
+            prepare_fork(access, principal, name.clone(), &parent, configs, |_, point| point)
+                .await?;
         let action = AuditedAction::new("fork.create", &name)
             .with_detail(format!("parent={}", parent.get_name()));
         Ok(access.guards.audit_command(
@@ -187,13 +189,15 @@ fn check_backlogs(
     access.admission.backlogs.admit_fork(principal.key, partitions.iter().map(find_nodes))
 }
 
-/// Confirms the fork points that `configs` select in `parent`.
+/// Confirms the fork points that `configs` select in `parent`. `select_point` can replace that of
+/// each partition.
 pub(crate) async fn prepare_fork(
     access: &LogAccess,
     principal: &Principal,
     name: String,
     parent: &Target,
     configs: &BTreeMap<String, String>,
+    select_point: impl Fn(u32, PointRequest) -> PointRequest,
 ) -> Result<NewFork> {
     let parent_partition_count = parent.get_placement().partition_count;
     let options =
@@ -206,8 +210,11 @@ pub(crate) async fn prepare_fork(
     let get_point = |partition| {
         options.offsets.get(partition).map_or(default_point, |&offset| PointRequest::Offset(offset))
     };
-    let points: Vec<_> =
-        options.partitions.iter().map(|partition| (*partition, get_point(partition))).collect();
+    let points: Vec<_> = options
+        .partitions
+        .iter()
+        .map(|partition| (*partition, select_point(*partition, get_point(partition))))
+        .collect();
     let rows = query_points(access, principal, parent, &points, options.history_ms).await?;
     check_continuous_depth(&rows)?;
     let prefixes = PrefixTable::new(&rows);

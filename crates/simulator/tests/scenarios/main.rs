@@ -2,6 +2,7 @@
 
 mod abandoned_segments;
 mod backups;
+mod branch_points;
 mod branches;
 mod capacity;
 mod collection;

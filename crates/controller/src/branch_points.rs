@@ -1,0 +1,213 @@
+//! Records [branch points](forklog_core::branch_point) on the controller's leader, as fork work.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_cluster::protocol::{GetEndOffsets, GroupOffsets, ListProductionOffsets};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_core::branch_point::{
+    BranchPoint, BranchPointChange, EncodedOffsets, PointSize, TopicOffsets, list_excess_points,
+};
+use forklog_core::catalog::{Catalog, CatalogCommand};
+use forklog_core::{Feature, LogId, NodeId, Placement, ShardId, TopicId};
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::replica::CatalogReplica;
+
+/// It leaves time for a failover within the promised 10 s.
+const RECORDING_INTERVAL: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A point is one Raft entry.
+const MAX_POINT_BYTES: u64 = 4 << 20;
+/// Bounds one call on the controller's task.
+const SWEPT_BYTES_PER_ROUND: u64 = 1 << 20;
+
+type EncodedTopics = BTreeMap<TopicId, EncodedOffsets>;
+
+/// Sends one request to each leader of `shards`, and returns the responses.
+async fn call_leaders<T, Response, F: Future<Output = Result<Response>>>(
+    cluster: &Cluster,
+    shards: impl IntoIterator<Item = (ShardId, T)>,
+    call: impl Fn(NodeId, BTreeMap<ShardId, T>) -> F,
+) -> Result<Vec<Response>> {
+    let mut shards_by_leader = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (shard_id, item) in shards {
+        let leader = cluster.gossip.get_view().get_shard(shard_id).leader;
+        let create_error = || RequestError::not_leader(format!("shard {shard_id} has no leader"));
+        shards_by_leader
+            .entry(leader.ok_or_else(create_error)?)
+            .or_default()
+            .insert(shard_id, item);
+    }
+    let calls = shards_by_leader.into_iter().map(|(leader, shards)| {
+        let response = call(leader, shards);
+        // Its successors can answer long before the call times out.
+        let wait_for_loss = async move {
+            while cluster.gossip.get_view().live_nodes.contains_key(&leader) {
+                sleep(LIVENESS_CHECK_INTERVAL).await;
+            }
+            Err(RequestError::not_leader(format!("node {leader} is down")))
+        };
+        async {
+            tokio::select! { biased; result = response => result, error = wait_for_loss => error }
+        }
+    });
+    try_join_all(Vec::from_iter(calls)).await
+}
+
+async fn query_group_offsets(
+    cluster: &Cluster,
+    topic_ids: &BTreeSet<TopicId>,
+) -> Result<GroupOffsets> {
+    let shard_ids = 0..cluster.map.load().topology.initial_shard_count;
+    let call = |leader, shards: BTreeMap<ShardId, ()>| {
+        let (shard_ids, topic_ids) = (shards.into_keys().collect(), topic_ids.clone());
+        cluster.call(leader, TrafficClass::Fork, ListProductionOffsets { shard_ids, topic_ids })
+    };
+    let shards = Vec::from_iter(shard_ids.map(|shard_id| (shard_id, ())));
+    Ok(call_leaders(cluster, shards, call).await?.into_iter().flatten().collect())
+}
+
+/// Reads the end offsets of `topics`, which come with their start offsets, and adds `groups`.
+async fn query_topics(
+    cluster: &Cluster,
+    topics: &[(Placement, Vec<i64>)],
+    groups: &GroupOffsets,
+    requires_quorum: bool,
+) -> Result<EncodedTopics> {
+    let (mut offsets_by_topic, mut shards) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    for (placement, start_offsets) in topics {
+        // A partition that was never written has no log, and ends at its start.
+        let offsets = TopicOffsets { end_offsets: start_offsets.clone(), groups: BTreeMap::new() };
+        offsets_by_topic.insert(placement.root_id, offsets);
+        for partition in 0..placement.partition_count {
+            let log_id = LogId { owner_id: placement.root_id, partition };
+            shards.entry(placement.get_shard_id(partition)).or_default().push(log_id);
+        }
+    }
+    let call = |leader, shards| {
+        cluster.call(leader, TrafficClass::Fork, GetEndOffsets { shards, requires_quorum })
+    };
+    for (log_id, end_offset) in call_leaders(cluster, shards, call).await?.into_iter().flatten() {
+        let offsets = offsets_by_topic.get_mut(&log_id.owner_id).expect("the log was requested");
+        offsets.end_offsets[log_id.partition as usize] = end_offset;
+    }
+    for (group_id, offsets) in groups {
+        for offsets in offsets.chunk_by(|left, right| left.0.topic_id == right.0.topic_id) {
+            let Some(topic) = offsets_by_topic.get_mut(&offsets[0].0.topic_id) else { continue };
+            let offsets = offsets.iter().map(|(partition, offset)| (partition.index, *offset));
+            let offsets = offsets.filter(|(index, _)| (*index as usize) < topic.end_offsets.len());
+            topic.groups.insert(group_id.clone(), offsets.collect());
+        }
+    }
+    Ok(offsets_by_topic.into_iter().map(|(id, offsets)| (id, offsets.encode())).collect())
+}
+
+/// Returns `None` if no offset has changed since the latest point.
+async fn read_new_point(replica: &CatalogReplica) -> Result<Option<BranchPoint>> {
+    let cluster = &*replica.cluster;
+    let topic_ids =
+        BTreeSet::from_iter(cluster.map.load().iter_topics().map(|topic| topic.placement.root_id));
+    if topic_ids.is_empty() {
+        return Ok(None);
+    }
+    let now_ms = cluster.read_current_time_ms(true).await?;
+    // Each later step must see the output of all input below these offsets: first the partitions
+    // that it can be in, and then their ends.
+    let groups = query_group_offsets(cluster, &topic_ids).await?;
+    let read_catalog = move |catalog: &Catalog| {
+        let topics = topic_ids.iter().filter_map(|&topic_id| {
+            let placement = catalog.get_map().get_topic_by_id(topic_id)?.placement;
+            Some((placement, catalog.get_start_offsets(topic_id).to_vec()))
+        });
+        (Vec::from_iter(topics), catalog.get_branch_points().find_point(now_ms, |_| true))
+    };
+    // An idle cluster takes no quorum round.
+    let (topics, latest_point) = replica.read_local(read_catalog.clone()).await;
+    let unconfirmed_topics = query_topics(cluster, &topics, &groups, false).await?;
+    if latest_point.is_some_and(|point| point.topics == unconfirmed_topics) {
+        return Ok(None);
+    }
+    let (topics, _) = replica.read_confirmed(read_catalog).await?;
+    let topics = query_topics(cluster, &topics, &groups, true).await?;
+    Ok(Some(BranchPoint { time_ms: cluster.get_current_time_ms(), topics }))
+}
+
+/// A search for the points with topics that were deleted or trimmed.
+#[derive(Default)]
+struct Sweep {
+    /// [`Catalog::get_release_index`] at its start.
+    release_index: u64,
+    /// Descending by time.
+    remaining_points: Vec<PointSize>,
+}
+
+impl Sweep {
+    async fn list_prunable_times(&mut self, replica: &CatalogReplica) -> Vec<i64> {
+        let release_index = replica.read_local(Catalog::get_release_index).await;
+        if self.remaining_points.is_empty() && release_index != self.release_index {
+            let points = replica.read_local(|catalog| catalog.get_branch_points().list_sizes());
+            *self = Self { release_index, remaining_points: points.await };
+            self.remaining_points.reverse();
+        }
+        let (mut times_ms, mut byte_count) = (Vec::new(), 0);
+        while byte_count < SWEPT_BYTES_PER_ROUND
+            && let Some(point) = self.remaining_points.pop()
+        {
+            times_ms.push(point.time_ms);
+            byte_count += point.byte_count;
+        }
+        let select_times = move |catalog: &Catalog| {
+            times_ms.retain(|&time_ms| catalog.can_prune_branch_point(time_ms));
+            times_ms
+        };
+        replica.read_local(select_times).await
+    }
+}
+
+async fn update_points(replica: &CatalogReplica, sweep: &mut Sweep, budget: u64) -> Result<()> {
+    // First, so that a deletion or trim that the new point misses starts another sweep.
+    let pruned_times_ms = sweep.list_prunable_times(replica).await;
+    let mut added_point = read_new_point(replica).await?.filter(|point| !point.topics.is_empty());
+    let max_bytes = MAX_POINT_BYTES.min(budget / 2);
+    if let Some(point) = added_point.take_if(|point| point.count_bytes() > max_bytes) {
+        let byte_count = point.count_bytes();
+        tracing::warn!(byte_count, max_bytes, "a branch point is too large to be recorded");
+    }
+    let mut removed_times_ms = Vec::new();
+    if let Some(point) = &added_point {
+        let measure_points = |catalog: &Catalog| {
+            let table = catalog.get_branch_points();
+            (table.list_sizes(), table.get_byte_count())
+        };
+        let (points, byte_count) = replica.read_local(measure_points).await;
+        let excess_bytes = (byte_count + point.count_bytes()).saturating_sub(budget);
+        removed_times_ms = list_excess_points(points, point.time_ms, excess_bytes);
+    }
+    let change = BranchPointChange { added_point, removed_times_ms, pruned_times_ms };
+    if change != BranchPointChange::default() {
+        replica.commit(&CatalogCommand::ChangeBranchPoints(Box::new(change))).await?;
+    }
+    Ok(())
+}
+
+/// The points take at most `budget` bytes of each replica's memory.
+pub(crate) async fn record_branch_points(replica: Arc<CatalogReplica>, budget: u64) {
+    let mut sweep = Sweep::default();
+    loop {
+        let (start_time, mut delay) = (Instant::now(), RETRY_DELAY);
+        if replica.is_leader() && replica.cluster.supports(Feature::BranchPoints) {
+            match update_points(&replica, &mut sweep, budget).await {
+                Ok(()) => delay = RECORDING_INTERVAL,
+                Err(error) => {
+                    sweep = Sweep::default();
+                    tracing::debug!(error.message, "no branch point was recorded");
+                }
+            }
+        }
+        sleep_until(start_time + delay).await;
+    }
+}

@@ -1,0 +1,141 @@
+//! Where a new branch's topics end and its consumer groups start.
+
+use std::collections::BTreeMap;
+
+use forklog_access::{LogAccess, Principal};
+use forklog_api::{BranchOptions, format_time_ms, matches_any_pattern};
+use forklog_cluster::protocol::{FindBranchPoint, GroupOffsets, PointRequest};
+use forklog_cluster::{RequestError, Result};
+use forklog_core::catalog::NewFork;
+use forklog_core::{Feature, TopicId};
+use forklog_groups::PartitionId;
+use forklog_logs::Target;
+
+pub(super) struct BranchStart {
+    /// By the IDs of the parents. No offset is negative.
+    pub groups: GroupOffsets,
+    /// The time of its branch point, if it has one.
+    pub point_time_ms: Option<i64>,
+    /// The branch point's end offsets, by topic and partition.
+    end_offsets: BTreeMap<TopicId, Vec<i64>>,
+}
+
+fn check_has_branch_points(options: &BranchOptions, parents: &[(&String, Target)]) -> Result<()> {
+    if !options.offsets.is_empty() {
+        return Err(RequestError::invalid_config(
+            "offsets cannot be combined with both timestamp and copy_groups, since a branch point then gives all fork points",
+        ));
+    }
+    match parents.iter().find(|(_, parent)| parent.is_fork()) {
+        Some((topic, _)) => Err(RequestError::invalid_config(format!(
+            "{topic} is a fork or in a branch, and past group offsets are recorded only for production's topics; branch those at that time, or omit timestamp or copy_groups"
+        ))),
+        None => Ok(()),
+    }
+}
+
+impl BranchStart {
+    pub fn from_current_offsets(groups: GroupOffsets) -> Self {
+        Self { groups, point_time_ms: None, end_offsets: BTreeMap::new() }
+    }
+
+    /// Starts from the latest branch point at or before `time_ms`.
+    pub async fn query_branch_point(
+        access: &LogAccess,
+        principal: &Principal,
+        options: &BranchOptions,
+        parents: &[(&String, Target)],
+        time_ms: i64,
+    ) -> Result<Self> {
+        check_has_branch_points(options, parents)?;
+        access.cluster.require_feature(Feature::BranchPoints, "timestamp with copy_groups")?;
+        let topic_ids = parents.iter().map(|(_, parent)| parent.get_id()).collect();
+        let point = access.cluster.query_catalog(FindBranchPoint { time_ms, topic_ids }).await?;
+        let mut start = Self::from_current_offsets(GroupOffsets::new());
+        start.point_time_ms = point.as_ref().map(|point| point.time_ms);
+        for (topic, parent) in parents {
+            let topic_id = parent.get_id();
+            let Some(offsets) = point.as_ref().and_then(|point| point.topics.get(&topic_id)) else {
+                return Err(RequestError::invalid_config(format!(
+                    "{topic}: no branch point at or before {} has this topic, so its groups' offsets at that time are unknown: points start up to 10 s after a topic's creation or the cluster's upgrade, and end with the deletion of their records; choose a later time, or omit copy_groups",
+                    format_time_ms(time_ms)
+                )));
+            };
+            let offsets = offsets.decode().expect("a committed branch point is valid");
+            start.end_offsets.insert(topic_id, offsets.end_offsets);
+            for (group_id, offsets) in offsets.groups {
+                if matches_any_pattern(&options.copy_groups, &group_id)
+                    && principal.can_use_group(&group_id)
+                {
+                    let convert = |(index, offset)| (PartitionId { topic_id, index }, offset);
+                    start
+                        .groups
+                        .entry(group_id)
+                        .or_default()
+                        .extend(offsets.into_iter().map(convert));
+                }
+            }
+        }
+        Ok(start)
+    }
+
+    /// Whether the fork of `topic` can lack records of its parent that a copied group must read next.
+    fn can_exclude_offsets(&self, options: &BranchOptions, topic: &str) -> bool {
+        !self.groups.is_empty()
+            && (self.point_time_ms.is_some()
+                || options.history_ms.is_some()
+                || options.offsets.contains_key(topic))
+    }
+
+    /// Returns the fork point of `partition`, whose fork configs select `requested_point`.
+    pub fn select_fork_point(
+        &self,
+        options: &BranchOptions,
+        (topic, parent): (&str, &Target),
+        partition: u32,
+        requested_point: PointRequest,
+    ) -> PointRequest {
+        match (self.point_time_ms, requested_point) {
+            (Some(time_ms), _) => {
+                let offset = self.end_offsets[&parent.get_id()].get(partition as usize).copied();
+                PointRequest::BranchPoint { offset, time_ms }
+            }
+            // The check of the copied offsets needs exact ranges.
+            (None, PointRequest::End) if self.can_exclude_offsets(options, topic) => {
+                PointRequest::ResolvedEnd
+            }
+            (None, point) => point,
+        }
+    }
+
+    /// Refuses `forks`, one for each of `parents`, if the options have cut off a copied offset.
+    pub fn check_offsets_are_inherited(
+        &self,
+        options: &BranchOptions,
+        parents: &[(&String, Target)],
+        forks: &[NewFork],
+    ) -> Result<()> {
+        let forks =
+            parents.iter().zip(forks).map(|((topic, _), fork)| (fork.parent_id, (topic, fork)));
+        let forks = BTreeMap::from_iter(
+            forks.filter(|(_, (topic, _))| self.can_exclude_offsets(options, topic)),
+        );
+        for (group_id, offsets) in &self.groups {
+            for &(PartitionId { topic_id, index }, offset) in offsets {
+                let Some((topic, fork)) = forks.get(&topic_id) else { continue };
+                let prefix = fork.prefixes.get(index);
+                let remedy = match (options.history_ms, self.point_time_ms) {
+                    _ if (prefix.start..=prefix.end).contains(&offset) => continue,
+                    (Some(_), _) if offset < prefix.start => "inherit more history",
+                    (_, Some(_)) => "choose a later time",
+                    (_, None) => "give a timestamp instead of offsets",
+                };
+                return Err(RequestError::invalid_config(format!(
+                    "{topic}: the group {group_id:.249} would start at offset {offset} of partition {index}, but the branch can inherit only the offsets {} to {}; {remedy}, or omit the group from copy_groups",
+                    prefix.start, prefix.end
+                )));
+            }
+        }
+        Ok(())
+    }
+}

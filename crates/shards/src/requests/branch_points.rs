@@ -1,0 +1,56 @@
+//! Reads the offsets of a branch point from the shards that this node leads.
+
+use forklog_cluster::protocol::{GetEndOffsets, ListProductionOffsets, ResponseTo};
+use forklog_core::LogId;
+use forklog_groups::list_stored_groups;
+use forklog_replication::Priority;
+use futures::future::try_join_all;
+
+use crate::machine::ShardMachine;
+use crate::service::ShardService;
+
+/// Bounds one call on the shard host.
+const LOGS_PER_READ: usize = 256;
+
+/// The leader's lease suffices, since an older offset only repeats input.
+pub(crate) async fn list_production_offsets(
+    service: &ShardService,
+    ListProductionOffsets { shard_ids, topic_ids }: ListProductionOffsets,
+) -> ResponseTo<ListProductionOffsets> {
+    let list_groups = |shard_id| {
+        let read_page = move |key| {
+            let list = move |machine: &mut ShardMachine, _, _| {
+                Some(machine.shard.get_groups().list_groups_from(&key))
+            };
+            service.host.read_leased_or_confirmed(Priority::Low, shard_id, list)
+        };
+        list_stored_groups("", |key| key.namespace.is_empty(), read_page)
+    };
+    let groups = try_join_all(shard_ids.into_iter().map(list_groups)).await?;
+    let groups = groups.into_iter().flatten().map(|(key, group)| {
+        // A negative offset, such as -1, means that the group has none.
+        let offsets = group
+            .iter_offsets()
+            .filter(|(partition, offset)| *offset >= 0 && topic_ids.contains(&partition.topic_id));
+        (key.group_id, Vec::from_iter(offsets))
+    });
+    Ok(groups.filter(|(_, offsets)| !offsets.is_empty()).collect())
+}
+
+pub(crate) async fn read_end_offsets(
+    service: &ShardService,
+    GetEndOffsets { shards, requires_quorum }: GetEndOffsets,
+) -> ResponseTo<GetEndOffsets> {
+    let mut reads = Vec::new();
+    for (shard_id, log_ids) in shards {
+        for log_ids in log_ids.chunks(LOGS_PER_READ).map(<[_]>::to_vec) {
+            let read = move |machine: &mut ShardMachine, _, is_confirmed: bool| {
+                let get_end = |&id: &LogId| Some((id, machine.shard.get_log(id)?.get_end_offset()));
+                (is_confirmed || !requires_quorum)
+                    .then(|| Vec::from_iter(log_ids.iter().filter_map(get_end)))
+            };
+            reads.push(service.host.read_leased_or_confirmed(Priority::Low, shard_id, read));
+        }
+    }
+    Ok(try_join_all(reads).await?.concat())
+}
