@@ -46,6 +46,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [One cut link between two nodes](decisions/cut-links.md)
 - [Placing replicas and leaders](decisions/placement.md)
 - [Positions under a reused name](decisions/reused-names.md)
+- [Retired names and continued offsets](decisions/retired-names.md)
 - [Promotion](decisions/promotion.md)
 - [Reading objects](decisions/object-reads.md)
 - [Reads on replay nodes](decisions/replay-reads.md)

@@ -90,6 +90,7 @@ class Client:
         history: Duration | None = None,
         lease: Duration | None = None,
         mode: ForkMode = "severed",
+        reuse_name: bool | None = None,
     ) -> Fork:
         """Creates a fork of a topic or of another fork, by default at its end.
 
@@ -101,6 +102,7 @@ class Client:
             history: Inherit only this much before the fork point, such as `"6h"`.
             lease: The fork is dropped after this long without use. The default is an hour.
             mode: A `"continuous"` fork keeps receiving its parent's records.
+            reuse_name: Take the name of a dropped fork. No client of that fork may still run.
         """
         parent_id = None
         if isinstance(parent, Topic):
@@ -115,6 +117,7 @@ class Client:
             "history_ms": encode_duration_ms(history),
             "lease_ms": encode_duration_ms(lease),
             "mode": mode,
+            **({} if reuse_name is None else {"reuse_name": reuse_name}),
         }
         created = self._api.send_request("POST", "/v1/forks", body, expected_id=parent_id)
         return Fork(self._settings, self._api, created["name"], created["id"])
@@ -129,6 +132,7 @@ class Client:
         lease: Duration | None = None,
         mode: ForkMode = "severed",
         copy_groups: Iterable[str] = (),
+        reuse_name: bool | None = None,
     ) -> Branch:
         """Creates forks of `topics` that one credential sees under their original names.
 
@@ -145,6 +149,7 @@ class Client:
             "history_ms": encode_duration_ms(history),
             "lease_ms": encode_duration_ms(lease),
             "mode": mode,
+            **({} if reuse_name is None else {"reuse_name": reuse_name}),
             "copy_groups": _list_names(copy_groups),
             # The request can be repeated only if it has the password.
             "password": secrets.token_urlsafe(24),

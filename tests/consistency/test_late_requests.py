@@ -168,7 +168,7 @@ def test_new_connections_reuse_a_name_without_any_refusal(
 ) -> None:
     apis = [HttpClient(node.http_address) for node in cluster.nodes.values()]
     for _ in range(50):
-        apis[0].create_fork(fork, topic)
+        apis[0].create_fork(fork, topic, reuse_name=True)
         apis[1].append_values(fork, ["value"])
         apis[2].fetch_json("DELETE", f"/v1/forks/{fork}")
 
@@ -179,7 +179,7 @@ def test_pipelined_http_request_is_as_old_as_the_one_before_it(
     api.create_fork(fork, topic)
     with contextlib.closing(open_idle_http_connection(cluster.get_node())) as connection:
         api.fetch_json("DELETE", f"/v1/forks/{fork}")
-        api.create_fork(fork, topic)
+        api.create_fork(fork, topic, reuse_name=True)
         targets = ["GET /v1/forks", f"DELETE /v1/forks/{fork}", f"DELETE /v1/forks/{fork}"]
         requests = [f"{target} HTTP/1.1\r\nHost: localhost\r\n\r\n" for target in targets]
         connection.sock.sendall("".join(requests).encode())
@@ -213,7 +213,7 @@ def test_late_append_without_acks_does_not_reach_a_newer_fork(
             connection.receive_response()
         wait_until(lambda: api.read_values(topic) == ["kept"], "the topic's append")
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    api.create_fork(fork, topic)
+    api.create_fork(fork, topic, reuse_name=True)
 
     def send_late_appends() -> bool:
         """Returns whether the node has ended the connection."""
@@ -299,7 +299,7 @@ def test_new_admin_client_is_not_refused_after_a_change_through_another_node(
 
 
 def describe_fork(name: str, parent: str) -> NewTopic:
-    return NewTopic(name, -1, config={"fork.parent": parent})
+    return NewTopic(name, -1, config={"fork.parent": parent, "name.reuse": "true"})
 
 
 def test_agents_that_share_an_admin_client_reuse_their_names_without_any_refusal(

@@ -1,14 +1,12 @@
-"""A stock consumer's position in a dropped topic or fork never reaches the next one of that name.
+"""A consumer that outlives its topic or fork skips no record of the next one of that name.
 
 A program in clients/ takes BOOTSTRAP_SERVERS NAME MODE RESET_POLICY. It consumes the 3 partitions
 of NAME in the group NAME, and prints each value. MODE is a group protocol, or `assign`.
 """
 
 import contextlib
-import functools
 import json
 import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -24,18 +22,18 @@ import forklog
 import pytest
 from kafka.protocol.consumer import (
     OffsetCommitRequest,
-    OffsetFetchRequest,
     OffsetForLeaderEpochRequest,
 )
-from kafka.protocol.metadata import ApiVersionsRequest
 
+from fault_matrix.clients import build_debian_sarama_driver
 from support.clients import ConfluentClient
 from support.cluster import Cluster, get_binary, run_cluster
 from support.http import HttpClient, get_records_path
+from support.java import build_java_command
 from support.raw import (
     ErrorCode,
     RawClient,
-    build_fetch,
+    decode_records,
     is_retriable,
     retry_request,
     split_batches,
@@ -47,11 +45,18 @@ OLD_RECORD_COUNT = 5
 NEW_RECORD_COUNT = 6
 # Every client fetches at least once in this time, except kafkajs.
 GAP_S = 2
-KAFKAJS_RETRY_DELAY_S = 0.3
-MAX_REFUSAL_COUNT = 8
+# Above the default interval of automatic commits.
+IDLE_S = 7
 PYTHON = [sys.executable, "python/follow_log.py"]
+MODES = ["classic", "consumer", "assign"]
+# These validate the leader epoch of their position.
+EPOCH_CONSUMERS = [
+    (command, mode)
+    for command in [[*PYTHON, "confluent-kafka"], build_java_command("FollowLog")]
+    for mode in MODES
+]
 CONSUMERS = [
-    *(([*PYTHON, "confluent-kafka"], mode) for mode in ["classic", "consumer", "assign"]),
+    *EPOCH_CONSUMERS,
     *(([*PYTHON, "kafka-python"], mode) for mode in ["classic", "assign"]),
     *(([*PYTHON, "aiokafka"], mode) for mode in ["classic", "assign"]),
     (["node", "kafkajs/follow_log.mjs"], "classic"),
@@ -71,16 +76,20 @@ class ReusedName:
         self.lines: list[str] = []
 
     def create_log(self, prefix: str, record_count: int) -> None:
-        """Each fork has another parent, so that its leaders can differ too."""
+        """Each fork has `name.reuse`, and another parent, so that its leaders can differ too."""
         topic = f"{self.name}-{prefix}" if self.is_fork else self.name
         self.admin.create_topic(f"{topic}-{prefix}-shifts-the-leaders")
         self.admin.create_topic(topic, len(PARTITIONS))
+        if record_count:
+            self.append_values(topic, prefix, record_count)
+        if self.is_fork:
+            self.admin.create_fork(self.name, topic, reuse_name=True)
+
+    def append_values(self, topic: str, prefix: str, record_count: int) -> None:
         with contextlib.closing(RawClient(self.cluster)) as raw:
             for index in PARTITIONS:
                 values = [value.encode() for value in list_values(prefix, index, record_count)]
                 raw.append_values(topic, values, partition=index)
-        if self.is_fork:
-            self.admin.create_fork(self.name, topic)
 
     @contextlib.contextmanager
     def run_consumer(
@@ -119,11 +128,14 @@ class ReusedName:
         partitions = [confluent_kafka.TopicPartition(self.name, index) for index in PARTITIONS]
         with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
             for entry in consumer.committed(partitions, TIMEOUT_S):
-                assert entry.offset != OLD_RECORD_COUNT
-                assert set(list_values("new", entry.partition, entry.offset)) <= set(self.lines)
+                count = entry.offset - (0 if self.is_fork else OLD_RECORD_COUNT + 1)
+                assert count != OLD_RECORD_COUNT
+                assert set(list_values("new", entry.partition, count)) <= set(self.lines)
 
     def check_consumer(self, command: list[str], mode: str, timing: str) -> None:
         self.create_log("old", OLD_RECORD_COUNT)
+        # The positions in the other partitions are then below a recreated topic's first offset.
+        self.admin.produce_values(self.name, {0: [b"old last"]})
         with self.run_consumer(command, mode) as process:
             self.wait_for_values("old", OLD_RECORD_COUNT)
             if timing != "sees the drop":
@@ -133,61 +145,61 @@ class ReusedName:
                 time.sleep(GAP_S)
                 # The new log must pass the consumer's position before the next fetch.
                 process.send_signal(signal.SIGSTOP)
-            self.create_log("new", NEW_RECORD_COUNT)
+            self.create_log("new", 0 if timing == "is idle" else NEW_RECORD_COUNT)
             if timing == "closes":
                 process.stdin.close()
             process.send_signal(signal.SIGCONT)
+            if timing == "is idle":
+                time.sleep(IDLE_S)
+                self.append_values(self.name, "new", NEW_RECORD_COUNT)
             if timing != "closes":
                 self.wait_for_values("new", NEW_RECORD_COUNT)
         self.check_committed_offsets()
+        if not self.is_fork:
+            values = [line for line in self.lines if line.startswith("new")]
+            assert len(values) == len(set(values)), (command, mode, self.lines)
+            assert not any("range" in line.lower() for line in self.lines), (
+                command,
+                mode,
+                self.lines,
+            )
 
 
-@pytest.mark.parametrize(
-    ("is_fork", "timing"),
-    [(True, "closes"), (True, "sees the drop"), (False, "misses the drop")],
-)
-def test_consumer_skips_no_record_of_the_next_log(
-    cluster: Cluster, is_fork: bool, timing: str
+def check_consumers(
+    cluster: Cluster, consumers: list[tuple[list[str], str]], is_fork: bool, timing: str
 ) -> None:
-    with ThreadPoolExecutor(len(CONSUMERS)) as executor:
+    with ThreadPoolExecutor(len(consumers)) as executor:
         checks = [
             executor.submit(ReusedName(cluster, is_fork).check_consumer, command, mode, timing)
-            for command, mode in CONSUMERS
+            for command, mode in consumers
         ]
-    for check in checks:
-        check.result()
+    errors = [repr(error) for check in checks if (error := check.exception())]
+    assert not errors, "\n".join(errors)
 
 
-def test_kafkajs_is_refused_until_it_has_reset_its_position(
-    cluster: Cluster, api: HttpClient, name: str
+@pytest.fixture(scope="module")
+def sarama_driver(tmp_path_factory: pytest.TempPathFactory) -> str:
+    return build_debian_sarama_driver(tmp_path_factory.mktemp("sarama"), "follow_log.go")
+
+
+@pytest.mark.parametrize("timing", ["closes", "sees the drop", "misses the drop", "is idle"])
+def test_consumer_reads_each_record_of_a_recreated_topic_once(
+    cluster: Cluster, sarama_driver: str, timing: str
 ) -> None:
-    """The leaders stay. The first commit that resets a position gets a retriable error."""
-    log = ReusedName(cluster, is_fork=True)
-    log.admin.create_topic(name, len(PARTITIONS))
+    check_consumers(cluster, [*CONSUMERS, ([sarama_driver], "classic")], False, timing)
 
-    def create_fork(prefix: str, record_count: int) -> None:
-        api.create_fork(log.name, name)
-        for index in PARTITIONS:
-            api.append_values(log.name, list_values(prefix, index, record_count), index)
 
-    create_fork("old", OLD_RECORD_COUNT)
-    with log.run_consumer(["node", "kafkajs/follow_log.mjs"], "classic") as process:
-        log.wait_for_values("old", OLD_RECORD_COUNT)
-        time.sleep(GAP_S)
-        process.send_signal(signal.SIGSTOP)
-        api.fetch_json("DELETE", f"/v1/forks/{log.name}")
-        create_fork("new", NEW_RECORD_COUNT)
-        process.send_signal(signal.SIGCONT)
-        log.wait_for_values("new", NEW_RECORD_COUNT)
-    for index in PARTITIONS:
-        expected = list_values("new", index, NEW_RECORD_COUNT)
-        assert [line for line in dict.fromkeys(log.lines) if line in expected] == expected
+@pytest.mark.parametrize("timing", ["closes", "sees the drop"])
+def test_consumer_with_epochs_skips_no_record_under_name_reuse(
+    cluster: Cluster, timing: str
+) -> None:
+    check_consumers(cluster, EPOCH_CONSUMERS, True, timing)
 
 
 def recreate_fork(api: HttpClient, topic: str, fork: str) -> None:
     api.send_request("DELETE", f"/v1/forks/{fork}")
     api.append_values(topic, ["new"] * NEW_RECORD_COUNT)
-    api.create_fork(fork, topic)
+    api.create_fork(fork, topic, reuse_name=True)
 
 
 @pytest.fixture
@@ -247,216 +259,58 @@ def wait_for_error_code(send_request: Callable[[], Any]) -> int:
     return wait_until(attempt_request, "a response without a retriable error")[0]
 
 
-def test_position_outlives_its_connection_and_a_restart_of_each_node(tmp_path: Path) -> None:
+def test_retired_names_and_end_offsets_outlive_a_crash_of_all_nodes(tmp_path: Path) -> None:
     with run_cluster(tmp_path) as cluster, contextlib.closing(RawClient(cluster)) as raw:
-        admin, topics = ConfluentClient(cluster.bootstrap_servers), ["interrupted", "closed"]
-        for topic in topics:
-            admin.create_topic(topic)
-            raw.append_values(topic, [b"old"] * OLD_RECORD_COUNT)
-            connection = raw.connect_leader(topic)
-            assert connection.fetch_partition(topic, 0).records
-        time.sleep(1.5)
-        connection.close()
-        for node_id in cluster.nodes:
-            time.sleep(1)
-            cluster.kill_nodes([node_id])
-            cluster.restart_nodes([node_id])
         admin = ConfluentClient(cluster.bootstrap_servers)
-        for topic in topics:
-            admin.delete_topic(topic)
-            admin.create_topic(topic)
-            raw.append_values(topic, [b"new"] * NEW_RECORD_COUNT)
-
-        def commit_position(topic: str) -> int:
-            entry_type = OffsetCommitRequest.OffsetCommitRequestTopic
-            partition = entry_type.OffsetCommitRequestPartition(committed_offset=OLD_RECORD_COUNT)
-            entries = [entry_type(name=topic, partitions=[partition])]
-            request = OffsetCommitRequest(version=3, group_id="billing", topics=entries)
-            return wait_for_error_code(
-                lambda: raw.connect_coordinator("billing").call(request).topics[0].partitions[0]
-            )
-
-        def fetch_position(topic: str) -> int:
-            return wait_for_error_code(
-                lambda: raw.connect_leader(topic).fetch_partition(topic, OLD_RECORD_COUNT)
-            )
-
-        for use_position in (commit_position, fetch_position):
-            assert list(map(use_position, topics)) == [ErrorCode.OFFSET_OUT_OF_RANGE, 0]
-        assert fetch_position(topics[0]) == ErrorCode.NONE
-
-
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_position_outlives_an_immediate_stop_of_all_nodes(
-    tmp_path: Path, signal_number: int
-) -> None:
-    with run_cluster(tmp_path) as cluster, contextlib.closing(RawClient(cluster)) as raw:
-        ConfluentClient(cluster.bootstrap_servers).create_topic("orders")
-        # A node that stops cleanly also stores the position after a later response.
-        first_count = 1 if signal_number == signal.SIGTERM else OLD_RECORD_COUNT
-        raw.append_values("orders", [b"old"] * first_count)
-        connection = raw.connect_leader("orders")
-        assert connection.fetch_partition("orders", 0).records
-        if first_count < OLD_RECORD_COUNT:
-            raw.append_values("orders", [b"old"] * (OLD_RECORD_COUNT - first_count))
-            assert connection.fetch_partition("orders", first_count).records
-        # A response waits for a slow disk only up to a timeout.
-        wait_until(lambda: list(tmp_path.glob("**/reader-positions")), "a stored position")
-        cluster.kill_nodes(list(cluster.nodes), signal_number)
-        cluster.restart_nodes(list(cluster.nodes))
-        admin = ConfluentClient(cluster.bootstrap_servers)
-        admin.delete_topic("orders")
         admin.create_topic("orders")
-        raw.append_values("orders", [b"new"] * NEW_RECORD_COUNT)
-        for expected_code in (ErrorCode.OFFSET_OUT_OF_RANGE, ErrorCode.NONE):
-            assert expected_code == wait_for_error_code(
-                lambda: raw.connect_leader("orders").fetch_partition("orders", 3)
-            )
-
-
-def recreate_fork_under_idle_reader(api: HttpClient, raw: RawClient, topic: str, fork: str) -> None:
-    api.create_fork(fork, topic)
-    api.append_values(fork, ["old"] * OLD_RECORD_COUNT)
-    assert raw.connect_leader(fork).fetch_partition(fork, 0).records
-    time.sleep(1.5)
-    api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    api.create_fork(fork, topic)
-    api.append_values(fork, ["new"] * NEW_RECORD_COUNT)
-
-
-def test_reader_of_the_next_log_continues_on_a_new_connection(
-    api: HttpClient, raw: RawClient, topic: str, fork: str
-) -> None:
-    recreate_fork_under_idle_reader(api, raw, topic, fork)
-    connections = [raw.connect_leader(fork) for _ in range(2)]
-    for offset, connection in enumerate(connections):
-        fetch_offset = functools.partial(connection.fetch_partition, fork, offset)
-        assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
-        time.sleep(0.5)
-    # The idle reader reconnects.
-    fetch_offset = functools.partial(
-        raw.connect_leader(fork).fetch_partition, fork, OLD_RECORD_COUNT
-    )
-    for connection in connections:
-        fetch_end = functools.partial(connection.fetch_partition, fork, NEW_RECORD_COUNT)
-        assert wait_for_error_code(fetch_end) == ErrorCode.NONE
-    # A loaded node can miss the query for these positions, so their copies must be current.
-    time.sleep(1.5)
-    assert wait_for_error_code(fetch_offset) == ErrorCode.OFFSET_OUT_OF_RANGE
-
-
-def test_commit_in_the_next_log_is_not_taken_for_another_readers_position(
-    api: HttpClient, raw: RawClient, topic: str, fork: str
-) -> None:
-    recreate_fork_under_idle_reader(api, raw, topic, fork)
-    coordinator = raw.connect_coordinator(fork)
-
-    def fetch_commit() -> Any:
-        entry = OffsetFetchRequest.OffsetFetchRequestTopic(name=fork, partition_indexes=[0])
-        response = coordinator.call(OffsetFetchRequest(version=3, group_id=fork, topics=[entry]))
-        return response if response.error_code else response.topics[0].partitions[0]
-
-    assert wait_for_error_code(fetch_commit) == ErrorCode.NONE
-    entry_type = OffsetCommitRequest.OffsetCommitRequestTopic
-    partitions = [entry_type.OffsetCommitRequestPartition(committed_offset=1)]
-    entries = [entry_type(name=fork, partitions=partitions)]
-    commit = OffsetCommitRequest(version=3, group_id=fork, topics=entries)
-    assert wait_for_error_code(lambda: coordinator.call(commit).topics[0].partitions[0]) == 0
-    assert fetch_commit().committed_offset == 1
-    fetch_offset = functools.partial(raw.connect_leader(fork).fetch_partition, fork, 1)
-    assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
-
-
-@pytest.mark.parametrize("fetches_commit", [False, True])
-def test_repeated_refusal_ends_with_an_offset_fetch_or_at_its_maximum_count(
-    api: HttpClient, raw: RawClient, topic: str, fork: str, fetches_commit: bool
-) -> None:
-    """The connection sends only Fetch 11, like that of kafkajs."""
-    recreate_fork_under_idle_reader(api, raw, topic, fork)
-    leader, coordinator = raw.connect_leader(fork), raw.connect_coordinator(fork)
-    fetch_offset = functools.partial(leader.fetch_partition, fork, OLD_RECORD_COUNT, version=11)
-    for _ in range(2 if fetches_commit else MAX_REFUSAL_COUNT):
-        assert wait_for_error_code(fetch_offset) == ErrorCode.OFFSET_OUT_OF_RANGE
-        time.sleep(KAFKAJS_RETRY_DELAY_S)
-    if fetches_commit:
-        # A response waits for a loaded peer only up to a timeout.
-        time.sleep(1.5)
-        entry = OffsetFetchRequest.OffsetFetchRequestTopic(name=fork, partition_indexes=[0])
-        request = OffsetFetchRequest(version=3, group_id=fork, topics=[entry])
-        assert wait_for_error_code(lambda: coordinator.call(request)) == ErrorCode.NONE
-        time.sleep(1.5)
-    assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
-
-
-def test_refusal_does_not_repeat_after_api_versions_0(
-    api: HttpClient, raw: RawClient, topic: str, fork: str
-) -> None:
-    """The connection sends the same requests as one of aiokafka."""
-    recreate_fork_under_idle_reader(api, raw, topic, fork)
-    leader = raw.connect_leader(fork)
-    leader.call(ApiVersionsRequest(version=0))
-    fetch_offset = functools.partial(leader.fetch_partition, fork, OLD_RECORD_COUNT, version=11)
-    assert wait_for_error_code(fetch_offset) == ErrorCode.OFFSET_OUT_OF_RANGE
-    time.sleep(KAFKAJS_RETRY_DELAY_S)
-    assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
+        raw.append_values("orders", [b"old"] * OLD_RECORD_COUNT)
+        admin.create_fork("what-if", "orders")
+        for name in ["what-if", "orders"]:
+            admin.delete_topic(name)
+        cluster.kill_nodes(list(cluster.nodes))
+        cluster.restart_nodes(list(cluster.nodes))
+        cluster.run_command("topic", "create", "orders")
+        expected = raw.append_values("orders", [b"new"] * NEW_RECORD_COUNT)
+        assert expected[0].offset == OLD_RECORD_COUNT
+        response = retry_request(lambda: raw.connect_leader("orders").fetch_partition("orders", 3))
+        assert decode_records(response.records) == expected
+        with pytest.raises(confluent_kafka.KafkaException, match="retired"):
+            ConfluentClient(cluster.bootstrap_servers).create_fork("what-if", "orders")
 
 
 @pytest.mark.parametrize("is_new_connection", [False, True])
-def test_offset_inside_the_last_response_continues_only_in_inherited_records(
-    api: HttpClient, raw: RawClient, topic: str, fork: str, is_new_connection: bool
+def test_seek_is_served_under_name_reuse_wherever_the_last_read_ended(
+    api: HttpClient, raw: RawClient, topic: str, old_fork: str, is_new_connection: bool
 ) -> None:
-    """A paused aiokafka consumer discards the rest of a response, and keeps its connection."""
-    api.append_values(topic, ["inherited"] * 2)
-    for offset, expected_code in [
-        (2, ErrorCode.NONE),
-        (3, ErrorCode.NONE if is_new_connection else ErrorCode.OFFSET_OUT_OF_RANGE),
-        (2 + OLD_RECORD_COUNT, ErrorCode.OFFSET_OUT_OF_RANGE),
-    ]:
-        name = f"{fork}-{offset}"
-        api.create_fork(name, topic)
-        api.append_values(name, ["old"] * OLD_RECORD_COUNT)
-        connection = raw.connect_leader(name)
-        assert connection.fetch_partition(name, 2).records
-        api.fetch_json("DELETE", f"/v1/forks/{name}")
-        api.create_fork(name, topic)
-        api.append_values(name, ["new"] * NEW_RECORD_COUNT)
-        if is_new_connection:
-            time.sleep(1.5)
-            connection = raw.connect_leader(name)
-        fetch_offset = functools.partial(connection.fetch_partition, name, offset)
-        assert wait_for_error_code(fetch_offset) == expected_code
+    connection = raw.connect_leader(old_fork)
+    assert connection.fetch_partition(old_fork, 0).records
+    recreate_fork(api, topic, old_fork)
+    if is_new_connection:
+        connection = raw.connect_leader(old_fork)
+    assert wait_for_error_code(lambda: connection.fetch_partition(old_fork, 1)) == ErrorCode.NONE
 
 
-def test_reader_that_closes_during_a_long_poll_leaves_no_position(
-    api: HttpClient, raw: RawClient, topic: str, fork: str
-) -> None:
-    api.create_fork(fork, topic)
-    api.append_values(fork, ["old"] * OLD_RECORD_COUNT)
-    connection = raw.connect_leader(fork)
-    assert connection.fetch_partition(fork, 0).records
-    connection.send_requests(build_fetch(fork, OLD_RECORD_COUNT, max_wait_ms=20_000))
-    connection.socket.shutdown(socket.SHUT_WR)
-    assert connection.receive_frame() is None
-    api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    api.create_fork(fork, topic)
-    api.append_values(fork, ["new"] * NEW_RECORD_COUNT)
-    connection = raw.connect_leader(fork)
-    fetch_offset = functools.partial(connection.fetch_partition, fork, OLD_RECORD_COUNT)
-    assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
-
-
-@pytest.mark.parametrize("is_grandparent_dropped", [False, True])
-def test_position_of_a_grandparent_is_not_taken_for_that_of_a_dropped_fork(
-    api: HttpClient, raw: RawClient, topic: str, fork: str, is_grandparent_dropped: bool
+@pytest.mark.parametrize(
+    ("is_name_reused", "is_grandparent_dropped"), [(False, False), (False, True), (True, False)]
+)
+def test_position_with_an_earlier_epoch_is_refused_only_under_a_reused_name(
+    api: HttpClient,
+    raw: RawClient,
+    topic: str,
+    fork: str,
+    is_name_reused: bool,
+    is_grandparent_dropped: bool,
 ) -> None:
     api.append_values(topic, ["inherited"] * OLD_RECORD_COUNT)
     grandparent, parent, epochs = f"{fork}-grandparent", f"{fork}-parent", []
-    for name, source in [(fork, topic), (grandparent, topic), (parent, grandparent)]:
+    for name, source in [(f"{fork}-Aa", topic), (grandparent, topic), (parent, grandparent)]:
         api.create_fork(name, source)
         records = raw.connect_leader(name).fetch_partition(name, 0).records
         epochs.append(split_batches(records)[0].leader_epoch)
-    api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    api.create_fork(fork, parent)
+    api.fetch_json("DELETE", f"/v1/forks/{fork}-Aa")
+    # This name has the epoch bucket of the dropped one.
+    fork = f"{fork}-Aa" if is_name_reused else f"{fork}-BB"
+    api.create_fork(fork, parent, reuse_name=True)
     if is_grandparent_dropped:
         api.fetch_json("DELETE", f"/v1/forks/{grandparent}")
     leader, coordinator = raw.connect_leader(fork), raw.connect_coordinator(fork)
@@ -477,8 +331,13 @@ def test_position_of_a_grandparent_is_not_taken_for_that_of_a_dropped_fork(
         request = OffsetCommitRequest(version=7, group_id=fork, topics=entries)
         return wait_for_error_code(lambda: coordinator.call(request).topics[0].partitions[0])
 
-    assert list(map(find_epoch_end, epochs[:2])) == [0, OLD_RECORD_COUNT]
-    assert list(map(commit_position, epochs[:2])) == [ErrorCode.OFFSET_OUT_OF_RANGE, 0]
+    if is_name_reused:
+        assert [find_epoch_end(epochs[0]), commit_position(epochs[0])] == [
+            0,
+            ErrorCode.OFFSET_OUT_OF_RANGE,
+        ]
+    for epoch in epochs[2:] if is_name_reused else epochs:
+        assert [find_epoch_end(epoch), commit_position(epoch)] == [OLD_RECORD_COUNT, 0]
 
 
 @pytest.mark.parametrize("is_fork", [False, True])
@@ -489,44 +348,14 @@ def test_member_commits_and_reads_a_position_of_a_dropped_log_with_another_name(
     epoch = split_batches(records)[0].leader_epoch
     api.fetch_json("DELETE", f"/v1/forks/{old_fork}")
     log = ReusedName(cluster, is_fork)
-    log.create_log("old", OLD_RECORD_COUNT)
-    log.admin.delete_topic(log.name)
+    if not is_fork:
+        log.create_log("old", OLD_RECORD_COUNT)
+        log.admin.delete_topic(log.name)
     log.create_log("new", NEW_RECORD_COUNT)
-    positions = [confluent_kafka.TopicPartition(log.name, 0, 1, leader_epoch=epoch)]
+    offset = 1 if is_fork else OLD_RECORD_COUNT + 1
+    positions = [confluent_kafka.TopicPartition(log.name, 0, offset, leader_epoch=epoch)]
     config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": log.name}
     with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
         consumer.subscribe([log.name], on_assign=lambda member, _: member.assign(positions))
-        assert consumer.poll(TIMEOUT_S).offset() == 1
+        assert consumer.poll(TIMEOUT_S).offset() == offset
         assert consumer.commit(offsets=positions, asynchronous=False)[0].error is None
-
-
-@pytest.mark.parametrize("reader_offset", [OLD_RECORD_COUNT - 1, NEW_RECORD_COUNT])
-def test_other_readers_position_does_not_decide_a_members_commit(
-    cluster: Cluster, raw: RawClient, reader_offset: int
-) -> None:
-    """The reader has the member's client ID, and is below or above the member's old position."""
-    log = ReusedName(cluster, is_fork=False)
-    log.create_log("old", OLD_RECORD_COUNT)
-    config = {
-        "bootstrap.servers": cluster.bootstrap_servers,
-        "client.id": raw.connect_node().client_id,
-        "group.id": log.name,
-        "auto.offset.reset": "earliest",
-        "enable.auto.commit": False,
-    }
-    with contextlib.closing(confluent_kafka.Consumer(config)) as member:
-        member.subscribe([log.name])
-        old_count = OLD_RECORD_COUNT * len(PARTITIONS)
-        assert len(member.consume(old_count, TIMEOUT_S)) == old_count
-        log.admin.delete_topic(log.name)
-        log.create_log("new", NEW_RECORD_COUNT)
-        reader = raw.connect_leader(log.name)
-        wait_until(
-            lambda: reader.fetch_partition(log.name, reader_offset).error_code == ErrorCode.NONE,
-            "a position in the new log",
-        )
-        old_position = confluent_kafka.TopicPartition(log.name, 0, OLD_RECORD_COUNT)
-        with pytest.raises(confluent_kafka.KafkaException):
-            member.commit(offsets=[old_position], asynchronous=False)
-        committed = member.committed([confluent_kafka.TopicPartition(log.name, 0)], TIMEOUT_S)
-        assert committed[0].offset == confluent_kafka.OFFSET_INVALID

@@ -24,9 +24,9 @@ class Client:
     can_resequence: bool = False
 
 
-def build_debian_sarama_driver(output_directory: Path) -> str:
+def build_debian_sarama_driver(output_directory: Path, source_name: str) -> str:
     """Debian's release of sarama has the import path of its former owner."""
-    source = (SOURCE_DIRECTORY / "sarama/producer.go").read_text()
+    source = (SOURCE_DIRECTORY / "sarama" / source_name).read_text()
     (output_directory / "sarama.go").write_text(source.replace("IBM/sarama", "Shopify/sarama"))
     variables = os.environ | {
         "GO111MODULE": "off",
@@ -79,7 +79,7 @@ def find_clients(build_directory: Path) -> dict[str, Client]:
 
     go_arguments = ["-gzip"], ["-timeout=2s"], ["-max-bytes=4000000"]
     if (DEBIAN_GOPATH / "src/github.com/Shopify/sarama").exists():
-        driver = build_debian_sarama_driver(build_directory)
+        driver = build_debian_sarama_driver(build_directory, "producer.go")
         clients["sarama-debian"] = Client([driver], *go_arguments)
     if driver := os.environ.get("SARAMA_DRIVER"):
         clients["sarama"] = Client([driver], *go_arguments)

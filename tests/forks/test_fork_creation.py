@@ -46,7 +46,7 @@ def test_new_fork_has_every_record_that_its_parent_reports(
     def check_forks(worker_index: int) -> None:
         name = f"{topic}-{worker_index}"
         while not deletion.done():
-            api.create_fork(name, topic)
+            api.create_fork(name, topic, reuse_name=True)
             assert get_start_offset(topic) >= get_start_offset(name)
             api.fetch_json("DELETE", f"/v1/forks/{name}")
 

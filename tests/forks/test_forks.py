@@ -122,7 +122,7 @@ def test_reused_name_is_new_fork(
         consumer.commit_offsets()
 
     confluent.delete_topic(fork)
-    confluent.create_fork(fork, topic, offsets="0:2")
+    confluent.create_fork(fork, topic, offsets="0:2", reuse_name=True)
     new_values = make_values("new", 10)
     new_batch = build_batch(new_values, raw.allocate_producer_id())
     result = retry_request(lambda: connection.produce_batch(fork, new_batch))
@@ -165,7 +165,7 @@ def test_fetch_by_topic_id_across_reused_name(
         consumer.assign([confluent_kafka.TopicPartition(fork, 0, 0)])
         wait_until(lambda: has_records(7), "the records of the first fork")
         confluent.delete_topic(fork)
-        confluent.create_fork(fork, topic)
+        confluent.create_fork(fork, topic, reuse_name=True)
         # One batch takes the new fork past the consumer's position.
         new_records = raw.append_values(fork, make_values("new", 6))
         wait_until(lambda: has_records(17), "the records of the second fork")

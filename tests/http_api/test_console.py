@@ -95,7 +95,7 @@ def test_page_link_does_not_show_a_newer_fork_of_the_name(
     page.goto(f"/#/records?name={fork}")
     expect(page.locator(".record").last).to_contain_text("value-159")
     api.send_request("DELETE", f"/v1/forks/{fork}")
-    api.create_fork(fork, topic)
+    api.create_fork(fork, topic, reuse_name=True)
     page.get_by_role("link", name="Older").click()
     expect(page.get_by_role("alert")).to_contain_text("was dropped")
     expect(page.locator(".record")).to_have_count(0)
@@ -196,7 +196,7 @@ def test_dialog_does_not_act_on_a_recreated_fork(
     expect(button).to_be_enabled()
 
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    api.create_fork(fork, name)
+    api.create_fork(fork, name, reuse_name=True)
     api.append_values(fork, ["unreviewed"])
     button.click()
     expect(dialog.get_by_role("alert")).to_contain_text("the name now has the ID")
@@ -262,7 +262,7 @@ def test_creation_neither_adopts_an_existing_fork_nor_forks_a_newer_parent(
     expect(dialog.get_by_role("alert")).to_contain_text("exists")
     dialog.get_by_role("button", name="Cancel").click()
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    api.create_fork(fork, topic)
+    api.create_fork(fork, topic, reuse_name=True)
     create_child(f"{fork}-other")
     expect(dialog.get_by_role("alert")).to_contain_text("the name now has the ID")
 

@@ -141,4 +141,4 @@ def test_late_attempt_does_not_bring_back_a_dropped_fork(
     assert api.send_request("POST", "/v1/forks", body, headers).status == 201
     assert api.send_request("DELETE", f"/v1/forks/{fork}").status == 204
     assert api.send_request("POST", "/v1/forks", body, headers).status == 404
-    assert api.send_request("POST", "/v1/forks", body).status == 201
+    assert api.send_request("POST", "/v1/forks", {**body, "reuse_name": True}).status == 201

@@ -65,7 +65,7 @@ def test_expected_id_binds_reads_appends_and_the_parent_of_a_fork(
 ) -> None:
     old_id = api.create_fork(fork, topic)["id"]
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    new_id = api.create_fork(fork, topic)["id"]
+    new_id = api.create_fork(fork, topic, reuse_name=True)["id"]
     requests = [
         ("POST", get_records_path(fork), {"records": [{"value": "a"}], "expected_offset": 0}),
         ("GET", get_records_path(fork), None),

@@ -179,7 +179,7 @@ def test_followed_stream_fails_when_its_fork_is_replaced(
             api.append_values(fork, [value])
             assert json.loads(stream.readline())["value"] == value
         api.fetch_json("DELETE", f"/v1/forks/{fork}")
-        api.create_fork(fork, topic)
+        api.create_fork(fork, topic, reuse_name=True)
         api.append_values(fork, ["a", "b", "c"])
         assert json.loads(stream.readline())["error"]["code"] == "not_found"
         with pytest.raises(http.client.IncompleteRead):

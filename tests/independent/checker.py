@@ -159,6 +159,16 @@ def check_existence(model: Model) -> Violations:
             yield "drop", f"a dropped log answers: {describe_event(event)}"
 
 
+def check_recreations(model: Model) -> Violations:
+    for event in model.events["recreation"]:
+        if event["is_fork"]:
+            yield "unique_offsets", f"a fork took a used name: {describe_event(event)}"
+        for partition, start in enumerate(event["starts"]):
+            end = model.known_ends[event["log"], partition].get_maximum_before(event["end"])
+            if start < end:
+                yield "unique_offsets", f"expected at least {end}: {describe_event(event)}"
+
+
 def check_committed_offsets(model: Model) -> Violations:
     """Each register has one writer, whose offsets increase."""
     registers = defaultdict(list)
@@ -234,6 +244,7 @@ CHECKS = [
     check_start_offsets,
     check_fork_points,
     check_existence,
+    check_recreations,
     check_committed_offsets,
     check_quorum,
     check_completion,

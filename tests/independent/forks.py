@@ -38,6 +38,7 @@ REFUSAL_CODES = {
 @dataclass
 class LiveLog:
     log: str
+    is_fork: bool
     # False once a request may still be in flight, which could reach a later log of this name.
     is_name_reusable: bool
 
@@ -147,9 +148,12 @@ class ForkWorker:
             if not is_agent and self.generator.random() < 0.25:
                 parent = None
         index = next(self.counter)
-        name = self.free_names.pop() if self.free_names else f"{self.prefix}-{index}"
+        is_name_reused = bool(self.free_names)
+        name = self.free_names.pop() if is_name_reused else f"{self.prefix}-{index}"
         log = f"{name}#{index}"
         configs = self.choose_fork_configs(parent) if parent else {}
+        if is_name_reused:
+            configs["name.reuse"] = "true"
         attempt_count = create_log(self.session, log, parent, configs)
         if attempt_count == 0:
             return
@@ -162,7 +166,7 @@ class ForkWorker:
                 described=retry_query(partial(self.describe_fork_offsets, log)),
             )
         self.session.fetch_committed_offset(self.prefix, log, 0)
-        self.live_logs.append(LiveLog(log, is_name_reusable=attempt_count == 1))
+        self.live_logs.append(LiveLog(log, bool(parent), is_name_reusable=attempt_count == 1))
 
     def describe_fork_offsets(self, log: str) -> Any:
         resource = ConfigResource("topic", get_topic_name(log))
@@ -228,4 +232,27 @@ class ForkWorker:
         self.session.recorder.write_event("drop", log=target.log, is_final=target.is_name_reusable)
         if target.is_name_reusable:
             self.session.query_offset("end_offset", target.log, 0, 0.3)
-            self.free_names.append(name)
+            if self.recreate_without_reuse(target):
+                self.free_names.append(name)
+
+    def recreate_without_reuse(self, target: LiveLog) -> bool:
+        """Returns whether the creation was refused. A topic that it creates stays, unused."""
+        name = get_topic_name(target.log)
+        is_fork = target.is_fork or self.generator.random() < 0.5
+        configs = {"fork.parent": self.topics[0]} if is_fork else {}
+        topic = NewTopic(name, -1 if is_fork else PARTITION_COUNT, config=configs)
+        try:
+            self.session.admin.create_topics([topic], request_timeout=REQUEST_TIMEOUT_S)[
+                name
+            ].result()
+        except KafkaException as error:
+            self.session.recorder.write_error("recreate", error, log=target.log)
+            return error.args[0].code() in REFUSAL_CODES
+        _, reply = self.session.retry_request(
+            partial(self.session.target.send_request, f"/v1/topics/{name}")
+        )
+        starts = [partition["start_offset"] for partition in reply["partitions"]]
+        self.session.recorder.write_event(
+            "recreation", log=target.log, is_fork=is_fork, starts=starts
+        )
+        return False

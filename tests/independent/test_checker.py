@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import pytest
+
 from independent.checker import check_history
 from independent.groups import PROTOCOLS
 from independent.history import Event
@@ -59,3 +61,14 @@ def test_correct_history_has_no_violation() -> None:
 
 def test_every_mutation_is_reported() -> None:
     assert check_mutations(build_history()) == dict.fromkeys(MUTATIONS, True)
+
+
+@pytest.mark.parametrize(
+    ("is_fork", "start", "expected"),
+    [(False, 7, []), (False, 6, ["unique_offsets"]), (True, 7, ["unique_offsets"])],
+)
+def test_recreation_must_be_a_topic_that_continues_its_offsets(
+    is_fork: bool, start: int, expected: list[str]
+) -> None:
+    event = {"kind": "recreation", "log": "topic", "end": 99, "is_fork": is_fork, "starts": [start]}
+    assert list(check_history([*build_history(), event])) == expected

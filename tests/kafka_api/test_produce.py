@@ -115,7 +115,7 @@ def test_producer_outlives_fork_name(
     history = raw.append_values(topic, make_values("history", 3))
     with contextlib.closing(confluent.open_producer(linger_ms=linger_ms)) as producer:
         for incarnation in range(3):
-            confluent.create_fork(fork, topic)
+            confluent.create_fork(fork, topic, reuse_name=True)
             values = make_values(f"incarnation-{incarnation}", 200)
             producer.acknowledged.clear()
             for value in values:

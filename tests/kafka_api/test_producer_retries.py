@@ -72,7 +72,7 @@ def test_overtaking_batch_duplicates_no_other_partition(
             producer.acknowledged.clear()
         if history == "in-dropped-fork":
             confluent.delete_topic(fork)
-            confluent.create_fork(fork, topic)
+            confluent.create_fork(fork, topic, reuse_name=True)
         producer.send_value(topic, 0, b"stored-value")
         assert stored.wait(TIMEOUT_S)
         producer.send_value(fork, 0, b"first-value")
@@ -94,7 +94,7 @@ def test_gap_stays_retriable_while_its_predecessor_fails(
     # The fork would accept any sequence after a confirmed gap.
     confluent.create_fork(fork, topic)
     confluent.delete_topic(fork)
-    confluent.create_fork(fork, topic)
+    confluent.create_fork(fork, topic, reuse_name=True)
     first, second = (build_batch([b"value"], producer_id, sequence) for sequence in range(2))
     connection, deadline = raw.connect_leader(fork), time.monotonic() + GAP_REPORT_DELAY_S + 0.5
     refusal = (ErrorCode.NOT_ENOUGH_REPLICAS, -1)
@@ -134,7 +134,7 @@ def test_librdkafka_reports_no_missing_batch_under_a_reused_name(
         producer.wait_for_outcomes(3)
         producer.send_value(topic, 0, b"later-value")
     assert producer.errors == [confluent_kafka.KafkaError.INVALID_RECORD]
-    expected = make_records([b"second-value", b"third-value", b"later-value"])
+    expected = make_records([b"second-value", b"third-value", b"later-value"], start=1)
     assert confluent.read_topic(topic) == producer.acknowledged == expected
 
 
@@ -183,7 +183,7 @@ def test_producer_continues_on_recreated_topic(client: Client, topic: str) -> No
         client.create_topic(topic)
         producer.send_value(topic, 0, b"new")
     assert producer.errors == []
-    assert client.read_topic(topic) == producer.acknowledged[1:] == make_records([b"new"])
+    assert client.read_topic(topic) == producer.acknowledged[1:] == make_records([b"new"], start=1)
 
 
 def test_stored_batch_is_not_acknowledged_before_its_predecessor(
@@ -275,7 +275,7 @@ def test_librdkafka_goes_on_after_a_purge_under_a_reused_name(
         producer.wait_for_outcomes(3)
         producer.send_value(topic, 0, b"second")
     assert {error.code() for error in producer.errors} == {confluent_kafka.KafkaError._PURGE_QUEUE}
-    expected = make_records([b"first", b"second"])
+    expected = make_records([b"first", b"second"], start=1)
     assert confluent.read_topic(topic) == producer.acknowledged[1:] == expected
 
 

@@ -292,7 +292,7 @@ def test_drop_discards_the_records_of_another_handle_and_fails_only_its_flush(
     writer, other_handle = handles if writer_has_id else reversed(handles)
     writer.append_record("queued")
     other_handle.drop()
-    successor = lingering_service.fork(topic, name=fork)
+    successor = lingering_service.fork(topic, name=fork, reuse_name=True)
     successor.flush()
     assert list_values(successor) == []
     lingering_service.close()
@@ -306,7 +306,7 @@ def test_records_of_a_fork_that_another_client_dropped_do_not_fail_its_successor
     handle = lingering_service.fork(topic, name=fork)
     handle.append_record("queued")
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    lingering_service.fork(topic, name=fork).flush()
+    lingering_service.fork(topic, name=fork, reuse_name=True).flush()
     with pytest.raises(forklog.DeliveryError):
         handle.flush()
 
@@ -316,7 +316,7 @@ def test_drop_of_a_stale_handle_keeps_the_records_of_a_newer_fork(
 ) -> None:
     stale_handle = lingering_service.fork(topic, name=fork)
     stale_handle.drop()
-    successor = lingering_service.fork(topic, name=fork)
+    successor = lingering_service.fork(topic, name=fork, reuse_name=True)
     successor.append_record("by ID")
     lingering_service.get_fork(fork).append_record("by name")
     stale_handle.drop()
@@ -402,7 +402,7 @@ def test_handle_does_not_read_a_newer_fork_of_its_name(
 ) -> None:
     handle = service.fork(topic, name=fork)
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    api.create_fork(fork, topic)
+    api.create_fork(fork, topic, reuse_name=True)
     with pytest.raises(forklog.NotFoundError):
         operation(service, handle)
 
@@ -422,7 +422,7 @@ def test_handle_does_not_append_to_a_newer_fork_of_its_name(
         handle.append_record("old", partition=0)
         handle.flush()
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    api.create_fork(fork, name)
+    api.create_fork(fork, name, reuse_name=True)
     handle.append_record("late", partition=1)
     with pytest.raises(forklog.DeliveryError):
         handle.flush()

@@ -240,7 +240,7 @@ def test_handle_neither_promotes_nor_drops_a_newer_fork_of_its_name(
         created, reviewed = client.fork(name, name=fork), client.get_fork(fork)
         reviewed.promote_records(dry_run=True)
         confluent.delete_topic(fork)
-        api.create_fork(fork, name)
+        api.create_fork(fork, name, reuse_name=True)
         api.append_values(fork, ["unreviewed"])
         for handle in created, reviewed:
             with pytest.raises(forklog.NotFoundError):

@@ -49,7 +49,7 @@ def test_drop_of_a_stale_branch_keeps_the_records_of_a_newer_one(
         stale = client.branch([topic])
         stale.get_topic(topic).append_record("old")
         stale.drop()
-        with client.branch([topic], name=stale.name) as branch:
+        with client.branch([topic], name=stale.name, reuse_name=True) as branch:
             branch.get_topic(topic).append_record("own")
             client.get_fork(f"{branch.name}:{topic}").append_record("owner")
             stale.drop()

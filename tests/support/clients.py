@@ -108,10 +108,13 @@ class Client(ABC):
     def read_topic(self, topic: str) -> list[Record]:
         """Reads every partition from its start offset to its end offset, outside any group."""
 
-    def create_fork(self, name: str, parent: str, **configs: object) -> None:
+    def create_fork(
+        self, name: str, parent: str, *, reuse_name: bool = False, **configs: object
+    ) -> None:
         """A keyword such as `lease_ms` sets the topic config `fork.lease.ms`."""
         items = {"parent": parent, **configs}.items()
-        self.create_topic(name, -1, {f"fork.{k.replace('_', '.')}": str(v) for k, v in items})
+        fork_configs = {f"fork.{k.replace('_', '.')}": str(v) for k, v in items}
+        self.create_topic(name, -1, fork_configs | ({"name.reuse": "true"} if reuse_name else {}))
 
     def produce_values(
         self, topic: str, values: Mapping[int, list[bytes]], codec: str = "none"

@@ -60,14 +60,19 @@ pub async fn detect_fork_support(
     plan: &Plan,
     share: Share,
 ) -> anyhow::Result<bool> {
-    let name = format!("{}-probe-{}", plan.topic, share.index);
+    let name = format!("{}-probe-{}", plan.run_name, share.index);
     match client.create_fork(&name, &ForkOptions::new(&plan.topic)).await {
         Err(error) if error.get_code() == Some(ResponseError::InvalidConfig) => return Ok(false),
         result => result.context("cannot create a fork")?,
     };
     let configs = client.describe_configs(&name).await.context("cannot describe a fork")?;
     client.delete_topic(&name).await.context("cannot drop a fork")?;
-    Ok(configs.contains_key(FORK_PARENT))
+    let has_forks = configs.contains_key(FORK_PARENT);
+    let options = ForkOptions { reuse_name: Some(false), ..ForkOptions::new(&plan.topic) };
+    if has_forks && client.create_fork(&name, &options).await.is_ok() {
+        anyhow::bail!("a fork took the name {name} of a dropped one, in spite of name.reuse=false");
+    }
+    Ok(has_forks)
 }
 
 /// Writes the history of this share's partitions.

@@ -1,18 +1,16 @@
 //! Finds the requests whose sender has given up. A client closes its connection after a timeout,
 //! so a request that was delayed for that long arrives just ahead of the end of the stream.
 
-use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_groups::ConnectionFlag;
 use forklog_kafka::protocol::messages::{ApiKey, OffsetCommitRequest, RequestHeader};
-use forklog_kafka::wire::{FrameReader, decode_request};
+use forklog_kafka::wire::decode_request;
 use tokio::io::AsyncRead;
 use tokio::time::timeout;
 
 use crate::connection::Connection;
-use crate::session::Announcer;
 
 /// Below the request timeouts that clients use.
 const MIN_IDLE_DURATION: Duration = Duration::from_millis(500);
@@ -38,36 +36,6 @@ fn is_unordered_change(header: &RequestHeader, body: &Bytes) -> bool {
 }
 
 impl Connection {
-    /// Cancels the fetch of a reader with open positions if `stream` ends after it. Until its long
-    /// poll ended, those positions would count for a later consumer with the same client ID.
-    pub(crate) async fn handle_until_closed(
-        &mut self,
-        header: RequestHeader,
-        body: Bytes,
-        stream: &mut (impl AsyncRead + Unpin),
-    ) -> io::Result<()> {
-        let is_cancellable = header.request_api_key == ApiKey::Fetch as i16
-            && self.fetch_session.announcer.as_ref().is_some_and(Announcer::has_open_positions);
-        // The handler borrows the whole connection, but a fetch does not use its frames.
-        let mut frames =
-            is_cancellable.then(|| std::mem::replace(&mut self.frames, FrameReader::new(0)));
-        let wait_for_end = async {
-            match frames.as_mut()?.peek_frame_size(stream).await {
-                Ok(None) => Some(io::ErrorKind::UnexpectedEof.into()),
-                result => result.err(),
-            }
-        };
-        let result = tokio::select! {
-            biased;
-            result = self.handle_request(header, body) => result,
-            Some(error) = wait_for_end => Err(error),
-        };
-        if let Some(frames) = frames {
-            self.frames = frames;
-        }
-        result
-    }
-
     /// Sets [`ConnectionFlag::Closed`] if the request needs it, and nothing follows it in `stream`.
     pub(crate) async fn detect_abandonment(
         &mut self,
@@ -80,7 +48,7 @@ impl Connection {
             && let Ok(Ok(None) | Err(_)) =
                 Box::pin(timeout(CLOSE_TIMEOUT, self.frames.peek_frame_size(stream))).await
         {
-            self.group_logs.set_flag(ConnectionFlag::Closed);
+            self.group_flags.set_flag(ConnectionFlag::Closed);
         }
     }
 }

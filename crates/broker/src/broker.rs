@@ -10,12 +10,10 @@ use forklog_operations::Operations;
 use tokio::time::Instant;
 
 use crate::group_backend::Coordinators;
-use crate::lost_positions::LostPositions;
 use crate::metrics::BrokerMetrics;
 use crate::replicas::{GroupStorage, LocalReplicas};
 
 pub struct Broker {
-    pub lost_positions: Arc<LostPositions>,
     pub metrics: BrokerMetrics,
     pub(crate) operations: Arc<Operations>,
     pub(crate) replicas: Arc<dyn LocalReplicas>,
@@ -29,7 +27,6 @@ pub struct Broker {
 impl Broker {
     pub fn new(operations: Arc<Operations>, storage: Arc<dyn GroupStorage>) -> Arc<Self> {
         Arc::new(Self {
-            lost_positions: LostPositions::start(&operations.access.cluster),
             metrics: BrokerMetrics::default(),
             coordinators: Coordinators::new(&operations.access, &storage),
             listing_disconnects: Default::default(),

@@ -34,8 +34,6 @@ pub(crate) struct Client {
     pub is_java_or_kafka_python: bool,
     /// It has sent a Produce request.
     pub has_produced: bool,
-    /// It has sent only kafkajs's version of Fetch. That library has a separate connection for fetches.
-    pub is_fetch_only: bool,
     /// Since when each of aiokafka's ListOffsets has named a partition that this node does not lead.
     pub misrouted_lookup_time: Option<Instant>,
     pub accept_time: Instant,

@@ -12,7 +12,7 @@ use forklog_access::OriginTracker;
 use forklog_admission::{ConnectionMemory, MemoryPermit, Replay, ReplayTurn};
 use forklog_cluster::TrafficClass;
 use forklog_env::HashSet;
-use forklog_groups::ConnectionLogs;
+use forklog_groups::ConnectionFlags;
 use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
 use forklog_kafka::protocol::protocol::Decodable;
 use forklog_kafka::wire::{FrameReader, OutputBuffer, decode_request, decode_request_header};
@@ -41,7 +41,7 @@ pub(crate) struct Connection {
     pub client: Client,
     pub output: OutputBuffer,
     pub fetch_session: FetchSession,
-    pub group_logs: Arc<ConnectionLogs>,
+    pub group_flags: Arc<ConnectionFlags>,
     pub produce_state: ProduceState,
     /// An administrator has asked for its own new password, so only [`Client::check_principal`]
     /// ends the connection after a change of the user.
@@ -94,7 +94,7 @@ impl Connection {
             client,
             output: OutputBuffer::default(),
             fetch_session: FetchSession::default(),
-            group_logs: Arc::default(),
+            group_flags: Arc::default(),
             produce_state: ProduceState::default(),
             has_own_password_reset: Arc::default(),
             shutdown_time: None,

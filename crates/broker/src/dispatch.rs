@@ -101,14 +101,7 @@ impl Connection {
         match key {
             ApiKey::Fetch => {
                 let request = decode!();
-                self.handle_fetch(correlation_id, version, request).await?;
-                let announcer = self.fetch_session.announcer.as_mut();
-                if let Some(flush) =
-                    announcer.and_then(|announcer| announcer.flush_open_positions())
-                {
-                    Box::pin(flush).await;
-                }
-                Ok(())
+                self.handle_fetch(correlation_id, version, request).await
             }
             ApiKey::ApiVersions => respond!(list_versions()),
             // The handshake has ended, and a connection keeps its principal.
@@ -196,7 +189,7 @@ impl Connection {
             }};
         }
         if self.client.is_forklog_client {
-            self.group_logs.set_flag(ConnectionFlag::RetriesRefusals);
+            self.group_flags.set_flag(ConnectionFlag::RetriesRefusals);
         }
         if key == ApiKey::ListGroups {
             self.client.check_broker_list()?;
@@ -215,7 +208,7 @@ impl Connection {
             origin: self.origin_tracker.get_origin(),
             connection_id: self.origin_tracker.get_connection_id(),
             min_send_instant: self.origin_tracker.get_send_bound().instant,
-            connection_logs: &self.group_logs,
+            connection_flags: &self.group_flags,
             is_forklog_client: client.is_forklog_client,
             version,
         }

@@ -11,7 +11,7 @@ use forklog_cluster::protocol::{ForwardGroupRequest, ForwardedClient};
 use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_core::TopicId;
 use forklog_env::Pool;
-use forklog_groups::ConnectionLogs;
+use forklog_groups::ConnectionFlags;
 use forklog_kafka::protocol::messages::ApiKey;
 use forklog_kafka::protocol::protocol::Encodable;
 use forklog_kafka::wire::decode_request;
@@ -64,9 +64,9 @@ impl Broker {
         permit: RequestPermit,
     ) -> Result<ForwardedResponse> {
         let ForwardGroupRequest { client, api_key, version, mut body } = request;
-        let (cluster, connection_logs) =
-            (&self.operations.access.cluster, Arc::<ConnectionLogs>::default());
-        connection_logs.insert_entries(client.connection_logs.clone());
+        let cluster = &self.operations.access.cluster;
+        let connection_flags =
+            Arc::new(ConnectionFlags::from_entries(client.connection_flags.clone()));
         let caller = GroupCaller {
             broker: &self,
             principal: &principal,
@@ -75,7 +75,7 @@ impl Broker {
             origin: client.origin,
             connection_id: client.origin.exchange_id.0,
             min_send_instant: find_min_send_instant(cluster, &client)?,
-            connection_logs: &connection_logs,
+            connection_flags: &connection_flags,
             version,
             is_forklog_client: false,
         };
@@ -96,8 +96,6 @@ impl Broker {
         let key = ApiKey::try_from(api_key).map_err(|_| create_error())?;
         match_group_request!(key, respond, return Err(create_error()))
             .map_err(RequestError::timed_out)?;
-        let mut changed_logs = connection_logs.list_entries();
-        changed_logs.retain(|hash, log_id| client.connection_logs.get(hash) != Some(log_id));
-        Ok((response.freeze(), changed_logs))
+        Ok((response.freeze(), BTreeMap::new()))
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use forklog_access::Principal;
 use forklog_core::catalog::RequestOrigin;
-use forklog_groups::{ConnectionFlag, ConnectionLogs, RequestContext, SendOrigin};
+use forklog_groups::{ConnectionFlag, ConnectionFlags, RequestContext, SendOrigin};
 use tokio::time::Instant;
 
 use crate::broker::Broker;
@@ -18,7 +18,7 @@ pub(crate) struct GroupCaller<'request> {
     pub connection_id: u64,
     /// The request was not sent before this time.
     pub min_send_instant: Instant,
-    pub connection_logs: &'request Arc<ConnectionLogs>,
+    pub connection_flags: &'request Arc<ConnectionFlags>,
     pub version: i16,
     /// See [`crate::client::Client::is_forklog_client`]. False for the client of a replay node.
     pub is_forklog_client: bool,
@@ -39,10 +39,10 @@ impl GroupCaller<'_> {
             origin: SendOrigin {
                 connection_id: self.connection_id,
                 min_send_instant: self.min_send_instant,
-                is_abandoned: self.connection_logs.has_flag(ConnectionFlag::Closed),
+                is_abandoned: self.connection_flags.has_flag(ConnectionFlag::Closed),
             },
-            retries_refusals: self.connection_logs.has_flag(ConnectionFlag::RetriesRefusals),
-            connection_logs: self.connection_logs.clone(),
+            retries_refusals: self.connection_flags.has_flag(ConnectionFlag::RetriesRefusals),
+            connection_flags: self.connection_flags.clone(),
         }
     }
 }

@@ -226,14 +226,13 @@ async fn forward_part<R: GroupRequest>(
             remote_address: caller.remote_address.into(),
             origin,
             min_send_time: peer_time,
-            connection_logs: caller.connection_logs.list_entries(),
+            connection_flags: caller.connection_flags.list_entries(),
         },
         api_key: R::KEY,
         version,
         body: body.freeze(),
     };
-    let (mut body, changed_logs) = cluster.peers.call(leader, Channel::GroupRpc, request).await?;
-    caller.connection_logs.insert_entries(changed_logs);
+    let (mut body, _) = cluster.peers.call(leader, Channel::GroupRpc, request).await?;
     Decodable::decode(&mut body, version).map_err(RequestError::timed_out)
 }
 

@@ -20,7 +20,6 @@ mod group_proxy;
 mod group_requests;
 mod handshake;
 mod log_dirs;
-mod lost_positions;
 mod metadata;
 mod metrics;
 mod offsets;

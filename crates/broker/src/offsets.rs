@@ -33,7 +33,6 @@ use uuid::Uuid;
 
 use crate::client::Client;
 use crate::deadlines::finish_fork_work;
-use crate::lost_positions::is_epoch_of_other_name;
 use crate::responses::split_error;
 
 const LATEST: i64 = -1;
@@ -216,8 +215,8 @@ impl Client {
         response
     }
 
-    /// Clients only ever saw committed records, so an epoch extends to the end of the log. That of an
-    /// earlier log of the name ends at this one's start, where the client then continues.
+    /// Clients only ever saw committed records, so an epoch extends to the end of the log. With
+    /// `name.reuse`, that of an earlier log ends at this one's start, where the client then continues.
     pub(crate) async fn find_epoch_ends(
         &mut self,
         request: OffsetForLeaderEpochRequest,
@@ -227,30 +226,15 @@ impl Client {
             .iter()
             .map(|t| (&t.topic, t.partitions.iter().map(|p| p.partition).collect()))
             .collect();
-        let mut logs = self.confirm_logs(topics, Permission::ReadOffsets).await;
+        let logs = self.confirm_logs(topics, Permission::ReadOffsets).await;
         let partitions = request.topics.iter().flat_map(|topic| &topic.partitions);
-        let (log_epochs, deadline) = (self.list_log_epochs(&logs), self.get_fork_deadline());
-        let (mut timestamps, mut epochs) = (Vec::new(), Vec::new());
-        for ((partition, log_epoch), log) in partitions.zip(log_epochs).zip(&mut logs) {
-            let mut answer = (LATEST, partition.leader_epoch.max(0));
-            if let (Some(log_epoch), Ok(confirmed)) = (log_epoch, &*log)
-                && log_epoch.supersedes(partition.leader_epoch)
-            {
-                let check = is_epoch_of_other_name(
-                    &self.access,
-                    &confirmed.target,
-                    partition.leader_epoch,
-                    deadline,
-                );
-                match check.await {
-                    Ok(true) => {}
-                    Ok(false) => answer = (EARLIEST, log_epoch.get_value()),
-                    Err(error) => *log = Err(error),
-                }
-            }
-            timestamps.push(answer.0);
-            epochs.push(answer.1);
-        }
+        let requested_epochs = partitions.map(|partition| partition.leader_epoch);
+        let select_bound = |(epoch, log_epoch): (i32, Option<LogEpoch>)| match log_epoch {
+            Some(log_epoch) if log_epoch.supersedes(epoch) => (EARLIEST, log_epoch.get_value()),
+            _ => (LATEST, epoch.max(0)),
+        };
+        let (timestamps, epochs): (Vec<_>, Vec<_>) =
+            requested_epochs.zip(self.list_log_epochs(&logs)).map(select_bound).unzip();
         let mut results = self.look_up_offsets(logs, timestamps).await.into_iter().zip(epochs);
         let mut response = OffsetForLeaderEpochResponse::default();
         for topic in request.topics {

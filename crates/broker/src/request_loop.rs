@@ -23,7 +23,6 @@ use crate::paced_output::FORK_WRITE_TIMEOUT;
 
 /// librdkafka sends one partition in each request.
 const MAX_PIPELINED_REQUESTS: usize = 1024;
-const KAFKAJS_FETCH_VERSION: i16 = 11;
 /// A ListOffsets request for one partition of the longest name.
 const MAX_OVERLAPPING_LOOKUP_SIZE: usize = 320;
 const MAX_PIPELINED_BYTES: usize = 16 << 20;
@@ -54,7 +53,6 @@ impl Broker {
             has_api_versions_0: false,
             is_java_or_kafka_python: false,
             has_produced: false,
-            is_fetch_only: true,
             misrouted_lookup_time: None,
             accept_time: Instant::now(),
             late_refusal_flag: Arc::default(),
@@ -94,8 +92,7 @@ impl Connection {
         });
     }
 
-    fn log_end(&mut self, error: &io::Error) {
-        self.release_open_positions(error);
+    fn log_end(&self, error: &io::Error) {
         if error.kind() == io::ErrorKind::InvalidData {
             self.client.broker.metrics.malformed_requests.inc();
         }
@@ -175,10 +172,6 @@ impl Connection {
             if next_key.is_some_and(|key| key != ADMIN_API_KEY) {
                 self.client.check_principal().await?;
             }
-            if let Some((header, _)) = &self.next_request {
-                self.client.is_fetch_only &= header.request_api_key == ApiKey::Fetch as i16
-                    && header.request_api_version == KAFKAJS_FETCH_VERSION;
-            }
             match self.next_request.take() {
                 Some((header, body)) if header.request_api_key == ApiKey::Produce as i16 => {
                     let size = body.len();
@@ -210,7 +203,7 @@ impl Connection {
                     self.produce_state.forget_targets();
                     let permit = self.request_permit.take().filter(|_| !is_long_poll(&header));
                     self.detect_abandonment(&header, &body, &mut reader).await;
-                    self.handle_until_closed(header, body, &mut reader).await?;
+                    self.handle_request(header, body).await?;
                     drop(permit);
                     self.record_response();
                     self.write_response(&mut writer, window, class).await?;
@@ -254,7 +247,6 @@ impl Connection {
                         return Err(error);
                     }
                 }
-                Some(log_id) = self.fetch_session.wait_for_lost_log() => self.announce_lost_log(log_id),
                 () = async { Box::pin(sleep(DRAIN_IDLE_TIMEOUT)).await }, if is_draining && self.pipeline.is_empty() => {
                     self.drain_deadline = Some(Instant::now());
                 }

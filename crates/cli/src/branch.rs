@@ -86,6 +86,9 @@ struct CreateArguments {
     /// The value of the config fork.mode for all topics [default: severed]
     #[arg(long)]
     mode: Option<String>,
+    /// Take the name of a dropped branch. No client of that branch may still run
+    #[arg(long)]
+    reuse_name: bool,
 }
 
 fn parse_topic_offsets(text: &str) -> Result<(String, BTreeMap<u32, i64>), String> {
@@ -110,6 +113,7 @@ impl From<CreateArguments> for BranchOptions {
             mode: arguments.mode,
             lease_ms: arguments.lease_ms,
             copy_groups: arguments.copy_groups,
+            reuse_name: arguments.reuse_name.then_some(true),
             // It makes a retry safe.
             password: Some(Secret(generate_password())),
         }

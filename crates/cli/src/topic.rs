@@ -36,6 +36,9 @@ enum TopicCommand {
         /// Succeed, and change nothing, if the name exists
         #[arg(long)]
         if_not_exists: bool,
+        /// Start at offset 0 even if the name was used before. No client of the old log may still run
+        #[arg(long)]
+        reuse_name: bool,
         #[command(flatten)]
         configs: ConfigArguments,
     },
@@ -119,11 +122,10 @@ pub async fn run_topic(
     output: &mut Output,
 ) -> anyhow::Result<()> {
     match arguments.command {
-        TopicCommand::Create { name, partition_count, if_not_exists, configs } => {
-            let is_created = match client
-                .create_topic(&name, partition_count, &configs.into_configs())
-                .await
-            {
+        TopicCommand::Create { name, partition_count, if_not_exists, reuse_name, configs } => {
+            let mut configs = configs.into_configs();
+            configs.extend(reuse_name.then(|| (forklog_api::NAME_REUSE.into(), true.to_string())));
+            let is_created = match client.create_topic(&name, partition_count, &configs).await {
                 Err(error)
                     if if_not_exists
                         && error.get_code() == Some(ResponseError::TopicAlreadyExists) =>

@@ -151,6 +151,9 @@ impl From<CatalogError> for RequestError {
             CatalogError::Topology(_) => ResponseError::PolicyViolation,
             CatalogError::LimitExceeded(_)
             | CatalogError::NameReserved
+            | CatalogError::NameRetired
+            | CatalogError::NameOfOtherOwner
+            | CatalogError::NameOfDeletedTopic
             | CatalogError::UserChanged
             | CatalogError::RequestClosed { .. } => ResponseError::PolicyViolation,
             CatalogError::BeingDeleted | CatalogError::Conflict | CatalogError::Superseded => {

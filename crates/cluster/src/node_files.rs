@@ -1,6 +1,5 @@
 //! The files that name a data directory's owner, and keep its copy of the cluster map.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 
@@ -14,13 +13,10 @@ use forklog_storage::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::protocol::{PositionCopy, PositionKey};
-
 /// The protocol version minus the version of the file `node`.
 const FILE_VERSION_OFFSET: u32 = 2;
 pub const OWNER_FILE_NAME: &str = "node";
 pub const CLUSTER_UID_FILE_NAME: &str = "cluster-uid";
-const POSITIONS_FILE_NAME: &str = "reader-positions";
 const AUTHENTICATION_FILE_NAME: &str = "authentication-required";
 
 /// `cluster_id`, `node_id`, and the IDs of `initial_nodes`.
@@ -136,22 +132,4 @@ pub async fn store_map(
     map: &ClusterMap,
 ) -> io::Result<()> {
     write_checked_file(environment, &get_map_path(config), &encode(map)).await
-}
-
-/// An unreadable file counts as empty, since the peers have the same copies.
-pub async fn load_position_copies(
-    environment: &Environment,
-    config: &NodeConfig,
-) -> BTreeMap<PositionKey, PositionCopy> {
-    let path = config.data_dir.join(POSITIONS_FILE_NAME);
-    read_replaceable_file(environment, &path).await.ok().flatten().unwrap_or_default()
-}
-
-pub async fn store_position_copies(
-    environment: &Environment,
-    config: &NodeConfig,
-    copies: &BTreeMap<PositionKey, PositionCopy>,
-) -> io::Result<()> {
-    write_checked_file(environment, &config.data_dir.join(POSITIONS_FILE_NAME), &encode(copies))
-        .await
 }

@@ -11,6 +11,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use crate::backlogs::BacklogTable;
 use crate::branch_points::record_branch_points;
+use crate::deletions::close_forks;
 use crate::lease_clock::{MAX_QUEUED_REPORT_COUNT, advance_lease_clock};
 use crate::maintenance::{maintain_catalog, maintain_pin_table};
 use crate::node_processes::ProcessTable;
@@ -60,6 +61,7 @@ impl Controller {
         environment.spawn(Pool::Background, advance_lease_clock(replica.clone(), report_receiver));
         environment
             .spawn(Pool::Background, stop_continuous_forks(replica.clone(), pin_budget.clone()));
+        environment.spawn(Pool::Fork, close_forks(replica.clone()));
         environment.spawn(Pool::Background, maintain_pin_table(replica.clone(), pin_table.clone()));
         environment.spawn(Pool::Background, maintain_quotas(replica.clone(), quotas.clone()));
         environment.spawn(Pool::Background, plan_placement(replica.clone(), pin_budget.clone()));

@@ -5,6 +5,7 @@ mod backlogs;
 mod branch_points;
 mod catalog_queries;
 mod controller;
+mod deletions;
 mod fork_summaries;
 mod lease_clock;
 mod lease_table;

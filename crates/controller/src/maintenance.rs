@@ -1,19 +1,20 @@
 //! The periodic tasks of the controller's leader.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use forklog_cluster::protocol::{CloseTopic, DESCRIPTOR_LEASE};
-use forklog_cluster::{Cluster, Result, TrafficClass, publish_map, raise_protocol_version};
+use forklog_cluster::protocol::DESCRIPTOR_LEASE;
+use forklog_cluster::{Cluster, Result, publish_map, raise_protocol_version};
+use forklog_core::NodeId;
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
 use forklog_core::membership::{
     NodeEntry, NodeState, Topology, assign_replicas, get_controller_size,
 };
-use forklog_core::{NodeId, ShardId, TopicId};
 use tokio::time::{Instant, sleep};
 
+use crate::deletions::TopicDeletions;
 use crate::replica::CatalogReplica;
 use crate::restore::{check_identity, record_restore};
 
@@ -25,12 +26,11 @@ const PIN_ROWS_BETWEEN_YIELDS: u32 = 50_000;
 
 /// Forms the cluster, and finishes the deletion of topics.
 pub(crate) async fn maintain_catalog(replica: Arc<CatalogReplica>) {
-    // For each deleted topic, the shards that have not closed it yet.
-    let mut open_shards = BTreeMap::new();
+    let mut deletions = TopicDeletions::default();
     loop {
         sleep(MAINTENANCE_INTERVAL).await;
         if !replica.is_leader() {
-            open_shards.clear();
+            deletions = TopicDeletions::default();
             continue;
         }
         let (map, index) =
@@ -45,17 +45,7 @@ pub(crate) async fn maintain_catalog(replica: Arc<CatalogReplica>) {
             continue;
         }
         raise_protocol_version(&replica.cluster).await;
-        let topics = map.deleted_topics.iter().map(|topic| {
-            let (topic_id, placement) = (topic.placement.root_id, topic.placement);
-            // A group coordinator with an old map would use this ID for the name's next topic.
-            let group_shard_ids = 0..map.topology.initial_shard_count;
-            let list_shards = || placement.iter_shard_ids().chain(group_shard_ids).collect();
-            (topic_id, open_shards.remove(&topic_id).unwrap_or_else(list_shards))
-        });
-        open_shards = topics.collect();
-        let deletions = (open_shards.iter_mut())
-            .map(|(&topic_id, shard_ids)| finish_deletion(&replica, topic_id, shard_ids));
-        futures::future::join_all(deletions).await;
+        deletions.finish_deletions(&replica, &map).await;
     }
 }
 
@@ -82,24 +72,6 @@ async fn bootstrap_cluster(replica: &CatalogReplica) -> Result<()> {
         replica.commit(&CatalogCommand::Bootstrap { cluster_uid, topology }).await?;
     }
     Ok(())
-}
-
-/// Frees the topic's name once `open_shard_ids` have closed it, and removes each shard that has.
-async fn finish_deletion(
-    replica: &CatalogReplica,
-    topic_id: TopicId,
-    open_shard_ids: &mut BTreeSet<ShardId>,
-) {
-    let close_topic = |&shard_id| async move {
-        let request = CloseTopic { shard_id, topic_id };
-        let call = replica.cluster.call_shard_leader(TrafficClass::Production, shard_id, request);
-        call.await.is_err().then_some(shard_id)
-    };
-    let failed_ids = futures::future::join_all(open_shard_ids.iter().map(close_topic)).await;
-    *open_shard_ids = failed_ids.into_iter().flatten().collect();
-    if open_shard_ids.is_empty() {
-        let _ = replica.commit(&CatalogCommand::FinishTopicDeletion { topic_id }).await;
-    }
 }
 
 /// Rebuilds the table after drops and retention, in a tenth of one thread's time at most.

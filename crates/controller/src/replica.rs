@@ -9,7 +9,7 @@ use forklog_api::PROTOCOL_VERSION_RANGE;
 use forklog_cluster::protocol::{Committed, GetCatalogSnapshot};
 use forklog_cluster::{Cluster, RequestError, Result, list_peer_addresses, publish_map};
 use forklog_core::catalog::{Catalog, CatalogCommand};
-use forklog_core::{NodeId, encode};
+use forklog_core::{Feature, NodeId, encode};
 use forklog_env::Pool;
 use forklog_replication::{
     Channel, GroupFiles, GroupId, Host, HostOptions, Priority, ReplicaError, Replicas,
@@ -168,6 +168,10 @@ impl CatalogReplica {
             true => 0,
             false => self.cluster.get_process_identity().cluster_uid,
         };
+        // Until the protocol version rises, no replica may retire a name or continue a topic's offsets.
+        let refuses_reuse =
+            !self.cluster.supports(Feature::RetiredNames) && !self.cluster.config.name_reuse;
+        let checked_command = refuses_reuse.then(|| command.clone());
         let command = encode(command);
         let (reply, mut result) = oneshot::channel();
         let expected_term = guard.as_ref().map(|guard| guard.term);
@@ -199,6 +203,13 @@ impl CatalogReplica {
             {
                 let raise = CatalogCommand::RaiseProtocolVersion { version };
                 replica.propose(encode(&raise), oneshot::channel().0);
+            }
+            if checked_command
+                .is_some_and(|command| replica.get_machine().catalog.reuses_tombstone(&command))
+            {
+                return Err(RequestError::refused(
+                    "the name is retired: choose a new name, or use the node setting name.reuse=true until the protocol version is 6",
+                ));
             }
             replica.propose(command, reply);
             Ok(())

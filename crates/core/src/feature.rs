@@ -53,6 +53,7 @@ define_features! {
     /// Topics limit how far a timestamp can be ahead of the present.
     TimestampLimits since 6,
     /// Values can have tagged fields.
+    RetiredNames since 6,
     TaggedFields since 6,
     /// A connection's earlier request never makes its later one late, and nodes exchange catalog
     /// indexes and monotonic times.

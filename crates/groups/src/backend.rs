@@ -13,7 +13,7 @@ use uuid::Uuid;
 
 use crate::limits::MAX_CLIENT_ID_BYTES;
 use crate::{
-    ConnectionLogs, GroupCommand, GroupKey, GroupQuota, GroupStore, LogEpoch, PartitionId,
+    ConnectionFlags, GroupCommand, GroupKey, GroupQuota, GroupStore, LogEpoch, PartitionId,
     SendOrigin,
 };
 
@@ -65,7 +65,7 @@ pub struct RequestContext<P = ()> {
     pub client_id: String,
     pub client_host: String,
     pub version: i16,
-    pub connection_logs: Arc<ConnectionLogs>,
+    pub connection_flags: Arc<ConnectionFlags>,
     pub origin: SendOrigin,
     /// The sender is known to repeat a request that is refused as late. A stock admin client does not,
     /// and its connection is usually idle while consumers commit, which makes its request look late.

@@ -1,7 +1,9 @@
-//! Facts about a client's connection. They are entries of its [`ConnectionLogs`], so a proxy passes
-//! them to the coordinator, and a coordinator of an older release ignores them.
+//! Facts about a client's connection. A proxy passes them to the coordinator with each request.
 
-use crate::ConnectionLogs;
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use parking_lot::Mutex;
 
 #[derive(Clone, Copy)]
 pub enum ConnectionFlag {
@@ -12,21 +14,33 @@ pub enum ConnectionFlag {
 }
 
 impl ConnectionFlag {
-    /// No log has such a name.
-    fn get_name(self) -> &'static str {
-        match self {
+    fn compute_key(self) -> u64 {
+        let name = match self {
             Self::RetriesRefusals => "/retries-refusals",
             Self::Closed => "/closed",
-        }
+        };
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(("", name))
     }
 }
 
-impl ConnectionLogs {
+/// The flags that are set, as the peer protocol has them: the keys of a map whose values are unused.
+#[derive(Debug, Default)]
+pub struct ConnectionFlags(Mutex<BTreeMap<u64, u64>>);
+
+impl ConnectionFlags {
+    pub fn from_entries(entries: BTreeMap<u64, u64>) -> Self {
+        Self(Mutex::new(entries))
+    }
+
+    pub fn list_entries(&self) -> BTreeMap<u64, u64> {
+        self.0.lock().clone()
+    }
+
     pub fn set_flag(&self, flag: ConnectionFlag) {
-        self.set_log_id("", flag.get_name(), u64::MAX);
+        self.0.lock().insert(flag.compute_key(), u64::MAX);
     }
 
     pub fn has_flag(&self, flag: ConnectionFlag) -> bool {
-        self.get_log_id("", flag.get_name()).is_some()
+        self.0.lock().contains_key(&flag.compute_key())
     }
 }

@@ -28,12 +28,6 @@ pub fn parse_subscription(protocol_type: &str, protocols: &[Protocol]) -> Option
     union.map(Arc::new)
 }
 
-/// Whether the member keeps partitions through this rebalance, which it says since version 1.
-pub fn has_owned_partitions(protocols: &[Protocol]) -> bool {
-    let count_owned_topics = |metadata| find_owned_topics(metadata)?.try_get_i32().ok();
-    protocols.iter().any(|protocol| count_owned_topics(&protocol.metadata) > Some(0))
-}
-
 /// Whether the member joined with a partition that `assignment` lacks. It then has to revoke that
 /// partition and join again, and only that rebalance gives the partition to another member.
 pub fn has_revoked_partitions(protocols: &[Protocol], assignment: &[u8]) -> bool {

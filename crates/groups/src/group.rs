@@ -80,12 +80,6 @@ impl Group {
         classic_ids.chain(consumer_ids)
     }
 
-    /// The ID of the log in which the member's positions under `name` are, if its membership tells.
-    pub fn bind_log_id(&mut self, member_id: &str, name: &str, current_id: u64) -> Option<u64> {
-        (self.classic.bind_log_id(member_id, name, current_id))
-            .or_else(|| self.consumer.get_member(member_id)?.record.find_log_id(name))
-    }
-
     /// What the quota charges for the members.
     pub fn count_bytes(&self) -> usize {
         self.classic.count_bytes() + self.consumer.count_bytes(None)

@@ -8,7 +8,6 @@
 mod backend;
 mod classic;
 mod command;
-mod commit_fence;
 mod connection_flags;
 mod consumer;
 mod consumer_protocol;
@@ -31,8 +30,7 @@ pub use command::{
     CommittedOffset, ConsumerChanges, GroupCommand, GroupKey, MemberRecord, Membership,
     PartitionId, Protocol, Scope, Silences,
 };
-pub use commit_fence::ConnectionLogs;
-pub use connection_flags::ConnectionFlag;
+pub use connection_flags::{ConnectionFlag, ConnectionFlags};
 pub use consumer::{
     Assignor, ConsumerProfile, ConsumerRecord, ConsumerSettings, Partitions, SubscribedTopic,
 };

@@ -106,11 +106,6 @@ impl GroupTable {
         Some((scope, self.get_entry(key, scope)?.group.consumer.get_member(member_id)?))
     }
 
-    /// For a change that affects neither a deadline nor a write. Otherwise use [`Self::update_group`].
-    pub fn get_group_mut(&mut self, key: &GroupKey, scope: Scope) -> Option<&mut Group> {
-        Some(&mut self.groups.get_mut(key)?.get_mut(&scope)?.group)
-    }
-
     pub fn index_consumer(&mut self, key: &GroupKey, member_id: &str, scope: Scope) {
         self.consumer_scopes.insert((key.clone(), member_id.to_owned()), scope);
     }

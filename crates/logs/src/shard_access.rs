@@ -65,7 +65,8 @@ impl ShardAccess<'_> {
     ) -> Result<(Range<i64>, SlotState)> {
         let PartitionAddress { class, source, catalog_index, .. } = &read.address;
         let offsets = self.shard.get_offsets(source, *catalog_index)?;
-        if read.fetch_offset == offsets.end {
+        let fetch_offset = source.find_read_offset(read.fetch_offset, offsets.start);
+        if fetch_offset == offsets.end {
             let flags = read.watch_token.clone().and_then(|token| {
                 let (subscriber, slot_index) = (context.subscriber.clone(), read.slot_index);
                 let is_sent_batches = *class == TrafficClass::Production;
@@ -74,14 +75,14 @@ impl ShardAccess<'_> {
             let is_stopped = self.shard.find_stop_offset(source).is_some();
             return Ok((offsets, SlotState::AtEnd { lease: lease.clone(), flags, is_stopped }));
         }
-        if !offsets.contains(&read.fetch_offset) {
+        if !offsets.contains(&fetch_offset) {
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, ""));
         }
         if context.remaining_bytes == 0 && !context.is_response_empty {
             return Ok((offsets, SlotState::Deferred));
         }
         let max_bytes = read.max_bytes.min(context.remaining_bytes);
-        let plan = ReadPlan::new(self.shard, source, read.fetch_offset..offsets.end, max_bytes)?;
+        let plan = ReadPlan::new(self.shard, source, fetch_offset..offsets.end, max_bytes)?;
         let has_capacity = context.reserve_bytes(plan.byte_count);
         Ok((offsets, if has_capacity { SlotState::Readable(plan) } else { SlotState::Deferred }))
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use forklog_api::{FORK_PARTITIONS, ForkMode, parse_partitions};
 use forklog_cluster::protocol::RELEASE_0_2_VERSION;
 use forklog_cluster::{RequestError, Result};
-use forklog_core::catalog::{ClusterMap, Topic};
+use forklog_core::catalog::{ClusterMap, NameHistory, Topic};
 use forklog_core::fork::{ForkDescriptor, Prefix};
 use forklog_core::shard::{LogSource, get_allocation_time_ms};
 use forklog_core::{LogId, Placement, TopicId};
@@ -81,9 +81,27 @@ impl Target {
         }
     }
 
-    /// False if no earlier topic or fork had this name. Reusing a name raises its epoch base.
+    fn get_name_history(&self) -> NameHistory {
+        let history = match self {
+            Self::Topic(topic) => topic.name_history,
+            Self::Fork { descriptor, .. } => descriptor.name_history,
+        };
+        match history {
+            // Reusing a name raises its epoch base.
+            NameHistory::Unknown if self.get_epoch_base() > 0 => NameHistory::Reused,
+            NameHistory::Unknown => NameHistory::New,
+            history => history,
+        }
+    }
+
+    /// False if no earlier topic or fork had this name.
     pub fn may_have_predecessor(&self) -> bool {
-        self.get_epoch_base() > 0
+        self.get_name_history() != NameHistory::New
+    }
+
+    /// False if no earlier log of this name had one of this log's offsets.
+    pub fn may_repeat_offsets(&self) -> bool {
+        self.get_name_history() == NameHistory::Reused
     }
 
     /// The epoch that clients see in its batches. `None` while a node may send Raft terms instead.
@@ -96,10 +114,8 @@ impl Target {
             }
             Self::Fork { descriptor: fork, .. } => [fork.parent_id, fork.placement.root_id],
         };
-        (map.protocol_version >= RELEASE_0_2_VERSION).then(|| {
-            LogEpoch::new(self.get_id(), ancestor_ids, self.may_have_predecessor())
-                .include_abandoned_epochs(self.get_epoch_base())
-        })
+        (map.protocol_version >= RELEASE_0_2_VERSION)
+            .then(|| LogEpoch::new(self.get_id(), ancestor_ids, self.may_repeat_offsets()))
     }
 
     /// Rises with leadership and with each reuse of the name, and is above the epoch of the batches.
@@ -133,14 +149,14 @@ impl Target {
     }
 
     pub fn get_source(&self, partition: u32) -> LogSource {
-        let prefix = match self {
-            Self::Topic(_) => Prefix::default(),
-            Self::Fork { descriptor, .. } => descriptor.prefixes.get(partition),
-        };
-        LogSource {
-            log_id: LogId { owner_id: self.get_id(), partition },
-            root_id: self.get_placement().root_id,
-            prefix,
+        match self {
+            Self::Topic(topic) => LogSource {
+                log_id: LogId { owner_id: topic.placement.root_id, partition },
+                root_id: topic.placement.root_id,
+                prefix: Prefix::create_empty(topic.first_offset),
+                first_offset: topic.first_offset,
+            },
+            Self::Fork { descriptor, .. } => descriptor.get_source(partition),
         }
     }
 }

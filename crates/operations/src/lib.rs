@@ -6,6 +6,7 @@ mod branches;
 mod forks;
 mod lag;
 mod lag_metrics;
+mod name_reuse;
 mod operations;
 mod promotion;
 mod records;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_access::{AuditedAction, LogAccess, Permission, Principal, check_reference};
-use forklog_api::{MESSAGE_TIMESTAMP_AFTER_MAX_MS, RETENTION_BYTES, RETENTION_MS};
+use forklog_api::{MESSAGE_TIMESTAMP_AFTER_MAX_MS, NAME_REUSE, RETENTION_BYTES, RETENTION_MS};
 use forklog_cluster::protocol::TopicKey;
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, enforce_map,
@@ -18,10 +18,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::branches::create_private_topic;
 use crate::forks::confirm_topic_starts;
+use crate::name_reuse::parse_name_reuse;
 use crate::topic_configs::set_config;
 
 const MAX_PARTITION_COUNT: u32 = 100_000;
-const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 fn check_partition_count(partition_count: u32) -> Result<()> {
     if !(1..=MAX_PARTITION_COUNT).contains(&partition_count) {
@@ -86,14 +87,17 @@ pub async fn create_topic(
     }
     check_partition_count(partition_count)?;
     let mut config = TopicConfig::default();
-    configs.iter().try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
+    let name_reuse = parse_name_reuse(&access.cluster, principal, configs)?;
+    let mut stored_configs = configs.iter().filter(|(name, _)| *name != NAME_REUSE);
+    stored_configs.try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
     check_config_version(access, &config)?;
     omit_unsupported_fields(&access.cluster, &mut config);
     if is_dry_run {
         return Ok(0);
     }
     if principal.get_branch().is_some() {
-        return create_private_topic(access, principal, name, partition_count, &config).await;
+        return create_private_topic(access, principal, name, name_reuse, partition_count, &config)
+            .await;
     }
     if access.cluster.map.load().topology.shards.is_empty() {
         return Err(RequestError::not_leader("the cluster has not formed yet; retry"));
@@ -108,6 +112,7 @@ pub async fn create_topic(
         config,
         highest_term,
         created_at_ms,
+        name_reuse,
     };
     change_map(&access.cluster, access.guards.audit_command(principal, action, command)).await
 }

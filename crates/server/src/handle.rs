@@ -123,7 +123,6 @@ impl NodeHandle {
             RoleServices::Storage(storage) => hand_over_leaderships(storage).await,
             RoleServices::Replay(replay) => replay.membership.hand_over_clients().await,
         }
-        self.0.broker.lost_positions.store_exact_positions().await;
         self.0.access.directory.uses.report_final_uses(&self.0.cluster).await;
         if let RoleServices::Storage(storage) = &self.0.role {
             record_clean_stop(storage).await;

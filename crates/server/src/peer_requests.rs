@@ -11,14 +11,13 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_cluster::protocol::{
-    AwaitMap, CatalogQuery, ChangeLostPositions, ControllerRequest, GetMap, GetReport, GetTraffic,
-    Relay, Report, Request, RevokeLeases, ShardRequest, encode_error, respond, respond_now,
+    AwaitMap, CatalogQuery, ControllerRequest, GetMap, GetReport, GetTraffic, Relay, Report,
+    Request, RevokeLeases, ShardRequest, encode_error, respond, respond_now,
 };
 use forklog_cluster::{Cluster, RequestError, create_node_report, handle_report, wait_for_map};
 use forklog_core::{NodeId, decode};
 use forklog_operations::handle_record_request;
 use forklog_replication::{Channel, RequestPermit, RpcHandler};
-use futures::FutureExt;
 
 pub(crate) use self::connections::serve_peer;
 use crate::services::Services;
@@ -104,20 +103,9 @@ impl RpcHandler for Services {
             Request::GetTraffic(request) => respond_now(request, |GetTraffic { after_ms }| {
                 Ok(self.operations.traffic.list_samples(after_ms))
             }),
-            Request::ChangeLostPositions(request) => {
-                respond(request, |ChangeLostPositions { changes }| {
-                    self.broker.lost_positions.apply_changes(changes).map(Ok)
-                })
-                .await
-            }
-            Request::GetReaderStates(request) => {
-                let positions = &self.broker.lost_positions;
-                respond(request, |request| positions.get_reader_states(request.keys)).await
-            }
-            Request::ExchangeOpenPositions(request) => {
-                let positions = &self.broker.lost_positions;
-                respond(request, |request| positions.exchange_open_positions(request).map(Ok)).await
-            }
+            Request::ChangeLostPositions(request) => respond_now(request, |_| Ok(())),
+            Request::ExchangeOpenPositions(request) => respond_now(request, |_| Ok(Vec::new())),
+            Request::GetReaderStates(request) => respond_now(request, |_| Ok(Vec::new())),
             Request::Shard(ShardRequest::Records(request)) => {
                 handle_record_request(&self.access, *request).await
             }

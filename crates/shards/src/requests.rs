@@ -1,6 +1,7 @@
 //! Passes each request to a shard's replica to the handler of its feature.
 
 mod branch_points;
+mod closure;
 mod groups;
 mod logs;
 mod objects;
@@ -31,6 +32,8 @@ impl ShardService {
 
                 QueryPoints => points::answer_point_query,
                 CloseTopic => logs::close_topic,
+                GetTopicEnd => closure::read_topic_end,
+                CloseFork => closure::close_fork,
                 StopForks => logs::stop_forks,
                 GetStops => logs::get_stops,
                 GetHoldings => logs::get_holdings,

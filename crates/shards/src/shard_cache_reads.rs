@@ -10,7 +10,6 @@ use forklog_cluster::protocol::{
     ReadChunkSummaries, ReadRecords,
 };
 use forklog_cluster::{Result, TrafficClass};
-use forklog_core::fork::Prefix;
 use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
 use forklog_core::{LogId, NodeId};
 use forklog_logs::{LogReader, PartitionReader, Piece};
@@ -44,8 +43,7 @@ pub(crate) async fn read_records(
     request: ReadRecords,
 ) -> Result<Bytes> {
     let ReadRecords { shard_id, log_id, byte_count, .. } = request;
-    let source =
-        Arc::new(LogSource { log_id, root_id: log_id.owner_id, prefix: Prefix::default() });
+    let source = Arc::new(LogSource::from_log(log_id, log_id.owner_id));
     let (class, principal_key) = (TrafficClass::Fork, get_principal_key(peer, log_id));
     let address = PartitionAddress { class, principal_key, shard_id, source, catalog_index: 0 };
     let (reader, is_local_only) = (service.open_partition(address), is_storage_node(service, peer));

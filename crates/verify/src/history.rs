@@ -71,10 +71,13 @@ pub struct RequestContext {
     /// The workload delivered it only after its completion. The checker ignores this field.
     #[serde(skip_serializing_if = "is_default")]
     pub is_delayed: bool,
-    /// It reads at, or commits, a position that its consumer had at this time. Either its connection
-    /// used the name before that time, or the consumer has presented `leader_epoch`.
+    /// It reads at, or commits, a position that its consumer had at this time. If a later
+    /// creation has `reuses_name`, the consumer has presented `leader_epoch`.
     #[serde(skip_serializing_if = "is_default")]
     pub position_ns: Option<u64>,
+    /// It is a creation with `name.reuse=true`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub reuses_name: bool,
     /// The epoch of the batch before that position.
     #[serde(skip_serializing_if = "is_default")]
     pub leader_epoch: Option<i32>,
@@ -276,9 +279,6 @@ pub struct Failure {
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub message: String,
 }
-
-/// Marks the read of a partition without records, in a response that has those of another.
-pub const OMITTED_READ_MESSAGE: &str = "the response has only other partitions' records";
 
 impl Failure {
     /// A failure without a usable reply.

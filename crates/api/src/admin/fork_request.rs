@@ -30,6 +30,9 @@ pub struct ForkRequest {
     pub lease_ms: Option<i64>,
     /// `severed`, which is the default, or `continuous`.
     pub mode: Option<String>,
+    /// Take the name of a dropped fork. No client of that fork may still run.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reuse_name: Option<bool>,
     /// Further topic configs, such as `producer.idempotence.required`.
     pub configs: Option<BTreeMap<String, String>>,
 }
@@ -88,6 +91,7 @@ impl ForkRequest {
             (config::FORK_HISTORY_MS, self.history_ms.map(|value| value.to_string())),
             (config::FORK_LEASE_MS, self.lease_ms.map(|value| value.to_string())),
             (config::FORK_MODE, self.mode.clone()),
+            (config::NAME_REUSE, self.reuse_name.map(|value| value.to_string())),
         ];
         let fields = fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));
         self.configs.clone().into_iter().flatten().chain(fields).collect()

@@ -40,8 +40,6 @@ pub const ADMIN_API_KEY: i16 = 10000;
 pub const REQUEST_ID_TAG: i32 = 10000;
 /// The tagged field with the UUID that a topic of DeleteRecords must have.
 pub const TOPIC_ID_TAG: i32 = 10001;
-/// The empty tagged field of a Fetch whose sender compares the leader epochs of the batches.
-pub const EPOCH_CHECK_TAG: i32 = 10010;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

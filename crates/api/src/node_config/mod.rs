@@ -105,6 +105,11 @@ pub struct NodeConfig {
     pub group_consumer_session_timeout_ms: u64,
     /// The default of the topic config `producer.idempotence.required`.
     pub producer_idempotence_required: bool,
+    /// The default of the creation config `name.reuse`: anybody can take a dropped name at once, and a
+    /// recreated topic starts at offset 0. It is off because a consumer of the old log can then skip
+    /// records of the new one. Turn it on for programs that need fixed names, and stop their consumers
+    /// before each drop. See `journal/decisions/retired-names.md`.
+    pub name_reuse: bool,
     /// Allows a listener off loopback without TLS and authentication, which saves the certificates
     /// and the CPU time of TLS. It is off because any host that reaches a port could then read and
     /// change all data. Turn it on only on a trusted, isolated network, such as for a benchmark. See
@@ -166,6 +171,7 @@ impl Default for NodeConfig {
             group_consumer_heartbeat_interval_ms: 3_000,
             group_consumer_session_timeout_ms: 45_000,
             producer_idempotence_required: true,
+            name_reuse: false,
             insecure: false,
             tls_certificate_file: None,
             tls_key_file: None,

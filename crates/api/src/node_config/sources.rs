@@ -5,7 +5,7 @@ use std::ffi::OsString;
 
 use serde_json::{Map, Value};
 
-use crate::{NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED};
+use crate::{NAME_REUSE, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED};
 
 /// The variable of a setting is this prefix and the key in upper case.
 pub const VARIABLE_PREFIX: &str = "FORKLOG_";
@@ -108,7 +108,7 @@ fn format_variable_name(key: &str) -> String {
 
 /// Returns the name of the field that `key` sets.
 fn resolve_key(key: &str) -> Result<String, String> {
-    if key == PRODUCER_IDEMPOTENCE_REQUIRED {
+    if [NAME_REUSE, PRODUCER_IDEMPOTENCE_REQUIRED].contains(&key) {
         return Ok(key.replace('.', "_"));
     }
     let values = get_default_values();

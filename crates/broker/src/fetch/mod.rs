@@ -1,6 +1,5 @@
 //! Fetch.
 
-mod announcements;
 mod confirmation;
 mod delayed_reads;
 mod forks;

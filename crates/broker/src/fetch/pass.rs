@@ -42,7 +42,7 @@ pub(crate) struct Pass {
 impl Pass {
     pub fn add_clean_slot(&mut self, slot_index: u32, slot: &mut Slot) {
         slot.is_dirty = false;
-        slot.record_position(slot.fetch_offset);
+        slot.continuation_offset = Some(slot.fetch_offset);
         if slot.reported_offsets.as_ref().is_none_or(|reported| *reported != slot.offsets) {
             self.contents.push((slot_index, Content::Empty));
         }

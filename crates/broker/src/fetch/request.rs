@@ -7,9 +7,9 @@ use forklog_access::Permission;
 use forklog_cluster::TrafficClass;
 use forklog_kafka::protocol::messages::FetchRequest;
 use forklog_kafka::wire::encode_fetch_response;
-use forklog_logs::{FetchContext, SlotResult, SlotState, Target};
+use forklog_logs::{FetchContext, LogChange, SlotResult, SlotState, Target};
 use smallvec::SmallVec;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::pass::{Content, Pass, count_bytes};
 use crate::connection::{Connection, create_protocol_error};
@@ -60,7 +60,6 @@ impl Connection {
         if self.client.get_class() == TrafficClass::Fork {
             self.reserve_memory(self.fetch_session.count_partitions())?;
         }
-        self.open_announcer();
         let mut max_bytes = requested_bytes.min(match self.client.get_class() {
             TrafficClass::Production => MAX_PRODUCTION_RESPONSE_BYTES,
             TrafficClass::Fork => self.choose_fork_response_bytes(),
@@ -97,12 +96,6 @@ impl Connection {
                             // round since the request, even if this machine's clocks were frozen before.
                             self.fetch_session
                                 .check_leases(&self.client.access.cluster.environment);
-                            // A fork's drop ends no wait, and the next fetch may go to its successor's leader.
-                            if self.client.has_fork_traffic
-                                && self.fetch_session.has_exposed_fork_position()
-                            {
-                                self.resolve_session_topics().await
-                            }
                         }
                         _ => break,
                     }
@@ -138,9 +131,6 @@ impl Connection {
             Box::pin(self.reauthorize_contents(&mut pass)).await;
         }
         self.client.check_principal().await?;
-        if pass.has_failure_or_surplus {
-            Box::pin(self.announce_lost_positions(&pass)).await;
-        }
         self.fetch_session.sent_bytes += pass.byte_count;
         self.requeue_slots(&pass.contents);
         self.report_stopped_forks(&mut pass);
@@ -152,7 +142,12 @@ impl Connection {
         Ok(())
     }
 
-    /// Failed slots keep their errors, since that of a lost position is reported only once.
+    /// Returns the next change of a watched log, or `None` at `deadline`.
+    pub(super) async fn wait_for_change(&mut self, deadline: Instant) -> Option<LogChange> {
+        timeout_at(deadline, self.fetch_session.changes.recv()).await.ok()?
+    }
+
+    /// Failed slots keep their errors.
     async fn repeat_pass(&mut self, mut pass: Pass, context: FetchContext) -> Pass {
         let mut unchanged = std::mem::take(&mut pass.contents);
         let failed = Vec::from_iter(
@@ -198,10 +193,6 @@ impl Connection {
                 let authorize =
                     |target| self.client.principal.authorize_consumer(&target).map(|()| target);
                 let target = target.and_then(authorize);
-                if let Ok(target) = &target {
-                    let name = self.client.principal.get_visible_name(target);
-                    self.fetch_session.set_resolved_name(index, name);
-                }
                 self.fetch_session.set_target(index, target);
             }
         }
@@ -308,7 +299,8 @@ impl Connection {
         };
         let session = &mut self.fetch_session;
         let slot = &mut session.slots[read.slot_index as usize];
-        (slot.offsets, slot.continuation_offset) = (offsets, Some(read.fetch_offset));
+        slot.fetch_offset = read.address.source.find_read_offset(read.fetch_offset, offsets.start);
+        (slot.offsets, slot.continuation_offset) = (offsets, Some(slot.fetch_offset));
         let was_end_reported = session.stopped_slots.remove(&read.slot_index) == Some(true);
         match state {
             SlotState::AtEnd { lease, flags, is_stopped } => {

@@ -47,7 +47,7 @@ impl Connection {
         match content {
             Content::Batches(mut batches) => {
                 if let Some(last_batch) = batches.last() {
-                    slot.record_position(last_batch.get_end_offset());
+                    slot.continuation_offset = Some(last_batch.get_end_offset());
                 }
                 if let Some(epoch) =
                     topic.target.as_ref().ok().and_then(|log| log.get_log_epoch(map))
@@ -80,7 +80,6 @@ impl Connection {
             }
             Content::Empty | Content::Planned(_) => {}
         }
-        self.record_open_position(slot_index);
         partition
     }
 
@@ -150,7 +149,6 @@ impl Connection {
             .into_iter()
             .map(|(slot_index, content)| self.describe_slot(slot_index, content, &map))
             .collect();
-        self.open_announcer().record_response();
         let mut endpoints = Vec::new();
         if partitions.iter().any(|partition| partition.current_leader.is_some()) {
             endpoints = describe_brokers!(self.client.create_routes(), NodeEndpoint, with_node_id);

@@ -1,7 +1,6 @@
 //! The parts of a fetch that may read the disk or re-encode a batch, and so run on worker threads.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use forklog_admission::{ForkWork, MemoryUse};
@@ -21,7 +20,6 @@ use super::pass::{Content, Pass, count_bytes};
 use crate::client::Client;
 use crate::connection::Connection;
 use crate::deadlines::{FORK_ADMISSION_TIMEOUT, finish_fork_work};
-use crate::lost_positions::{ReaderStates, is_epoch_of_other_name};
 
 pub(super) const MAX_CONCURRENT_READS: usize = 16;
 /// A production response takes this part of the memory that is free for such responses.
@@ -70,53 +68,25 @@ impl Connection {
         )
     }
 
-    /// Whether the slot's `last_fetched_epoch` is that of an earlier log of its name. kafka-python can
-    /// fetch before it has validated its position. `results` is a cache by topic index and epoch.
-    async fn has_old_epoch(
-        &mut self,
-        slot_index: u32,
-        results: &mut BTreeMap<(usize, i32), Result<bool>>,
-    ) -> Result<bool> {
-        let slot = &self.fetch_session.slots[slot_index as usize];
-        let Ok(target) = &self.fetch_session.topics[slot.topic_index].target else {
-            return Ok(false);
-        };
-        let (access, epoch) = (&self.client.access, slot.last_fetched_epoch);
-        let log_epoch = target.get_log_epoch(&access.cluster.map.load());
-        if slot.fetch_offset <= 0 || !log_epoch.is_some_and(|log| log.supersedes(epoch)) {
-            return Ok(false);
-        }
-        let key = (slot.topic_index, epoch);
-        if let Entry::Vacant(entry) = results.entry(key) {
-            let deadline = self.client.get_fork_deadline();
-            let result = Box::pin(is_epoch_of_other_name(access, target, epoch, deadline)).await;
-            entry.insert(result.map(|is_foreign| !is_foreign));
-        }
-        results[&key].clone()
-    }
-
     /// Fails if the client may mean an earlier log of the slot's name.
-    fn build_source(
-        &mut self,
-        slot_index: u32,
-        has_old_epoch: bool,
-        states: &Result<ReaderStates>,
-    ) -> Result<(ShardId, Arc<LogSource>)> {
+    fn build_source(&self, slot_index: u32) -> Result<(ShardId, Arc<LogSource>)> {
         let session = &self.fetch_session;
         let slot = &session.slots[slot_index as usize];
         let target = session.topics[slot.topic_index].target.as_ref().map_err(Clone::clone)?;
         let partition = target.check_partition(slot.partition)?;
         let (shard_id, source) =
             (target.get_placement().get_shard_id(partition), target.get_source(partition));
-        if !target.may_have_predecessor() {
+        if !target.may_repeat_offsets() {
             return Ok((shard_id, Arc::new(source)));
         }
         let routes = self.client.create_routes();
         let (map, leader_version) = (&routes.map, routes.get_leader_version(shard_id));
         let has_old_metadata = LogEpoch::identifies_log(slot.leader_epoch)
             && slot.leader_epoch < target.get_leader_epoch(map, leader_version);
-        if self.take_lost_position(slot_index, shard_id, source.log_id.owner_id, states)?
-            || has_old_epoch
+        let log_epoch = target.get_log_epoch(map);
+        // kafka-python can fetch before it has validated its position.
+        if slot.fetch_offset > 0
+            && log_epoch.is_some_and(|log| log.supersedes(slot.last_fetched_epoch))
         {
             let message = "the offset belongs to a topic or fork that was dropped";
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));
@@ -137,14 +107,12 @@ impl Connection {
         slot_indexes: &[u32],
         pass: &mut Pass,
     ) -> Vec<SlotRead> {
-        let states = self.fetch_reader_states(slot_indexes).await;
-        let (mut resolutions, mut epoch_results) = (Vec::new(), BTreeMap::new());
+        let mut resolutions = Vec::new();
         for &slot_index in slot_indexes {
             if self.fetch_session.slots[slot_index as usize].source.is_some() {
                 continue;
             }
-            let has_old_epoch = self.has_old_epoch(slot_index, &mut epoch_results).await;
-            match has_old_epoch.and_then(|is_old| self.build_source(slot_index, is_old, &states)) {
+            match self.build_source(slot_index) {
                 Err(error) => pass.add_failure(slot_index, error),
                 Ok((shard_id, source)) if source.prefix.is_resolved() => {
                     self.fetch_session.slots[slot_index as usize].source = Some((shard_id, source));

@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use forklog_api::EPOCH_CHECK_TAG;
 use forklog_cluster::{RequestError, Result};
+use forklog_core::ShardId;
 use forklog_core::shard::LogSource;
-use forklog_core::{ShardId, TopicId, compute_digest};
 use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::fetch_request::FetchPartition;
@@ -19,8 +18,6 @@ use forklog_logs::{ChangeFlags, LogChange, ReadLease, Subscriber, Target};
 use tokio::sync::mpsc;
 use uuid::Uuid;
 
-use super::announcer::Announcer;
-use super::positions::{Position, RetiredPositions};
 use crate::fetch::DelayedReads;
 
 const MAX_TAIL_BATCHES: usize = 256;
@@ -39,8 +36,6 @@ pub(crate) struct SessionTopic {
     pub uuid: Uuid,
     pub target: Result<Target>,
     pub member_count: usize,
-    /// Of the name under which the client knows it. An ID has it once it is resolved.
-    pub name_hash: u64,
     slot_indexes: HashMap<i32, u32>,
 }
 
@@ -53,9 +48,6 @@ pub(crate) struct Slot {
     pub leader_epoch: i32,
     /// Of the client's last batch, or -1.
     pub last_fetched_epoch: i32,
-    pub position: Option<Position>,
-    /// The consecutive fetches that were refused for a position in an earlier log.
-    pub refusal_count: u8,
     pub max_bytes: usize,
     /// The client currently fetches it.
     pub is_member: bool,
@@ -81,21 +73,7 @@ pub(crate) struct Slot {
     pub last_response_number: u64,
 }
 
-fn hash_name(name: &str) -> u64 {
-    u64::from_le_bytes(compute_digest(&name))
-}
-
 impl Slot {
-    /// Notes that the client is sent the records from `fetch_offset` up to `end_offset`.
-    pub fn record_position(&mut self, end_offset: i64) {
-        self.continuation_offset = Some(end_offset);
-        if let Some((_, source)) = &self.source {
-            let log_id = source.log_id.owner_id;
-            self.position =
-                Some(Position::advance(self.position, log_id, self.fetch_offset, end_offset));
-        }
-    }
-
     /// Whether [`Self::read_tail`] may return a batch.
     pub fn has_pushed_batches(&self) -> bool {
         self.tail.is_some() && self.fetch_offset < self.offsets.end
@@ -137,16 +115,10 @@ pub(crate) struct FetchSession {
     pub(crate) response_count: u64,
     /// The last request was a full one, and its own `max_bytes` limited the response.
     pub(crate) follows_request_order: bool,
-    /// The last request had [`EPOCH_CHECK_TAG`].
-    pub(crate) checks_epochs: bool,
     pub(crate) topics: Vec<SessionTopic>,
     topic_indexes: HashMap<(TopicName, Uuid), usize>,
     invalid_name_bytes: usize,
-    /// By the hash of a name, the topic that was last resolved to it.
-    named_topic_indexes: HashMap<u64, usize>,
     pub(crate) slots: Vec<Slot>,
-    retired_positions: RetiredPositions,
-    pub(crate) announcer: Option<Announcer>,
     /// The members, in the order of the last full request.
     pub(crate) full_request: Vec<u32>,
     pub(crate) dirty_slots: VecDeque<u32>,
@@ -171,14 +143,10 @@ impl Default for FetchSession {
             sent_bytes: 0,
             response_count: 0,
             follows_request_order: false,
-            checks_epochs: false,
             topics,
             topic_indexes,
             invalid_name_bytes: 0,
-            named_topic_indexes: HashMap::default(),
             slots,
-            retired_positions: RetiredPositions::default(),
-            announcer: None,
             full_request,
             dirty_slots,
             delayed_reads: DelayedReads::default(),
@@ -203,10 +171,7 @@ impl FetchSession {
             let partition_count: usize =
                 request.topics.iter().map(|topic| topic.partitions.len()).sum();
             if self.slots.len() + self.topics.len() > 4 * partition_count + MAX_SURPLUS_SLOTS {
-                (0..self.topics.len()).for_each(|topic_index| self.retire_positions(topic_index));
-                let retired_positions = std::mem::take(&mut self.retired_positions);
-                *self =
-                    Self { retired_positions, announcer: self.announcer.take(), ..Self::default() };
+                *self = Self::default();
             }
             // After an incremental request, `full_request` no longer lists the members.
             self.slots
@@ -226,7 +191,6 @@ impl FetchSession {
         } else {
             self.next_epoch = self.next_epoch.checked_add(1).unwrap_or(1);
         }
-        self.checks_epochs = request.unknown_tagged_fields.contains_key(&EPOCH_CHECK_TAG);
         self.full_request.clear();
         for topic in request.topics.iter().filter(|topic| !topic.partitions.is_empty()) {
             let topic_index = self.find_or_add_topic(&topic.topic, topic.topic_id);
@@ -267,7 +231,6 @@ impl FetchSession {
         self.topic_indexes.insert((name.clone(), uuid), self.topics.len());
         let target = Err(RequestError::not_leader("the topic is not resolved yet"));
         self.topics.push(SessionTopic {
-            name_hash: hash_name(&name),
             name,
             uuid,
             target,
@@ -285,8 +248,6 @@ impl FetchSession {
                 fetch_offset: -1,
                 leader_epoch: -1,
                 last_fetched_epoch: -1,
-                position: None,
-                refusal_count: 0,
                 max_bytes: 0,
                 is_member: false,
                 source: None,
@@ -425,49 +386,7 @@ impl FetchSession {
 
     /// The partitions of which the session keeps any state. A topic takes as much memory as one.
     pub(crate) fn count_partitions(&self) -> usize {
-        self.slots.len() + self.topics.len() + self.retired_positions.count_positions()
-    }
-
-    fn retire_positions(&mut self, topic_index: usize) {
-        let topic = &self.topics[topic_index];
-        for (&partition, &slot_index) in &topic.slot_indexes {
-            if let Some(position) = self.slots[slot_index as usize].position.take() {
-                self.retired_positions.insert_position((topic.name_hash, partition), position);
-            }
-        }
-    }
-
-    pub(crate) fn find_position(&mut self, slot_index: u32) -> Option<Position> {
-        let slot = &mut self.slots[slot_index as usize];
-        let key = (self.topics[slot.topic_index].name_hash, slot.partition);
-        slot.position = slot.position.or_else(|| self.retired_positions.take_position(key));
-        slot.position
-    }
-
-    /// The log of the position that the slot continues, unless the client would notice another log.
-    pub(crate) fn find_exposed_log_id(&mut self, slot_index: u32) -> Option<TopicId> {
-        let (position, slot) = (self.find_position(slot_index)?, &self.slots[slot_index as usize]);
-        let is_fetched_by_id = !self.topics[slot.topic_index].uuid.is_nil();
-        position.is_exposed(slot.fetch_offset, is_fetched_by_id).then_some(position.log_id)
-    }
-
-    pub(crate) fn has_exposed_fork_position(&mut self) -> bool {
-        (0..self.slots.len()).any(|slot_index| {
-            let slot = &self.slots[slot_index];
-            slot.is_member
-                && self.topics[slot.topic_index].target.as_ref().is_ok_and(Target::is_fork)
-                && self.find_exposed_log_id(slot_index as u32).is_some()
-        })
-    }
-
-    /// Passes the positions under the earlier ID of `name` on to the topic `topic_index`.
-    pub(crate) fn set_resolved_name(&mut self, topic_index: usize, name: &str) {
-        let name_hash = hash_name(name);
-        self.topics[topic_index].name_hash = name_hash;
-        let previous_index = self.named_topic_indexes.insert(name_hash, topic_index);
-        if let Some(previous_index) = previous_index.filter(|&index| index != topic_index) {
-            self.retire_positions(previous_index);
-        }
+        self.slots.len() + self.topics.len()
     }
 
     /// A name that now denotes something else, or nothing, starts over.

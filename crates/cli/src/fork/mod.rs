@@ -145,6 +145,9 @@ struct CreateArguments {
     /// Let the fork's own forks be promoted into it
     #[arg(long = "accept-promotions")]
     accepts_promotions: bool,
+    /// Take the name of a dropped fork. No client of that fork may still run
+    #[arg(long)]
+    reuse_name: bool,
 }
 
 pub async fn run_fork(
@@ -224,6 +227,7 @@ async fn create_fork(
         history_ms: arguments.history_ms,
         lease_ms: arguments.lease_ms,
         mode: arguments.mode.map(|mode| mode.to_string()),
+        reuse_name: arguments.reuse_name.then_some(true),
         configs: None,
     };
     let request = request.with_promotions(arguments.accepts_promotions);

@@ -42,7 +42,7 @@ struct ModelTest {
 #[test]
 fn agrees_with_a_model_that_copies() {
     // Small segments move most records out of memory, and the restart empties the caches.
-    let mut cluster = TestCluster::start(&["segment_size_kb=16"]);
+    let mut cluster = TestCluster::start(&["segment_size_kb=16", "name.reuse=true"]);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _guard = runtime.enter();
     let bootstrap_servers = &cluster.runner.bootstrap_servers;

@@ -39,6 +39,8 @@ pub struct ForkOptions {
     pub mode: Option<api::ForkMode>,
     /// Whether its own forks can be promoted into it.
     pub accepts_promotions: bool,
+    /// Whether it may take the name of a dropped fork.
+    pub reuse_name: Option<bool>,
 }
 
 impl ForkOptions {
@@ -64,6 +66,7 @@ impl ForkOptions {
             history_ms: self.history_ms,
             lease_ms: self.lease_ms,
             mode: self.mode.map(|mode| mode.to_string()),
+            reuse_name: self.reuse_name,
             configs: None,
         };
         request.with_promotions(self.accepts_promotions).to_configs().into_iter().collect()

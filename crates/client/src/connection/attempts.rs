@@ -94,7 +94,6 @@ impl FetchOptions {
         });
         FetchRequest::default()
             .with_max_wait_ms(convert_to_ms(self.max_wait))
-            .with_unknown_tagged_field(forklog_api::EPOCH_CHECK_TAG, Default::default())
             .with_min_bytes(self.min_bytes)
             .with_max_bytes(self.max_bytes)
             .with_topics(group_by_topic(partitions, |name, partitions| {

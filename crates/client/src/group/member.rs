@@ -42,6 +42,8 @@ pub(super) struct Member {
 struct Generation {
     progress: Arc<Progress>,
     committed: BTreeMap<TopicPartition, i64>,
+    /// The log epochs of the last commit.
+    committed_epochs: BTreeMap<TopicPartition, i32>,
     heartbeat_time: Instant,
     commit_time: Option<Instant>,
     fetch_task: Option<RemoteHandle<()>>,
@@ -120,7 +122,12 @@ impl Member {
                 }
                 self.generation = None;
             }
-            Some(code @ (ResponseError::IllegalGeneration | ResponseError::UnknownMemberId)) => {
+            // A commit is out of range if its position is in an earlier log of the name.
+            Some(
+                code @ (ResponseError::IllegalGeneration
+                | ResponseError::UnknownMemberId
+                | ResponseError::OffsetOutOfRange),
+            ) => {
                 self.stop_fetching();
                 self.generation = None;
                 if code == ResponseError::UnknownMemberId {
@@ -173,6 +180,7 @@ impl Member {
         self.generation = Some(Generation {
             progress: receiver.progress.clone(),
             committed,
+            committed_epochs: BTreeMap::new(),
             heartbeat_time: now + self.config.heartbeat_interval,
             commit_time: self.config.commit_interval.map(|interval| now + interval),
             fetch_task: Some(fetch_task),
@@ -308,7 +316,10 @@ impl Member {
         let generation = self.generation.as_ref().ok_or_else(create_no_assignment_error)?;
         let epochs = generation.progress.get_log_epochs();
         let mut offsets = generation.progress.get_positions();
-        offsets.retain(|partition, offset| generation.committed.get(partition) != Some(offset));
+        offsets.retain(|partition, offset| {
+            generation.committed.get(partition) != Some(offset)
+                || generation.committed_epochs.get(partition) != epochs.get(partition)
+        });
         if offsets.is_empty() {
             return Ok(());
         }
@@ -322,6 +333,7 @@ impl Member {
         )?;
         if let Some(generation) = &mut self.generation {
             generation.committed.append(&mut offsets);
+            generation.committed_epochs = epochs;
         }
         Ok(())
     }

@@ -33,8 +33,10 @@ define_requests! {
         GetTraffic { after_ms: i64 } -> Vec<Arc<NodeSample>> = 7;
         /// Carries an encoded request to `receiver`, and its response back. Since protocol version 4.
         Relay { sender: NodeId, receiver: NodeId, channel: Channel, request: Bytes } = 8;
-        /// Since protocol version 4.
-        ChangeLostPositions { changes: PositionChanges } -> () = 9;
+        /// Release 0.3 replicates its readers' positions with these three, whose fields are ignored.
+        ChangeLostPositions -> () = 9;
+        ExchangeOpenPositions -> Vec<()> = 18;
+        GetReaderStates -> Vec<()> = 19;
         /// Ends descriptor leases. Since protocol version 4.
         RevokeLeases { holder: super::LeaseHolder, fork_ids: Vec<TopicId> } -> () = 10;
         /// One client connection's appends, from a replay node. It is refused if a later message of
@@ -50,8 +52,8 @@ define_requests! {
             guard: Option<RequestGuard>,
             starts: BTreeMap<ShardId, Vec<(LogId, i64)>>,
         } -> () = 13;
-        /// A Kafka group request of a replay node's client. It returns the response's body, and the
-        /// entries of `connection_logs` that changed. Since protocol version 4.
+        /// A Kafka group request of a replay node's client. It returns the response's body, and an
+        /// empty map for release 0.3. Since protocol version 4.
         ForwardGroupRequest {
             client: super::ForwardedClient,
             api_key: i16,
@@ -64,15 +66,6 @@ define_requests! {
         GetMapForReplayNode { requires_authentication: bool } -> Arc<ClusterMap> = 16;
         /// Since protocol version 5.
         GetMapState -> MapState = 17;
-        /// Changes the copies of readers' positions. With `needs_all`, it returns all that the node
-        /// has. Since protocol version 5.
-        ExchangeOpenPositions {
-            changes: Vec<(PositionKey, Option<PositionCopy>)>,
-            needs_all: bool,
-        } -> Vec<(PositionKey, PositionCopy)> = 18;
-        /// The exact positions behind the node's own copies, or `None` for one that has ended. Since
-        /// protocol version 5.
-        GetReaderStates { keys: Vec<PositionKey> } -> Vec<Option<ReaderState>> = 19;
         /// Only release 0.3 sends it. `attempts` is ignored.
         ForwardAppendsWithAttempts {
             message: ForwardAppends,
@@ -100,69 +93,6 @@ pub struct MapState {
 pub fn encode_request<R: PeerRequest<Service: Into<Request>>>(request: R) -> Bytes {
     let request: R::Service = request.into();
     encode(&Into::<Request>::into(request))
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct PositionKey {
-    /// Of the client's identity, the name, the partition and, for a lost position, the offset.
-    pub digest: u64,
-    /// Distinguishes clients that share an identity.
-    pub announcer_id: u64,
-}
-
-/// Where a reader that cannot tell its log can continue in one partition.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OpenPosition {
-    pub log_id: TopicId,
-    /// These bounds are inclusive.
-    pub min_offset: i64,
-    pub max_offset: i64,
-    /// The parent of a severed fork, and its fork point.
-    pub fork_origin: Option<(TopicId, i64)>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct PositionCopy {
-    pub position: OpenPosition,
-    /// The node that has or had the reader's connection.
-    pub node_id: NodeId,
-    /// The holder's running time since the connection was last known to be open.
-    pub age_hours: u8,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct ReaderState {
-    pub copy: PositionCopy,
-    pub is_connected: bool,
-}
-
-impl OpenPosition {
-    pub fn contains_offset(&self, offset: i64) -> bool {
-        (self.min_offset..=self.max_offset).contains(&offset)
-    }
-
-    /// Whether the reader would skip records if it continued at `offset` in the log `log_id`. It
-    /// would not if both logs have inherited all that precedes `offset` from one parent.
-    pub fn is_outdated_at(
-        &self,
-        offset: i64,
-        log_id: TopicId,
-        fork_origin: Option<(TopicId, i64)>,
-    ) -> bool {
-        let is_inherited = self
-            .fork_origin
-            .zip(fork_origin)
-            .is_some_and(|(old, new)| old.0 == new.0 && offset <= old.1.min(new.1));
-        self.log_id < log_id && self.contains_offset(offset) && !is_inherited
-    }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct PositionChanges {
-    /// The digest of the client's identity alone.
-    pub client_digest: u64,
-    /// Each position with the ID of its log, or `None` to end its announcement.
-    pub entries: Vec<(PositionKey, Option<TopicId>)>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

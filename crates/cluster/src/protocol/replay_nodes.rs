@@ -55,8 +55,8 @@ pub struct ForwardedClient {
     pub client_id: String,
     pub remote_address: String,
     pub origin: RequestOrigin,
-    /// The entries of its [`forklog_groups::ConnectionLogs`].
-    pub connection_logs: BTreeMap<u64, TopicId>,
+    /// The entries of its [`forklog_groups::ConnectionFlags`].
+    pub connection_flags: BTreeMap<u64, TopicId>,
 }
 
 /// One sender's appends keep their order.

@@ -121,6 +121,15 @@ define_requests! {
         } -> Vec<EarlierBatch> = 29;
         /// Only release 0.3 sends it. `attempt` is ignored.
         DirectAppendWithAttempt { append: DirectAppend, attempt: AppendAttempt } -> AppendResult = 30;
+        /// The highest end offset of a closed topic's written partitions, or 0.
+        GetTopicEnd { shard_id: ShardId, topic_id: TopicId } -> i64 = 50;
+        /// Commits `ShardCommand::CloseFork`, and returns the highest end offset of `sources`.
+        CloseFork {
+            shard_id: ShardId,
+            fork_id: TopicId,
+            drop_index: u64,
+            sources: Vec<LogSource>,
+        } -> i64 = 51;
     }
 }
 

@@ -130,6 +130,7 @@ pub async fn measure(
         partition_count: PARTITION_COUNT,
         config: TopicConfig::default(),
         highest_term: 1,
+        name_reuse: Default::default(),
     })?;
 
     let (mut table_timer, mut apply_timer) = <(Timer, Timer)>::default();
@@ -164,6 +165,7 @@ pub async fn measure(
             configs: Vec::new(),
             prefixes: table_timer.measure(|| PrefixTable::new(&rows)),
             highest_term: 1,
+            name_reuse: Default::default(),
         };
         apply_timer.measure(|| generator.apply(CatalogCommand::CreateFork(Box::new(fork))))?;
     }

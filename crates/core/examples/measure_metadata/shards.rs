@@ -74,6 +74,7 @@ impl Append {
             batch_size: batch.len() as u32,
             first_sequence: Default::default(),
             compared_offset: None,
+            first_offset: 0,
         };
         let session_id = SessionId([1; 4]);
         let evidence = content.map(|content| BatchEvidence {
@@ -184,7 +185,12 @@ fn measure_inspection<T>(
         timer.measure(|| {
             for (partition, log) in shard.get_logs(TOPIC_ID) {
                 let log_id = LogId { owner_id: TOPIC_ID, partition: *partition };
-                let source = LogSource { log_id, root_id: TOPIC_ID, prefix: Prefix::default() };
+                let source = LogSource {
+                    log_id,
+                    root_id: TOPIC_ID,
+                    prefix: Prefix::default(),
+                    first_offset: 0,
+                };
                 black_box(inspect(shard, &source, log));
             }
         });

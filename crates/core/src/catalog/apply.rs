@@ -40,6 +40,7 @@ impl Catalog {
                 if version > self.map.protocol_version {
                     self.exempt_topics_from_timestamp_limit(version);
                     self.get_map_mut().protocol_version = version;
+                    self.convert_tombstones();
                     self.recount_quota_usages();
                 }
             }
@@ -68,9 +69,11 @@ impl Catalog {
                 config,
                 highest_term,
                 created_at_ms,
+                name_reuse,
             } => {
                 return self.create_topic(
                     name,
+                    name_reuse,
                     partition_count,
                     config,
                     highest_term,
@@ -86,8 +89,11 @@ impl Catalog {
             CatalogCommand::Drop { name, expected_id } => {
                 return self.drop_name(&name, expected_id);
             }
-            CatalogCommand::FinishTopicDeletion { topic_id } => {
-                self.finish_topic_deletion(topic_id)
+            CatalogCommand::FinishTopicDeletion { topic_id, end_offset } => {
+                self.finish_topic_deletion(topic_id, end_offset)
+            }
+            CatalogCommand::FinishForkClosure { fork_id, end_offset } => {
+                self.finish_fork_closure(fork_id, end_offset)
             }
             CatalogCommand::AdvanceStarts { map_version, starts } => {
                 self.delete_records(map_version, starts)?

@@ -70,7 +70,12 @@ impl Catalog {
         });
         for (PartitionId { topic_id, index: partition }, offset) in offsets {
             let start_offset = self.get_start_offsets(topic_id).get(partition as usize);
-            if let Some(&start_offset) = start_offset.filter(|start| offset < **start) {
+            // A lower offset is from an earlier topic of the name, and continues at the first record.
+            let first_offset =
+                self.map.get_topic_by_id(topic_id).map_or(0, |topic| topic.first_offset);
+            if let Some(&start_offset) =
+                start_offset.filter(|start| offset.max(first_offset) < **start)
+            {
                 return Err(CatalogError::BelowStart { partition, offset, start_offset });
             }
         }

@@ -7,19 +7,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_api::Secret;
-use serde::{Deserialize, Serialize};
+use forklog_encoding::wire_format;
 
 use super::checkpoint::Key;
 use super::leases::Lease;
-use super::{Catalog, CatalogError, CatalogResult, ForkEntry, ForkScope, NewFork, TailUsage};
+use super::{
+    Catalog, CatalogError, CatalogResult, ForkEntry, ForkScope, NameReuse, NewFork, TailUsage,
+};
 use crate::TopicId;
 
 pub const MAX_FORKS_PER_BRANCH: usize = 1000;
 const MAX_BRANCH_COUNT: usize = 100_000;
 
 /// Everything about a branch that never changes.
-#[forklog_encoding::wire_format]
-#[derive(Clone, Debug)]
+#[wire_format]
+#[derive(Clone, Debug, Default)]
 pub struct Branch {
     /// Assigned by the catalog.
     pub id: TopicId,
@@ -31,6 +33,9 @@ pub struct Branch {
     pub parent: Option<(TopicId, String)>,
     pub created_at_ms: i64,
     pub password_hash: Secret,
+    /// Assigned by the catalog. Its forks can repeat the offsets of an earlier branch.
+    #[tag(50)]
+    pub has_reused_name: bool,
     /// The time of the branch point that it started from.
     #[tag(80)]
     pub point_time_ms: Option<i64>,
@@ -39,12 +44,15 @@ pub struct Branch {
 /// By group ID: the encoded offsets that the group had committed for the parents of a branch's forks.
 pub type CopiedOffsets = BTreeMap<String, Bytes>;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, Default)]
 pub struct NewBranch {
     pub branch: Branch,
     pub lease_ms: i64,
     pub copied_offsets: CopiedOffsets,
     pub forks: Vec<NewFork>,
+    #[tag(51)]
+    pub name_reuse: NameReuse,
 }
 
 pub struct BranchEntry {
@@ -88,7 +96,7 @@ impl Catalog {
     }
 
     pub(super) fn create_branch(&mut self, new_branch: NewBranch) -> CatalogResult {
-        let NewBranch { mut branch, lease_ms, copied_offsets, forks } = new_branch;
+        let NewBranch { mut branch, name_reuse, lease_ms, copied_offsets, forks } = new_branch;
         if self.branch_ids.contains_key(&branch.name) {
             return Err(CatalogError::BranchExists);
         }
@@ -97,6 +105,7 @@ impl Catalog {
                 "a cluster has at most {MAX_BRANCH_COUNT} branches"
             )));
         }
+        branch.has_reused_name = self.check_branch_name(&branch, name_reuse)?;
         if branch.point_time_ms.is_some() {
             self.check_offsets_are_retained(&copied_offsets)?;
         }
@@ -110,7 +119,7 @@ impl Catalog {
         self.dirty_keys.extend([Key::Branch(branch_id), Key::Lease(branch_id)]);
         for fork in forks {
             if let Err(error) = self.create_fork(NewFork { branch_id: Some(branch_id), ..fork }) {
-                self.drop_branch(branch_id)?;
+                self.remove_branch(branch_id)?;
                 return Err(error);
             }
         }
@@ -143,6 +152,12 @@ impl Catalog {
     }
 
     pub(super) fn drop_branch(&mut self, branch_id: TopicId) -> CatalogResult {
+        let branch = self.remove_branch(branch_id)?;
+        self.retire_branch_name(&branch);
+        Ok(branch_id)
+    }
+
+    fn remove_branch(&mut self, branch_id: TopicId) -> Result<Arc<Branch>, CatalogError> {
         let entry = self.branches.remove(&branch_id).ok_or(CatalogError::BranchNotFound)?;
         for fork_id in entry.fork_ids {
             self.drop_fork(fork_id);
@@ -151,6 +166,6 @@ impl Catalog {
         self.release_fork(branch_id, &entry.branch.owner, TailUsage::default());
         self.branch_ids.remove(&entry.branch.name);
         self.dirty_keys.extend([Key::Branch(branch_id), Key::Lease(branch_id)]);
-        Ok(branch_id)
+        Ok(entry.branch)
     }
 }

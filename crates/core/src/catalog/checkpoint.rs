@@ -9,6 +9,7 @@ use forklog_encoding::wire_format;
 use super::Catalog;
 use super::audit::AuditPageKey;
 use super::baselines::{BaselineKey, get_columns_mut};
+use super::retired_names::{Digest, PageId};
 use crate::changes::ChangeList;
 use crate::fork::ForkDescriptor;
 use crate::{Change, TopicId, branch_point, decode, encode};
@@ -43,6 +44,10 @@ pub(super) enum Key {
     IdSkipTerm = 17,
     /// By fork. Since protocol version 5.
     FirstAncestor(TopicId) = 18,
+    RetiredPage(PageId) = 50,
+    LastRetiredPageId = 51,
+    TopicEnd(Digest) = 52,
+    ClosingFork(TopicId) = 53,
     BranchPoint(branch_point::EntryKey) = 80,
 }
 
@@ -57,6 +62,8 @@ impl Catalog {
         self.dirty_keys.insert(Key::Counters);
         self.dirty_keys.extend(self.branch_points.take_dirty_keys().map(Key::BranchPoint));
         let mut changes = ChangeList::default();
+        let mut retired_pages = self.retired_names.take_changes();
+        self.dirty_keys.extend(retired_pages.keys().copied().map(Key::RetiredPage));
         for key in std::mem::take(&mut self.dirty_keys) {
             let value = match &key {
                 Key::Counters => Some(encode(&self.counters)),
@@ -67,6 +74,10 @@ impl Catalog {
                 Key::RequestHistory(key) => self.request_history.get_entry(*key).map(encode),
                 Key::Stops => Some(encode(&self.stops)),
                 Key::Promotion(id) => self.get_started_promotion(*id).map(encode),
+                Key::RetiredPage(id) => retired_pages.remove(id).flatten(),
+                Key::LastRetiredPageId => Some(encode(&self.retired_names.last_page_id)),
+                Key::TopicEnd(digest) => self.topic_ends.get_entry(*digest).map(encode),
+                Key::ClosingFork(id) => self.closing_forks.get(id).map(encode),
                 Key::Tombstone(id) => self.tombstones.get_entry(*id).map(encode),
                 Key::IdSkipTerm => Some(encode(&self.id_skip_term)),
                 Key::FirstAncestor(id) => self
@@ -116,6 +127,12 @@ impl Catalog {
                 Key::AuditShares => catalog.audit_shares = decode(&value)?,
                 Key::Stops => catalog.stops = decode(&value)?,
                 Key::Promotion(_) => catalog.insert_promotion(decode(&value)?),
+                Key::RetiredPage(id) => catalog.retired_names.insert_page(id, decode(&value)?),
+                Key::LastRetiredPageId => catalog.retired_names.last_page_id = decode(&value)?,
+                Key::TopicEnd(digest) => {
+                    _ = catalog.topic_ends.insert_entry(digest, decode(&value)?)
+                }
+                Key::ClosingFork(id) => catalog.closing_forks.extend([(id, decode(&value)?)]),
                 Key::Tombstone(id) => catalog.tombstones.insert_entry(id, decode(&value)?),
                 Key::IdSkipTerm => catalog.id_skip_term = decode(&value)?,
                 Key::FirstAncestor(id) => catalog.store_first_ancestor_id(id, decode(&value)?),

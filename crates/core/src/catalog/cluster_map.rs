@@ -9,7 +9,7 @@ use forklog_encoding::wire_format;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{StoreBinding, TopicConfig};
+use super::{NameHistory, StoreBinding, TopicConfig};
 use crate::membership::{NodeState, Topology, TopologyError};
 use crate::replay::ReplaySet;
 use crate::shard::{IDEMPOTENCY_KEY_LIFETIME_MS, MIN_IDEMPOTENCY_KEY_LIFETIME_MS};
@@ -27,6 +27,11 @@ pub struct Topic {
     /// Earlier partition counts, each with the time at which it was raised. The retry of an append
     /// must find its idempotency key in the partition that such a count selected.
     pub earlier_partition_counts: Vec<(u32, i64)>,
+    #[tag(50)]
+    pub name_history: NameHistory,
+    /// The offset of the first record of each partition, also of an added one.
+    #[tag(51)]
+    pub first_offset: i64,
 }
 
 impl Topic {

@@ -3,7 +3,9 @@
 use forklog_api::{AdminErrorKind, AuditEvent, Secret, UserSettings};
 use forklog_encoding::wire_format;
 
-use super::{ClusterMap, NewBranch, RequestGuard, StoreCommand, Subject, TailUsage, TopicConfig};
+use super::{
+    ClusterMap, NameReuse, NewBranch, RequestGuard, StoreCommand, Subject, TailUsage, TopicConfig,
+};
 use crate::fork::PrefixTable;
 use crate::membership::{Topology, TopologyCommand, TopologyError};
 use crate::replay::ReplayCommand;
@@ -34,6 +36,8 @@ pub struct NewFork {
     pub prefixes: PrefixTable,
     /// The highest term of any shard.
     pub highest_term: u32,
+    #[tag(50)]
+    pub name_reuse: NameReuse,
 }
 
 #[wire_format]
@@ -62,6 +66,8 @@ pub enum CatalogCommand {
         config: TopicConfig,
         highest_term: u32,
         created_at_ms: i64,
+        #[tag(50)]
+        name_reuse: NameReuse,
     } = 4,
     AlterTopic {
         topic_id: TopicId,
@@ -84,6 +90,9 @@ pub enum CatalogCommand {
     } = 8,
     FinishTopicDeletion {
         topic_id: TopicId,
+        /// The highest of its written partitions. Without it, the name is retired.
+        #[tag(50)]
+        end_offset: Option<i64>,
     } = 9,
     /// With a `map_version`, it is refused if topic configs have changed since.
     AdvanceStarts {
@@ -225,6 +234,11 @@ pub enum CatalogCommand {
         configs: Vec<(TopicId, TopicConfig)>,
         starts: Vec<(LogId, i64)>,
     } = 39,
+    /// Every shard has closed a deleted topic of a branch, at `end_offset` at most.
+    FinishForkClosure {
+        fork_id: TopicId,
+        end_offset: i64,
+    } = 50,
 }
 
 impl CatalogCommand {
@@ -286,6 +300,18 @@ pub enum CatalogError {
     Superseded = 15,
     #[error("an earlier attempt with this request ID has had the final answer")]
     RequestClosed { outcome: Result<(), AdminErrorKind> } = 16,
+    #[error(
+        "the name is retired for 7 days after a drop or expiry, so that no consumer continues at its old offsets: choose a new name, or set name.reuse=true (--reuse-name, reuse_name) once no client of the old log runs"
+    )]
+    NameRetired = 50,
+    #[error(
+        "the name is retired by another owner, so only that owner or an administrator can set name.reuse=true: choose a new name"
+    )]
+    NameOfOtherOwner = 51,
+    #[error(
+        "the name is retired for forks, which cannot continue the offsets of its deleted topic: choose a new name, or set name.reuse=true (--reuse-name, reuse_name) once no client of that topic runs"
+    )]
+    NameOfDeletedTopic = 52,
 }
 
 /// The ID of the topic, fork, branch or user that was created, changed or dropped, and 0 for other commands.

@@ -47,6 +47,7 @@ impl CatalogCommand {
             | Self::AlterTopic { .. }
             | Self::AddPartitions { .. }
             | Self::FinishTopicDeletion { .. }
+            | Self::FinishForkClosure { .. }
             | Self::AdvanceStarts { .. }
             | Self::ExpireRecords { .. }
             | Self::CreateFork(_)

@@ -7,10 +7,11 @@ use forklog_api::{AuditEvent, FORK_PARTITIONS, parse_partition_ranges};
 
 use super::checkpoint::Key;
 use super::leases::{Lease, LeaseTime, MAX_TICK_MS};
+use super::names::{NameGrant, NameRequest};
 use super::{
     Catalog, CatalogError, CatalogResult, ForkScope, NewFork, Subject, TailUsage, UserReference,
 };
-use crate::fork::{FollowedSource, ForkDescriptor, PrefixTable};
+use crate::fork::{FollowedSource, ForkDescriptor, Prefix, PrefixTable};
 use crate::{Feature, Placement, TopicId};
 
 const MAX_RECENTLY_EXPIRED_NAMES: usize = 4096;
@@ -74,13 +75,22 @@ struct Parent {
     depth: u32,
     placement: Placement,
     epoch_base: u32,
+    first_offset: i64,
     requires_idempotence: Option<bool>,
 }
 
 impl Parent {
-    fn create_empty(placement: Placement) -> Self {
+    fn create_empty(placement: Placement, first_offset: i64) -> Self {
         let (name, root_name) = Default::default();
-        Self { name, root_name, depth: 0, placement, epoch_base: 0, requires_idempotence: None }
+        Self {
+            name,
+            root_name,
+            depth: 0,
+            placement,
+            epoch_base: 0,
+            first_offset,
+            requires_idempotence: None,
+        }
     }
 }
 
@@ -165,7 +175,7 @@ impl Catalog {
     }
 
     pub(super) fn create_fork(&mut self, mut fork: NewFork) -> CatalogResult {
-        self.check_new_fork(&fork)?;
+        let grant = self.check_new_fork(&fork, false)?;
         let parent_fork = self.forks.get(&fork.parent_id).map(|entry| &entry.descriptor);
         let parent = match (parent_fork, self.map.get_topic_by_id(fork.parent_id)) {
             // The child reads a part of what its parent pins or holds.
@@ -175,6 +185,7 @@ impl Catalog {
                 depth: parent.depth,
                 placement: parent.placement,
                 epoch_base: parent.epoch_base,
+                first_offset: parent.first_offset,
                 requires_idempotence: parent.requires_idempotence,
             },
             (_, Some(topic)) => {
@@ -190,12 +201,12 @@ impl Catalog {
                     root_name: topic.name.clone(),
                     epoch_base: topic.epoch_base,
                     requires_idempotence: topic.config.requires_idempotence,
-                    ..Parent::create_empty(topic.placement)
+                    ..Parent::create_empty(topic.placement, topic.first_offset)
                 }
             }
             (None, None) => return Err(CatalogError::ParentNotFound),
         };
-        Ok(self.add_child(parent, fork))
+        Ok(self.add_child(parent, fork, grant))
     }
 
     /// Its root is an ID that no topic has, like that of a fork whose topic was deleted.
@@ -204,21 +215,34 @@ impl Catalog {
         fork: NewFork,
         partition_count: u32,
     ) -> CatalogResult {
-        self.check_new_fork(&fork)?;
+        let grant = self.check_new_fork(&fork, true)?;
         let placement = self.allocate_placement(partition_count)?;
+        let create_row = |partition| (partition, Prefix::create_empty(grant.first_offset));
+        let prefixes = PrefixTable::new(&Vec::from_iter(
+            (0..partition_count).filter(|_| grant.first_offset > 0).map(create_row),
+        ));
+        let parent = Parent::create_empty(placement, grant.first_offset);
         Ok(self.add_child(
-            Parent::create_empty(placement),
-            NewFork { parent_id: placement.root_id, ..fork },
+            parent,
+            NewFork { parent_id: placement.root_id, prefixes, ..fork },
+            grant,
         ))
     }
 
-    fn check_new_fork(&self, fork: &NewFork) -> Result<(), CatalogError> {
+    fn check_new_fork(&self, fork: &NewFork, is_topic: bool) -> Result<NameGrant, CatalogError> {
         fork.branch_id.map_or(Ok(()), |branch_id| self.check_branch_capacity(branch_id))?;
         self.check_name_is_free(&fork.name)?;
         if !fork.is_created_by_admin && self.reserved_names.contains_key(&fork.name) {
             return Err(CatalogError::NameReserved);
         }
-        self.check_fork_quota(&fork.owner, fork.max_live_forks)
+        self.check_fork_quota(&fork.owner, fork.max_live_forks)?;
+        self.check_name_history(NameRequest {
+            name: &fork.name,
+            branch_id: fork.branch_id,
+            owner: Some(&fork.owner),
+            reuse: fork.name_reuse,
+            is_topic,
+        })
     }
 
     fn list_followed_sources(&self, fork: &NewFork) -> Box<[FollowedSource]> {
@@ -235,7 +259,8 @@ impl Catalog {
         inherited.cloned().chain(own_source).collect()
     }
 
-    fn add_child(&mut self, parent: Parent, fork: NewFork) -> TopicId {
+    fn add_child(&mut self, parent: Parent, fork: NewFork, grant: NameGrant) -> TopicId {
+        self.take_name(&grant);
         let followed_sources = self.list_followed_sources(&fork);
         let (placement, lease_ms) =
             (parent.placement, if fork.branch_id.is_some() { -1 } else { fork.lease_ms });
@@ -263,6 +288,8 @@ impl Catalog {
             configs: fork.configs,
             prefixes: fork.prefixes,
             name: fork.name,
+            name_history: grant.history,
+            first_offset: parent.first_offset,
         };
         self.compress_offsets(&mut descriptor);
         let fork_id = descriptor.id;
@@ -356,7 +383,7 @@ impl Catalog {
         if let Some(branch) = descriptor.branch_id.and_then(|id| self.branches.get_mut(&id)) {
             branch.fork_ids.remove(&fork_id);
         }
-        self.record_tombstone(fork_id, &descriptor.name);
+        self.retire_fork_name(&descriptor);
         self.raise_epoch_floor(
             &descriptor.name,
             descriptor.placement.root_id,

@@ -165,6 +165,7 @@ impl Catalog {
             | RecoverController { .. }
             | RaiseProtocolVersion { .. }
             | FinishTopicDeletion { .. }
+            | FinishForkClosure { .. }
             | ExpireRecords { .. }
             | Tick { .. }
             | AdvanceClock { .. }

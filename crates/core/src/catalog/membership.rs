@@ -150,7 +150,7 @@ impl Catalog {
         self.dirty_keys.extend(previous_starts.keys().copied().map(Key::StartOffsets));
         for topic in map.iter_topics().chain(&map.deleted_topics) {
             let mut starts = previous_starts.remove(&topic.placement.root_id).unwrap_or_default();
-            starts.resize(topic.placement.partition_count as usize, 0);
+            starts.resize(topic.placement.partition_count as usize, topic.first_offset);
             self.start_offsets.insert(topic.placement.root_id, starts);
             self.dirty_keys.insert(Key::StartOffsets(topic.placement.root_id));
         }
@@ -160,6 +160,7 @@ impl Catalog {
             self.drop_fork(fork_id);
         }
         self.map = map;
+        self.convert_tombstones();
         self.get_map_mut();
         self.recount_quota_usages();
     }

@@ -16,6 +16,7 @@ mod forks;
 mod late_requests;
 mod leases;
 mod membership;
+mod names;
 mod object_store;
 mod pins;
 mod promotions;
@@ -23,11 +24,13 @@ mod quotas;
 mod request_history;
 mod requests;
 mod restore;
+mod retired_names;
 mod rewind;
 mod stops;
 mod timestamp_limits;
 mod tombstones;
 mod topic_config;
+mod topic_ends;
 mod usage;
 mod users;
 
@@ -46,6 +49,8 @@ pub use self::fork_point_bounds::ForkPointBounds;
 pub use self::forks::ForkEntry;
 pub use self::late_requests::RequestGuard;
 pub use self::leases::MAX_TICK_MS;
+use self::names::NameRequest;
+pub use self::names::{ClosingFork, NameHistory, NameReuse};
 pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand, StoreMove};
 pub use self::pins::{CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range};
 pub use self::promotions::{PromotionStart, StartedPromotion};
@@ -112,6 +117,9 @@ pub struct Catalog {
     /// The names of the topics that were deleted last, each with the index of its deletion. Their
     /// clients may still be running.
     reserved_names: BTreeMap<String, u64>,
+    retired_names: retired_names::RetiredNames,
+    topic_ends: topic_ends::TopicEnds,
+    closing_forks: BTreeMap<TopicId, ClosingFork>,
     tombstones: tombstones::Tombstones,
     applied_requests: requests::AppliedRequests,
     request_history: request_history::RequestHistory,
@@ -215,13 +223,18 @@ impl Catalog {
     fn create_topic(
         &mut self,
         name: String,
+        reuse: NameReuse,
         partition_count: u32,
         config: TopicConfig,
         highest_term: u32,
         created_at_ms: i64,
     ) -> CatalogResult {
         self.check_name_is_free(&name)?;
+        let request =
+            NameRequest { name: &name, branch_id: None, owner: None, reuse, is_topic: true };
+        let grant = self.check_name_history(request)?;
         let placement = self.allocate_placement(partition_count)?;
+        self.take_name(&grant);
         let root_id = placement.root_id;
         let epoch_base = self.get_epoch_base(&name, root_id, highest_term);
         self.get_map_mut().insert_topic(Topic {
@@ -231,8 +244,10 @@ impl Catalog {
             created_at_ms,
             config,
             earlier_partition_counts: Vec::new(),
+            name_history: grant.history,
+            first_offset: grant.first_offset,
         });
-        self.start_offsets.insert(root_id, vec![0; partition_count as usize]);
+        self.start_offsets.insert(root_id, vec![grant.first_offset; partition_count as usize]);
         self.dirty_keys.insert(Key::StartOffsets(root_id));
         Ok(root_id)
     }
@@ -254,8 +269,9 @@ impl Catalog {
             topic.iter_recent_partition_counts(time_ms).chain([(current_count, time_ms)]).collect();
         topic.placement.grow(partition_count, self.map.topology.active_shard_count);
         self.counters.partition_total += u64::from(partition_count - current_count);
+        let starts = self.start_offsets.entry(topic_id).or_default();
+        starts.resize(partition_count as usize, topic.first_offset);
         self.get_map_mut().insert_topic(topic);
-        self.start_offsets.entry(topic_id).or_default().resize(partition_count as usize, 0);
         self.dirty_keys.insert(Key::StartOffsets(topic_id));
         Ok(topic_id)
     }
@@ -275,14 +291,14 @@ impl Catalog {
     }
 
     /// Every shard now refuses the topic, so a node with an old map cannot reach it by its name.
-    fn finish_topic_deletion(&mut self, topic_id: TopicId) {
+    fn finish_topic_deletion(&mut self, topic_id: TopicId, end_offset: Option<i64>) {
         let mut topics = self.map.deleted_topics.iter();
         let Some(index) = topics.position(|topic| topic.placement.root_id == topic_id) else {
             return;
         };
         let topic = self.get_map_mut().deleted_topics.remove(index);
         self.raise_epoch_floor(&topic.name, topic_id, topic.epoch_base);
-        self.record_tombstone(topic_id, &topic.name);
+        self.release_topic_name(&topic, end_offset);
         self.start_offsets.remove(&topic_id);
         self.dirty_keys.insert(Key::StartOffsets(topic_id));
         self.release_index = self.counters.index;

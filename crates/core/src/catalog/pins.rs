@@ -28,6 +28,8 @@ pub struct CatalogSnapshot {
     last_id: TopicId,
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
     stops: ForkStops,
+    /// Their logs stay until the shards have reported their end offsets.
+    closing_forks: Vec<Arc<ForkDescriptor>>,
     /// Sorted by ID.
     pub forks: Vec<Arc<ForkDescriptor>>,
 }
@@ -44,6 +46,7 @@ impl Catalog {
             last_id: self.counters.last_id,
             start_offsets: self.start_offsets.clone(),
             stops: self.stops.clone(),
+            closing_forks: self.iter_closing_forks().map(|fork| fork.descriptor.clone()).collect(),
             forks: self.forks.values().map(|fork| fork.descriptor.clone()).collect(),
         }
     }
@@ -183,7 +186,15 @@ impl PinTable {
     /// Returns a table without pins, and the forks that must all be added before it is used. Its
     /// users must add [`Self::iter_merged_pins`].
     pub fn new(snapshot: CatalogSnapshot) -> (Self, Vec<Arc<ForkDescriptor>>) {
-        let CatalogSnapshot { catalog_index, last_id, start_offsets, stops, forks } = snapshot;
+        let CatalogSnapshot {
+            catalog_index,
+            last_id,
+            start_offsets,
+            stops,
+            closing_forks,
+            mut forks,
+        } = snapshot;
+        forks.extend(closing_forks);
         let fork_ids = forks.iter().map(|fork| fork.id).collect();
         let (root_pins, tail_pins, whole_tail_pins, stopped_pins) = Default::default();
         (

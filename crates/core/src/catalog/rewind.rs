@@ -65,13 +65,10 @@ impl Catalog {
         let (mut sources, mut last_id, mut row_count) = (Vec::new(), None, 0);
         for (&owner_id, entry) in self.forks.range(after_id + 1..) {
             let (fork, ancestor_id) = (&entry.descriptor, entry.find_first_ancestor_id());
-            let root_id = fork.placement.root_id;
             fork.prefixes.visit_shard_rows(fork.placement, shard_id, |partition, prefix| {
                 row_count += 1;
                 if is_inexact(prefix) {
-                    let log_id = LogId { owner_id, partition };
-                    let source = LogSource { log_id, root_id, prefix: prefix.clone() };
-                    sources.push(source.with_follower(ancestor_id));
+                    sources.push(fork.get_source(partition).with_follower(ancestor_id));
                 }
             });
             (last_id, row_count) = (Some(owner_id), row_count + 1);
@@ -102,7 +99,14 @@ impl Catalog {
         let has_row_past_end = |fork: &ForkDescriptor, is_selected: fn(&Prefix) -> bool| {
             let mut is_past_end = false;
             fork.prefixes.visit_shard_rows(fork.placement, shard_id, |partition, prefix| {
-                let get_end = |owner_id| get_end_offset(&end_offsets, owner_id, partition);
+                let get_end = |owner_id| {
+                    let is_root = owner_id == fork.placement.root_id;
+                    get_end_offset(&end_offsets, owner_id, partition).max(if is_root {
+                        fork.first_offset
+                    } else {
+                        0
+                    })
+                };
                 is_past_end |=
                     is_selected(prefix) && may_exceed_ends(prefix, fork.placement.root_id, get_end);
             });
@@ -184,7 +188,9 @@ impl Catalog {
             let starts = self.start_offsets.get_mut(&root_id).into_iter().flatten();
             for (partition, start) in (0..).zip(starts) {
                 if topic.placement.get_shard_id(partition) == shard_id {
-                    *start = get_end_offset(end_offsets, root_id, partition).min(*start);
+                    *start = get_end_offset(end_offsets, root_id, partition)
+                        .max(topic.first_offset)
+                        .min(*start);
                 }
             }
             self.dirty_keys.insert(Key::StartOffsets(root_id));

@@ -1,13 +1,15 @@
-//! The names of the logs that were dropped last. They tell the epoch of an earlier log of a name from
-//! the epoch of an unrelated log.
+//! The names of the logs that were dropped last under protocol version 5. Each replica must have the
+//! same ones when the version rises, since they then become retired names.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_kafka::LogEpoch;
 use serde::{Deserialize, Serialize};
 
-use super::Catalog;
 use super::checkpoint::Key;
+use super::names::UNKNOWN_OWNER;
+use super::retired_names::Digest;
+use super::{Catalog, CatalogCommand, CatalogError};
 use crate::{Feature, TopicId, compute_digest};
 
 const MAX_TOMBSTONE_COUNT: usize = 65_536;
@@ -15,12 +17,14 @@ const MAX_TOMBSTONE_COUNT: usize = 65_536;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Tombstone {
     drop_index: u64,
-    name_digest: [u8; 8],
+    name_digest: Digest,
 }
 
 #[derive(Default)]
 pub(super) struct Tombstones {
     entries: BTreeMap<TopicId, Tombstone>,
+    /// (name digest, log)
+    names: BTreeSet<(Digest, TopicId)>,
     /// (drop index, log)
     eviction_queue: BTreeSet<(u64, TopicId)>,
 }
@@ -32,6 +36,7 @@ impl Tombstones {
 
     pub fn insert_entry(&mut self, log_id: TopicId, tombstone: Tombstone) {
         self.eviction_queue.insert((tombstone.drop_index, log_id));
+        self.names.insert((tombstone.name_digest, log_id));
         self.entries.insert(log_id, tombstone);
     }
 }
@@ -46,13 +51,40 @@ impl Catalog {
         self.dirty_keys.insert(Key::Tombstone(log_id));
         if self.tombstones.eviction_queue.len() > MAX_TOMBSTONE_COUNT
             && let Some((_, evicted_id)) = self.tombstones.eviction_queue.pop_first()
+            && let Some(evicted) = self.tombstones.entries.remove(&evicted_id)
         {
-            self.tombstones.entries.remove(&evicted_id);
+            self.tombstones.names.remove(&(evicted.name_digest, evicted_id));
             self.dirty_keys.insert(Key::Tombstone(evicted_id));
         }
     }
 
-    fn find_name_digest(&self, log_id: TopicId) -> Option<[u8; 8]> {
+    pub(super) fn convert_tombstones(&mut self) {
+        if self.map.supports(Feature::RetiredNames) {
+            for (log_id, tombstone) in std::mem::take(&mut self.tombstones).entries {
+                self.retire_name(tombstone.name_digest, UNKNOWN_OWNER);
+                self.dirty_keys.insert(Key::Tombstone(log_id));
+            }
+        }
+    }
+
+    /// Whether `command` would give a new log the name of a tombstone. Apply accepts that, so the
+    /// leader must refuse it.
+    pub fn reuses_tombstone(&self, command: &CatalogCommand) -> bool {
+        let has_tombstone = |name: &String| {
+            let digest = compute_digest(name);
+            self.tombstones.names.range((digest, 0)..=(digest, TopicId::MAX)).next().is_some()
+                && self.check_name_is_free(name) != Err(CatalogError::AlreadyExists)
+        };
+        match command {
+            CatalogCommand::Audited { command, .. } | CatalogCommand::Guarded { command, .. } => {
+                self.reuses_tombstone(command)
+            }
+            CatalogCommand::CreateTopic { name, .. } => has_tombstone(name),
+            _ => command.list_new_forks().iter().any(|fork| has_tombstone(&fork.name)),
+        }
+    }
+
+    fn find_name_digest(&self, log_id: TopicId) -> Option<Digest> {
         let mut deleted_topics = self.map.deleted_topics.iter();
         let topic = (self.map.get_topic_by_id(log_id))
             .or_else(|| deleted_topics.find(|topic| topic.placement.root_id == log_id));
@@ -61,7 +93,8 @@ impl Catalog {
         name.map(compute_digest).or_else(|| Some(self.tombstones.get_entry(log_id)?.name_digest))
     }
 
-    /// Whether the live or dropped log `log_id` is known to have another name than `name`.
+    /// Whether the live or dropped log `log_id` is known to have another name than `name`. Only
+    /// release 0.3 asks.
     pub fn has_other_name(&self, log_id: TopicId, name: &str) -> bool {
         self.find_name_digest(log_id).is_some_and(|digest| digest != compute_digest(&name))
     }

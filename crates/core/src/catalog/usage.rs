@@ -127,10 +127,7 @@ impl ShardPass<'_, '_> {
     /// The last step's prefixes that have a continuous ancestor, and may read held chunks.
     pub fn list_deferred_sources(&self) -> Vec<LogSource> {
         let create_source = |&(fork_index, partition): &(usize, u32)| {
-            let fork = &self.table.forks[fork_index];
-            let (log_id, root_id) =
-                (LogId { owner_id: fork.id, partition }, fork.placement.root_id);
-            LogSource { log_id, root_id, prefix: fork.prefixes.get(partition) }
+            self.table.forks[fork_index].get_source(partition)
         };
         self.deferred_rows.iter().flatten().map(create_source).collect()
     }

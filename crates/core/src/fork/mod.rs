@@ -5,13 +5,15 @@ mod column;
 mod merges;
 mod prefix;
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::column::{Baseline, Column};
 pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};
 pub use self::prefix::{Extent, Prefix, PrefixTable};
-use crate::catalog::UserReference;
-use crate::{Placement, TopicId};
+use crate::catalog::{NameHistory, UserReference};
+use crate::shard::LogSource;
+use crate::{LogId, Placement, TopicId};
 
 /// How far a producer's clock can be ahead of the cluster's.
 pub const MAX_TIMESTAMP_LEAD_MS: i64 = 60_000;
@@ -44,7 +46,8 @@ impl FollowedSource {
 
 /// A fork, apart from its lease. Only `shared_with`, `accepting_user_ids` and `followed_sources`
 /// ever change.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug)]
 pub struct ForkDescriptor {
     pub id: TopicId,
     pub name: String,
@@ -70,9 +73,23 @@ pub struct ForkDescriptor {
     /// Identifies the request that created it, so that a repetition returns this fork.
     pub request_digest: u64,
     pub prefixes: PrefixTable,
+    #[tag(50)]
+    pub name_history: NameHistory,
+    /// The first offset of the topic or private topic from which it descends.
+    #[tag(51)]
+    pub first_offset: i64,
 }
 
 impl ForkDescriptor {
+    pub fn get_source(&self, partition: u32) -> LogSource {
+        LogSource {
+            log_id: LogId { owner_id: self.id, partition },
+            root_id: self.placement.root_id,
+            prefix: self.prefixes.get(partition),
+            first_offset: self.first_offset,
+        }
+    }
+
     /// Includes the entries of the tables that index it, but not its baselines.
     pub fn estimate_memory_bytes(&self) -> u64 {
         const INDEX_BYTES: usize = 320;

@@ -38,6 +38,10 @@ pub struct Prefix {
 }
 
 impl Prefix {
+    pub fn create_empty(offset: i64) -> Self {
+        Self { start: offset, end: offset, ..Self::default() }
+    }
+
     pub fn is_resolved(&self) -> bool {
         self.start_timestamp.is_none() && self.end_timestamp.is_none()
     }
@@ -47,7 +51,7 @@ impl Prefix {
         (self.start, self.end) = (offsets.start, offsets.end);
         if !self.is_continuous {
             if offsets.is_empty() {
-                *self = Self { start: self.end, end: self.end, ..Self::default() };
+                *self = Self::create_empty(self.end);
                 return;
             }
             self.tails.truncate(self.tails.partition_point(|(offset, _)| *offset < offsets.end));

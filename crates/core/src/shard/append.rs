@@ -18,7 +18,8 @@ pub(super) fn create_batch(term: u64, bytes: Bytes) -> StoredBatch {
 impl Shard {
     /// Returns the item's log, or `None` if this append would create it.
     fn get_writable_log(&self, item: &AppendItem) -> Result<Option<&Log>, AppendError> {
-        if self.is_dropped(item.log_id.owner_id) {
+        let owner_id = item.log_id.owner_id;
+        if self.is_dropped(owner_id) || self.closed_forks.contains_key(&owner_id) {
             return Err(AppendError::Dropped);
         }
         match (self.get_log(item.log_id), &item.tail_origin) {
@@ -114,7 +115,7 @@ impl Shard {
         let end_offset = match (self.get_writable_log(item)?, self.get_parent_end(item)?) {
             (_, Some(parent_end)) => self.get_merged_end(item.log_id, parent_end),
             (Some(log), None) => log.end_offset,
-            (None, None) => item.tail_origin.as_ref().map_or(0, |origin| origin.inherited.end),
+            (None, None) => item.get_initial_offsets().end,
         };
         if end_offset != expected_offset {
             return Err(AppendError::UnexpectedOffset { expected_offset, end_offset });
@@ -242,7 +243,7 @@ impl Shard {
             // A refused batch creates no log, because quotas count a tail at its first append.
             ProducerTable::default().check_first_batch(produced)?;
             let LogId { owner_id, partition } = item.log_id;
-            let inherited = item.tail_origin.as_ref().map_or(0..0, |tail| tail.inherited.clone());
+            let inherited = item.get_initial_offsets();
             self.owners.entry(owner_id).or_default().insert_log(partition, Log::new(inherited));
             self.log_count += 1;
             self.collection_version += 1;

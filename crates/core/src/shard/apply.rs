@@ -81,6 +81,7 @@ impl Shard {
                 self.close_topic(topic_id);
                 return ShardOutput::TopicClosed;
             }
+            ShardCommand::CloseFork { fork_id, drop_index } => self.close_fork(fork_id, drop_index),
             ShardCommand::TrimLogs { logs } => {
                 logs.iter().for_each(|(log_id, ..)| on_change((*log_id, None)));
                 return self.trim_logs(logs);

@@ -43,6 +43,7 @@ pub(super) enum Key<'a> {
     FirstEpoch = 15,
     /// The flag selects the table of fork work. Since protocol version 5.
     Refusal(bool, u64) = 16,
+    ClosedFork(TopicId) = 50,
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -161,6 +162,7 @@ impl Shard {
                     shard.refusals.insert_refusal(is_fork_work, digest, decode(&value)?)
                 }
                 Key::DroppedOwner(owner_id) => dropped_ids.push(owner_id),
+                Key::ClosedFork(id) => shard.closed_forks.extend([(id, decode::<u64>(&value)?)]),
                 Key::ClosedTopic(topic_id) => drop(shard.closed_topics.insert(topic_id)),
                 Key::MergePage(log_id, index) => {
                     merge_pages.extend([((log_id, index), decode(&value)?)])

@@ -54,9 +54,18 @@ pub struct AppendItem {
     pub first_sequence: FirstSequence,
     /// In an `Append`, for the first batch of a producer's new epoch: the end of its earlier batches.
     pub compared_offset: Option<i64>,
+    /// Where a topic's log starts, if this append creates it.
+    #[tag(50)]
+    pub first_offset: i64,
 }
 
 impl AppendItem {
+    /// The offsets that the log inherits, if this append creates it.
+    pub(super) fn get_initial_offsets(&self) -> Range<i64> {
+        let inherited = self.tail_origin.as_ref().map(|origin| origin.inherited.clone());
+        inherited.unwrap_or(self.first_offset..self.first_offset)
+    }
+
     /// The prefix of `source` is resolved. A fork existed at `catalog_index`.
     pub fn new(source: &LogSource, catalog_index: u64, batch: &Bytes) -> Self {
         let tail_origin = source.is_fork().then(|| TailOrigin {
@@ -71,6 +80,7 @@ impl AppendItem {
             batch_size,
             first_sequence,
             compared_offset: None,
+            first_offset: source.first_offset,
         }
     }
 
@@ -165,6 +175,11 @@ pub enum ShardCommand {
     } = 16,
     /// Precedes an `AppendAt` or a `ProduceKeepingFirstRecord` in an entry of release 0.3.
     Origin(EntryOrigin) = 17,
+    /// Refuses all later appends to a fork that the catalog has dropped at `drop_index`.
+    CloseFork {
+        fork_id: TopicId,
+        drop_index: u64,
+    } = 50,
 }
 
 #[wire_format]

@@ -8,6 +8,8 @@ use super::{Chunk, PinnedRanges, Shard, ShardOutput, find_log_mut};
 use crate::changes::ChangeList;
 use crate::{LogId, TopicId};
 
+const MAX_CLOSED_FORK_COUNT: usize = 1024;
+
 /// How many more chunks and producers an entry may delete. All of a topic's would stall the thread.
 struct Budget(usize);
 
@@ -48,6 +50,28 @@ impl Shard {
         self.has_deleted_batches = true;
         self.changes.set(&Key::ClosedTopic(topic_id), &());
         self.remove_unused_stops(topic_id);
+    }
+
+    pub(super) fn close_fork(&mut self, fork_id: TopicId, drop_index: u64) {
+        self.closed_forks.insert(fork_id, drop_index);
+        self.changes.set(&Key::ClosedFork(fork_id), &drop_index);
+        // A shard with nothing to collect would keep every entry.
+        if self.closed_forks.len() > MAX_CLOSED_FORK_COUNT {
+            let oldest_index = self.closed_forks.values().copied().fold(drop_index, u64::min);
+            self.counters.min_catalog_index = self.counters.min_catalog_index.max(oldest_index);
+            self.remove_closed_forks();
+        }
+    }
+
+    /// Removes the forks that can neither get a new tail nor append to an existing one.
+    fn remove_closed_forks(&mut self) {
+        let is_redundant = |fork_id: &TopicId, drop_index: &mut u64| {
+            *drop_index <= self.counters.min_catalog_index
+                && self.owners.get(fork_id).is_none_or(|owner| owner.is_dropped)
+        };
+        for (fork_id, _) in self.closed_forks.extract_if(.., is_redundant) {
+            self.changes.remove(&Key::ClosedFork(fork_id));
+        }
     }
 
     fn delete_chunks(
@@ -175,6 +199,7 @@ impl Shard {
             }
             self.remove_unused_stops(owner_id);
         }
+        self.remove_closed_forks();
         self.finish_deletion(budget)
     }
 

@@ -100,6 +100,8 @@ pub struct Shard {
     owners: BTreeMap<TopicId, Owner>,
     /// Deleted topics. A node with an old cluster map may still send appends for them.
     closed_topics: BTreeSet<TopicId>,
+    /// The catalog index of the drop of each closed fork, until the collection has passed that.
+    closed_forks: BTreeMap<TopicId, u64>,
     counters: Counters,
     groups: GroupStore,
     idempotency_keys: idempotency::IdempotencyKeys,

@@ -91,6 +91,7 @@ pub fn list_appended_batches(
         | ShardCommand::AllocateProducerId { .. }
         | ShardCommand::Group { .. }
         | ShardCommand::CloseTopic { .. }
+        | ShardCommand::CloseFork { .. }
         | ShardCommand::TrimLogs { .. }
         | ShardCommand::StopForks { .. }
         | ShardCommand::DropOwners { .. }

@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use forklog_encoding::wire_format;
 use forklog_kafka::records::StoredBatch;
-use serde::{Deserialize, Serialize};
 
 use super::cache::{find_batch_by_timestamp, get_batches_from};
 use super::log::LogState;
@@ -21,12 +20,16 @@ const MAX_SEARCHED_SPAN_COUNT: usize = 256;
 const MAX_TIGHTENING_STEP_COUNT: usize = 16;
 
 /// One partition of a topic or fork, as a client sees it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug)]
 pub struct LogSource {
     pub log_id: LogId,
     pub root_id: TopicId,
-    /// Empty for a topic.
+    /// Empty at `first_offset` for a topic.
     pub prefix: Prefix,
+    /// The first offset of the root topic, which is above 0 if that was recreated.
+    #[tag(50)]
+    pub first_offset: i64,
 }
 
 #[wire_format]
@@ -75,6 +78,18 @@ fn shift_batch(batch: &StoredBatch, shift: i64) -> StoredBatch {
 }
 
 impl LogSource {
+    /// Reads the records that the log `log_id` itself holds.
+    pub fn from_log(log_id: LogId, root_id: TopicId) -> Self {
+        Self { log_id, root_id, prefix: Prefix::default(), first_offset: 0 }
+    }
+
+    /// Where a read at `offset` starts. An offset of an earlier topic continues at the first record,
+    /// unless the partition no longer starts there.
+    pub fn find_read_offset(&self, offset: i64, start_offset: i64) -> i64 {
+        let is_raised = start_offset == self.first_offset && (0..start_offset).contains(&offset);
+        if is_raised { start_offset } else { offset }
+    }
+
     pub fn is_fork(&self) -> bool {
         self.log_id.owner_id != self.root_id
     }

@@ -26,7 +26,8 @@ pub(super) struct Stop {
 pub struct StopTable(pub(super) BTreeMap<TopicId, Vec<Stop>>);
 
 impl StopTable {
-    /// The offset of the topic's log `log_id` from which the follower receives nothing.
+    /// The offset of the topic's log `log_id` from which the follower receives nothing. It is 0 if
+    /// the log had no record.
     pub fn find_end_offset(&self, log_id: LogId, follower_id: TopicId) -> Option<i64> {
         let mut stops = self.0.get(&log_id.owner_id)?.iter();
         let stop = stops.find(|stop| stop.follower_ids.contains(&follower_id))?;

@@ -43,7 +43,8 @@ impl LogSource {
     /// Returns `None` unless the partition is one that a continuous fork inherits.
     pub fn get_followed_logs(&self) -> Option<FollowedLogs> {
         self.prefix.is_continuous.then(|| {
-            let &(base_offset, base_id) = self.prefix.tails.last().unwrap_or(&(0, self.root_id));
+            let (base_offset, base_id) =
+                self.prefix.tails.last().copied().unwrap_or((self.first_offset, self.root_id));
             let merged_ids = self.prefix.merges.iter().map(|merge| merge.owner_id);
             FollowedLogs {
                 base_id,
@@ -80,7 +81,7 @@ impl Shard {
                 _ if owner_id == followed.base_id
                     && follower_id <= self.stops.get_last_stop_id(owner_id) =>
                 {
-                    self.stops.find_end_offset(log_id, follower_id)?
+                    self.stops.find_end_offset(log_id, follower_id)?.max(followed.base_offset)
                 }
                 Some(log) if owner_id == followed.base_id => log.end_offset,
                 _ => self.get_merged_end(log_id, end_offset),

@@ -120,6 +120,7 @@ fn creation_fails_if_a_trim_has_passed_a_copied_offset_since_its_preparation() {
         let offsets = encode(&vec![(PartitionId { topic_id, index: 0 }, offset)]);
         let rows = [(0, Prefix { end: 30, ..Prefix::default() })];
         let branch = Branch {
+            has_reused_name: false,
             id: 0,
             name: "rewind".into(),
             owner: "agent-1".into(),
@@ -130,6 +131,7 @@ fn creation_fails_if_a_trim_has_passed_a_copied_offset_since_its_preparation() {
             point_time_ms: Some(30),
         };
         cluster.commit(CatalogCommand::CreateBranch(Box::new(NewBranch {
+            name_reuse: Default::default(),
             branch,
             lease_ms: -1,
             copied_offsets: [("router".to_owned(), offsets)].into(),

@@ -43,6 +43,7 @@ pub fn describe_fork(name: &str, parent_id: TopicId, rows: &[(u32, Prefix)]) -> 
         configs: Vec::new(),
         prefixes: PrefixTable::new(rows),
         highest_term: 1,
+        name_reuse: Default::default(),
     }
 }
 
@@ -53,12 +54,18 @@ pub struct Target {
     pub placement: Placement,
     pub prefixes: PrefixTable,
     pub catalog_index: u64,
+    pub first_offset: i64,
 }
 
 impl Target {
     pub fn get_source(&self, partition: u32) -> LogSource {
         let log_id = LogId { owner_id: self.id, partition };
-        LogSource { log_id, root_id: self.placement.root_id, prefix: self.prefixes.get(partition) }
+        LogSource {
+            log_id,
+            root_id: self.placement.root_id,
+            prefix: self.prefixes.get(partition),
+            first_offset: self.first_offset,
+        }
     }
 
     pub fn get_shard_index(&self, partition: u32) -> usize {
@@ -140,6 +147,7 @@ impl Cluster {
             config,
             highest_term: 1,
             created_at_ms: 0,
+            name_reuse: Default::default(),
         })
         .unwrap()
     }
@@ -152,15 +160,32 @@ impl Cluster {
         for shard_index in 0..SHARD_COUNT {
             self.commit_to_shard(shard_index, &ShardCommand::CloseTopic { topic_id });
         }
-        self.commit(CatalogCommand::FinishTopicDeletion { topic_id }).unwrap();
+        let logs = self.shards.iter().flat_map(|[replica, _]| replica.shard.get_logs(topic_id));
+        let end_offset = Some(logs.map(|(_, log)| log.get_end_offset()).fold(0, i64::max));
+        self.commit(CatalogCommand::FinishTopicDeletion { topic_id, end_offset }).unwrap();
     }
 
     pub fn find_target(&self, id: TopicId) -> Option<Target> {
-        let (placement, prefixes) = match self.restarted_catalog.get_fork_by_id(id) {
-            Some(fork) => (fork.descriptor.placement, fork.descriptor.prefixes.clone()),
-            None => (self.catalog.get_map().get_topic_by_id(id)?.placement, Default::default()),
+        let (placement, prefixes, first_offset) = match self.restarted_catalog.get_fork_by_id(id) {
+            Some(fork) => (
+                fork.descriptor.placement,
+                fork.descriptor.prefixes.clone(),
+                fork.descriptor.first_offset,
+            ),
+            None => {
+                let topic = self.catalog.get_map().get_topic_by_id(id)?;
+                let create_row = |partition| (partition, Prefix::create_empty(topic.first_offset));
+                let rows = Vec::from_iter((0..topic.placement.partition_count).map(create_row));
+                (topic.placement, PrefixTable::new(&rows), topic.first_offset)
+            }
         };
-        Some(Target { id, placement, prefixes, catalog_index: self.catalog.get_index() })
+        Some(Target {
+            id,
+            placement,
+            prefixes,
+            first_offset,
+            catalog_index: self.catalog.get_index(),
+        })
     }
 
     pub fn get_target(&self, id: TopicId) -> Target {

@@ -12,6 +12,7 @@ mod late_requests;
 mod leases;
 mod legacy_refusals;
 mod model;
+mod names;
 mod objects;
 mod placement;
 mod planner;

@@ -5,7 +5,7 @@ mod continuous;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork, PinTable};
+use forklog_core::catalog::{CatalogCommand, CatalogError, NameReuse, NewFork, PinTable};
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{AppendError, Appended, ShardCommand};
 use forklog_core::{LogId, TopicId};
@@ -82,6 +82,8 @@ struct Simulation {
     collected_owners: BTreeSet<(usize, TopicId)>,
     sequences: BTreeMap<(LogId, i64), i32>,
     lineage: Lineage,
+    /// If positive, each topic is a recreated one that starts here.
+    first_offset: i64,
 }
 
 impl Simulation {
@@ -102,8 +104,15 @@ impl Simulation {
 
     fn create_topic(&mut self) {
         let name = format!("topic-{}", self.old_targets.len());
+        if self.first_offset > 0 {
+            let predecessor_id = self.cluster.create_topic(&name, 1);
+            self.cluster.append_timestamps(predecessor_id, &vec![0; self.first_offset as usize]);
+            self.cluster.drop_name(&name);
+            self.cluster.finish_topic_deletion(predecessor_id);
+        }
         let id = self.cluster.create_topic(&name, PARTITION_COUNT);
-        self.insert_owner(id, vec![ModelLog::default(); PARTITION_COUNT as usize]);
+        let log = ModelLog { start: self.first_offset, records: Vec::new() };
+        self.insert_owner(id, vec![log; PARTITION_COUNT as usize]);
     }
 
     fn insert_owner(&mut self, owner_id: TopicId, logs: Vec<ModelLog>) {
@@ -199,7 +208,11 @@ impl Simulation {
         }
         let name = format!("fork-{}", self.random.random_range(0..20));
         let lease_ms = *[-1, 1000, 4000].choose(&mut self.random).unwrap();
-        let fork = NewFork { lease_ms, ..describe_fork(&name, parent.id, &rows) };
+        let fork = NewFork {
+            lease_ms,
+            name_reuse: NameReuse::OwnName,
+            ..describe_fork(&name, parent.id, &rows)
+        };
         self.pending_forks.push(PendingFork { fork, logs });
     }
 
@@ -420,15 +433,18 @@ impl Simulation {
         self.list_live_targets().iter().for_each(|topic| self.drop_owner(topic.id));
         self.release_all_except(None);
         let topic_count = self.old_targets.iter().filter(|t| t.id == t.placement.root_id).count();
+        let predecessor_count = if self.first_offset > 0 { topic_count } else { 0 };
         for replica in self.cluster.shards.iter().flatten() {
             assert_eq!(replica.shard.iter_owners(0).count(), 0);
             assert_eq!(replica.shard.iter_segments(0).count(), 0);
             // The counters, and the ID of each deleted topic.
-            assert_eq!(replica.entries.len(), 1 + topic_count);
+            assert_eq!(replica.entries.len(), 1 + topic_count + predecessor_count);
         }
         // The counters, the map, the reserved names, the stops, and an epoch floor for each name.
         let fixed_count = 3 + usize::from(self.lineage.has_stops);
-        assert!(self.cluster.catalog_entries.len() <= fixed_count + 20 + topic_count);
+        // Each deleted topic's end, and two entries each for the retired names and the audit log.
+        let later_count = if self.first_offset > 0 { topic_count + 4 } else { 0 };
+        assert!(self.cluster.catalog_entries.len() <= fixed_count + 20 + topic_count + later_count);
     }
 }
 
@@ -436,7 +452,7 @@ fn take_any<T>(items: &mut Vec<T>, random: &mut StdRng) -> Option<T> {
     (0..items.len()).choose(random).map(|index| items.swap_remove(index))
 }
 
-fn run_seed(seed: u64) {
+fn run_seed(seed: u64, first_offset: i64) {
     let mut simulation = Simulation {
         random: StdRng::seed_from_u64(seed),
         cluster: Cluster::new(),
@@ -449,7 +465,11 @@ fn run_seed(seed: u64) {
         collected_owners: BTreeSet::new(),
         sequences: BTreeMap::new(),
         lineage: Lineage::new(seed),
+        first_offset,
     };
+    if first_offset > 0 {
+        simulation.cluster.enable_retired_names();
+    }
     simulation.create_topic();
     (0..STEP_COUNT).for_each(|_| simulation.run_step());
     simulation.check_live_reads();
@@ -461,11 +481,23 @@ fn run_seed(seed: u64) {
     simulation.check_nothing_remains();
 }
 
+fn run_seeds(default_count: u64, first_offset: i64) {
+    let seed_count =
+        std::env::var("FORKLOG_MODEL_SEEDS").map_or(default_count, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        assert!(
+            std::panic::catch_unwind(|| run_seed(seed, first_offset)).is_ok(),
+            "seed {seed} failed"
+        );
+    }
+}
+
 #[test]
 fn forks_read_what_a_copy_would() {
-    let seed_count =
-        std::env::var("FORKLOG_MODEL_SEEDS").map_or(230, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
-        assert!(std::panic::catch_unwind(|| run_seed(seed)).is_ok(), "seed {seed} failed");
-    }
+    run_seeds(230, 0);
+}
+
+#[test]
+fn forks_of_a_recreated_topic_read_what_a_copy_would() {
+    run_seeds(100, 37);
 }

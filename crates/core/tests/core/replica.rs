@@ -110,7 +110,12 @@ impl Replica {
         log_id: LogId,
         mut offsets: std::ops::Range<i64>,
     ) -> Vec<StoredBatch> {
-        let source = LogSource { log_id, root_id: log_id.owner_id, prefix: Prefix::default() };
+        let source = LogSource {
+            log_id,
+            root_id: log_id.owner_id,
+            prefix: Prefix::default(),
+            first_offset: 0,
+        };
         let mut batches = Vec::new();
         loop {
             offsets.start = self.shard.skip_deleted_offsets(log_id, offsets.start);

@@ -7,7 +7,7 @@ use kafka_protocol::messages::JoinGroupResponse;
 use tokio::time::Instant;
 
 use super::{ClassicGroup, Member, MemberIdentity, State, WriteState};
-use crate::consumer_protocol::{Subscription, has_owned_partitions, has_revoked_partitions};
+use crate::consumer_protocol::{Subscription, has_revoked_partitions};
 use crate::limits::{MAX_MEMBERS_PER_SCOPE, MAX_SCOPE_BYTES};
 use crate::{HeldReply, KafkaResult, MemberRecord, Scope};
 
@@ -54,12 +54,6 @@ impl ClassicGroup {
 
         let member_id = record.member_id.clone();
         let mut member = Member::new(join.record, join.subscription, now);
-        if let Some(previous) = self.members.get(&member_id)
-            && has_owned_partitions(&member.record.protocols)
-        {
-            // Only a client that has lost its membership discards the positions that it keeps.
-            member.inherit_log_ids(previous).inspect_err(|_| self.evict_member(&member_id, now))?;
-        }
         let previous_member = previous_id.and_then(|id| self.members.remove(&id));
         let is_replacement = join.is_first_join && previous_member.is_some();
         let is_new = previous_member.is_none();

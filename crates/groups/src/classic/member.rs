@@ -89,16 +89,6 @@ impl Member {
         protocol.map(|protocol| &protocol.metadata)
     }
 
-    /// Returns the ID of the log that `name` denotes for this member, which is `current_id` if it has
-    /// met none yet. `None` if it does not subscribe to `name`.
-    pub(super) fn bind_log_id(&mut self, name: &str, current_id: u64) -> Option<u64> {
-        let log_id = &mut self.record.log_ids[*self.log_indexes.get(name)?];
-        if *log_id == NO_LOG_ID {
-            *log_id = current_id;
-        }
-        Some(if *log_id == WITHHELD_LOG_ID { current_id } else { *log_id })
-    }
-
     pub(super) fn mark_withheld_topic(&mut self, name: &str) {
         if let Some(&index) = self.log_indexes.get(name) {
             self.record.log_ids[index] = WITHHELD_LOG_ID;
@@ -113,21 +103,6 @@ impl Member {
     /// Each subscribed name, with the ID of the log that it denotes for this member, or 0 for none.
     pub fn list_bound_logs(&self) -> impl Iterator<Item = (&str, u64)> {
         self.log_indexes.keys().map(String::as_str).zip(self.record.log_ids.iter().copied())
-    }
-
-    /// Takes over the logs in which `previous` may have positions. Fails if one has a successor.
-    pub(super) fn inherit_log_ids(&mut self, previous: &Self) -> KafkaResult<()> {
-        for (name, &previous_id) in previous.log_indexes.keys().zip(&previous.record.log_ids) {
-            let has_log = ![NO_LOG_ID, WITHHELD_LOG_ID].contains(&previous_id);
-            let Some(&index) = self.log_indexes.get(name).filter(|_| has_log) else {
-                continue;
-            };
-            // A lower ID comes from an outdated cluster map.
-            if std::mem::replace(&mut self.record.log_ids[index], previous_id) > previous_id {
-                return Err(ResponseError::UnknownMemberId);
-            }
-        }
-        Ok(())
     }
 
     pub(super) fn renew_session(&mut self, now: Instant) {

@@ -226,11 +226,6 @@ impl ClassicGroup {
         self.evict_members(now, |member| member.record.member_id == member_id);
     }
 
-    /// See [`Member::bind_log_id`].
-    pub fn bind_log_id(&mut self, member_id: &str, name: &str, current_id: u64) -> Option<u64> {
-        self.members.get_mut(member_id)?.bind_log_id(name, current_id)
-    }
-
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let join_deadline = match self.state {
             State::PreparingRebalance { deadline, initial_delay_end } => {

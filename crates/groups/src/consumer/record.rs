@@ -86,28 +86,6 @@ impl ConsumerRecord {
         self.assigned.iter().chain(&self.revoking)
     }
 
-    /// The ID of the log in which its positions under `name` are. `None` if it does not subscribe to
-    /// `name`.
-    pub(crate) fn find_log_id(&self, name: &str) -> Option<u64> {
-        let index = self.topics.binary_search_by_key(&name, |topic| &topic.name);
-        let resolved_id = index.ok().map(|index| self.topics[index].reference.id);
-        if resolved_id.is_some_and(|id| self.owns_partition_of(id))
-            || (resolved_id.is_none() && !self.profile.topic_names.contains(name))
-        {
-            return resolved_id;
-        }
-        // The record has no name for a dropped log whose partitions are being revoked.
-        let mut revoked_ids = Vec::from_iter(self.list_owned().map(|id| id.topic_id));
-        revoked_ids.dedup();
-        let is_resolved = |id: &u64| self.topics.iter().any(|topic| topic.reference.id == *id);
-        revoked_ids.into_iter().find(|id| !is_resolved(id)).or(resolved_id)
-    }
-
-    fn owns_partition_of(&self, topic_id: u64) -> bool {
-        let range = PartitionId::get_topic_range(topic_id);
-        [&self.assigned, &self.revoking].iter().any(|set| set.range(range.clone()).next().is_some())
-    }
-
     /// The topics that the member subscribes to or has not given up yet, with repetitions.
     pub(crate) fn list_topic_ids(&self) -> impl Iterator<Item = u64> {
         let subscribed_ids = self.topics.iter().map(|topic| topic.reference.id);

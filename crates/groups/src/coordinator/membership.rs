@@ -118,7 +118,6 @@ impl<B: GroupBackend> Coordinator<B> {
         context: &RequestContext<B::Principal>,
         request: HeartbeatRequest,
     ) -> HeartbeatResponse {
-        context.connection_logs.record_member(&request.group_id);
         let member_id = request.member_id.as_str();
         let identity =
             MemberIdentity { member_id, instance_id: request.group_instance_id.as_deref() };

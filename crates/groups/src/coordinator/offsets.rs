@@ -22,7 +22,6 @@ use super::offset_fetch_response::{
 };
 use super::{CATALOG_TIMEOUT, Coordinator, get_error_code};
 use crate::classic::MemberIdentity;
-use crate::commit_fence::admit_offset;
 use crate::consumer_protocol::PROTOCOL_TYPE;
 use crate::limits::MAX_OFFSET_METADATA_BYTES;
 use crate::request_history::RequestEffects;
@@ -36,8 +35,6 @@ use crate::{
 
 /// Clients retry this error on the same connection, at the top level and for a partition.
 const CATALOG_ERROR: ResponseError = ResponseError::CoordinatorLoadInProgress;
-/// The first version of OffsetCommit that has a leader epoch.
-const FIRST_EPOCH_VERSION: i16 = 6;
 /// An offset is as much work for its replicas as this many bytes of records.
 const OFFSET_BYTES: usize = 32;
 
@@ -121,9 +118,6 @@ impl<B: GroupBackend> Coordinator<B> {
         let identity =
             MemberIdentity { member_id, instance_id: request.group_instance_id.as_deref() };
         let generation = request.generation_id_or_member_epoch;
-        if generation >= 0 && context.version < FIRST_EPOCH_VERSION {
-            context.connection_logs.record_member(&key.group_id);
-        }
 
         let fork_class_offsets = list_fork_class_offsets(&key, request, &resolutions);
         let (mut reservation, mut permit) = (Ok(None), None);
@@ -171,7 +165,7 @@ impl<B: GroupBackend> Coordinator<B> {
                     ),
                 })?;
             }
-            let (mut offsets, mut is_evicted) = (BTreeMap::new(), false);
+            let mut offsets = BTreeMap::new();
             for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
                 let (name, partitions) = (&requested_topic.name, &requested_topic.partitions);
                 let log = self.require_log(context, name, resolution).and_then(|log| {
@@ -186,39 +180,14 @@ impl<B: GroupBackend> Coordinator<B> {
                     results.extend(partitions.iter().map(|_| log.map(drop)));
                     continue;
                 };
-                let member_log_id = (table.get_group_mut(&key, scope))
-                    .and_then(|group| group.bind_log_id(member_id, name, log.topic.id));
-                // aiokafka commits once more after it has lost its membership, and its logs with it.
-                let is_log_unknown = is_simple_commit
-                    && log.epoch.is_some_and(|epoch| epoch.may_have_predecessor)
-                    && context.version < FIRST_EPOCH_VERSION
-                    && context.connection_logs.has_member(&key.group_id);
-                let known_id = member_log_id
-                    .or_else(|| context.connection_logs.get_log_id(&key.group_id, name))
-                    .unwrap_or(if is_log_unknown { 0 } else { log.topic.id });
-                // An admin client could send an epoch but has none. It has no position either.
-                if !is_simple_commit
-                    || context.version < FIRST_EPOCH_VERSION
-                    || partitions.iter().any(|partition| partition.committed_leader_epoch > 0)
-                {
-                    context.connection_logs.set_log_id(&key.group_id, name, known_id);
-                }
-                let is_outdated = known_id < log.topic.id;
-                // Nothing else revokes the partitions of a classic member's dropped log.
-                let may_evict = is_outdated && member_log_id.is_some() && consumer_scope.is_none();
                 results.extend(partitions.iter().map(|partition| {
                     let partition_id = require_partition(log.topic, partition.partition_index)?;
-                    match admit_offset(log, is_outdated, parse_offset(request, partition)?) {
-                        Err(_) if may_evict => {
-                            is_evicted = true;
-                            Err(ResponseError::UnknownMemberId)
-                        }
-                        offset => offset.map(|offset| _ = offsets.insert(partition_id, offset)),
-                    }
+                    offsets.insert(
+                        partition_id,
+                        admit_offset(log, parse_offset(request, partition)?)?,
+                    );
+                    Ok(())
                 }));
-            }
-            if is_evicted {
-                table.update_group(&key, scope, |group| group.classic.evict_member(member_id, now));
             }
             if offsets.is_empty() {
                 return Ok(None);
@@ -254,9 +223,6 @@ impl<B: GroupBackend> Coordinator<B> {
         let logs: Result<Vec<_>, _> =
             self.resolve_current_logs(context, &shard, topics).await?.into_iter().collect();
         let logs = logs.map_err(|_| CATALOG_ERROR)?;
-        for (name, log) in names.iter().zip(&logs).filter_map(|(name, log)| Some((name, (*log)?))) {
-            context.connection_logs.set_log_id(group_id, name, log.topic.id);
-        }
         let grants =
             names.iter().zip(&logs).map(|(name, log)| self.check_grant(context, name, *log));
         let grants = Vec::from_iter(grants);
@@ -502,6 +468,20 @@ fn require_partition(topic: TopicReference, index: i32) -> KafkaResult<Partition
         Ok(index) if index < topic.partition_count => Ok(PartitionId { topic_id: topic.id, index }),
         _ => Err(ResponseError::UnknownTopicOrPartition),
     }
+}
+
+/// Returns `offset` as `log` stores it. Fails if it is from before a reuse of the name.
+fn admit_offset(log: ResolvedLog, mut offset: CommittedOffset) -> KafkaResult<CommittedOffset> {
+    if let Some(epoch) = log.epoch.filter(|_| LogEpoch::identifies_log(offset.leader_epoch)) {
+        // A client sees no truncation at offset 0, and so keeps its epoch until a record arrives.
+        if offset.offset > 0 && epoch.supersedes(offset.leader_epoch) {
+            // No client retries this error.
+            return Err(ResponseError::OffsetOutOfRange);
+        }
+        // After a higher epoch than the batches have, librdkafka would commit no later position.
+        offset.leader_epoch = epoch.get_value();
+    }
+    Ok(offset)
 }
 
 /// A negative `retention_time_ms` requests the default.

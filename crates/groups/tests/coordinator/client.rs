@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use forklog_env::{Environment, Pool};
-use forklog_groups::{ConnectionLogs, ConsumerSettings, Coordinator, RequestContext, SendOrigin};
+use forklog_groups::{ConnectionFlags, ConsumerSettings, Coordinator, RequestContext, SendOrigin};
 use futures::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::error::ParseResponseErrorCode;
@@ -60,7 +60,7 @@ pub struct Client {
     pub join_version: i16,
     /// The latest successful response, which holds the member ID and the generation.
     pub joined: JoinGroupResponse,
-    pub connection_logs: Arc<ConnectionLogs>,
+    pub connection_flags: Arc<ConnectionFlags>,
     /// Set if its requests are delayed.
     pub delayed_origin: Option<SendOrigin>,
     pub retries_refusals: bool,
@@ -93,7 +93,7 @@ impl Client {
             joined: JoinGroupResponse::default(),
             delayed_origin: None,
             retries_refusals: true,
-            connection_logs: Arc::default(),
+            connection_flags: Arc::default(),
         }
     }
 
@@ -107,7 +107,7 @@ impl Client {
             topics: topics.to_vec(),
             instance_id: None,
             joined: Default::default(),
-            connection_logs: Arc::default(),
+            connection_flags: Arc::default(),
             ..self.clone()
         }
     }
@@ -123,7 +123,7 @@ impl Client {
             client_id: "client".to_owned(),
             client_host: "/127.0.0.1".to_owned(),
             version,
-            connection_logs: self.connection_logs.clone(),
+            connection_flags: self.connection_flags.clone(),
             retries_refusals: self.retries_refusals,
             origin: self.delayed_origin.unwrap_or(create_origin(0)),
         }

@@ -195,7 +195,7 @@ async fn forwarded_join_does_not_wait_for_the_member_id_that_its_connection_gave
     rebalance_clients(&mut [&mut member]).await;
     member.backend.set_term(Some(2));
     member.commit_offset("orders", 1).await.unwrap();
-    member.connection_logs = Default::default();
+    member.connection_flags = Default::default();
     assert_eq!(measure_join(&member).await.as_secs(), 0);
 }
 

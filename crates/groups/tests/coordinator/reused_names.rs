@@ -15,33 +15,27 @@ async fn commit_in_log(client: &Client, log_id: u64) -> Result<(), ResponseError
     client.send_commit(request).await[0]
 }
 
-/// A member that joined for the predecessor of `name`, and has a new coordinator and connection.
+/// A member that joined for the predecessor of `name`, and has a new coordinator.
 async fn start_outdated_member(name: &'static str) -> Client {
     let mut member = Client::start_production().create_peer(&[name]);
     rebalance_clients(&mut [&mut member]).await;
     member.backend.create_topic(name, SUCCESSOR_ID, name.starts_with("fork"));
     member.backend.set_term(Some(2));
-    member.connection_logs = Default::default();
     member
 }
 
 #[tokio::test(start_paused = true)]
-async fn member_that_commits_for_a_replaced_log_loses_its_membership() {
+async fn member_that_commits_in_a_recreated_log_keeps_its_membership() {
     for name in ["orders", "fork-a"] {
-        let mut member = start_outdated_member(name).await;
-        assert_eq!(member.commit_offset(name, 5).await, Err(UnknownMemberId));
-        assert_eq!(member.send_heartbeat().await, Err(UnknownMemberId));
-        // aiokafka commits once more, without its membership.
-        member.joined = Default::default();
-        assert_eq!(member.commit_offset(name, 5).await, Err(OffsetOutOfRange));
-        assert_eq!(member.create_peer(&[]).fetch_offset(name).await, Ok(-1));
-        rebalance_clients(&mut [&mut member]).await;
-        assert_eq!(member.commit_offset(name, 1).await, Ok(()));
+        let member = start_outdated_member(name).await;
+        assert_eq!(member.commit_offset(name, 5).await, Ok(()));
+        assert_eq!(member.send_heartbeat().await, Ok(()));
+        assert_eq!(member.create_peer(&[]).fetch_offset(name).await, Ok(5));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn member_cannot_keep_positions_in_a_replaced_log_across_a_rebalance() {
+async fn member_keeps_partitions_of_a_recreated_log_across_a_rebalance() {
     for name in ["orders", "fork-a"] {
         let member = start_outdated_member(name).await;
         let owned =
@@ -53,7 +47,7 @@ async fn member_cannot_keep_positions_in_a_replaced_log_across_a_rebalance() {
         subscription.encode(&mut metadata, 1).unwrap();
         let mut request = member.create_join_request();
         request.protocols[0].metadata = metadata.freeze();
-        assert_eq!(check_code(member.send_join(request).await.error_code), Err(UnknownMemberId));
+        assert_eq!(check_code(member.send_join(request).await.error_code), Ok(()));
 
         let mut eager_member = start_outdated_member(name).await;
         rebalance_clients(&mut [&mut eager_member]).await;
@@ -62,8 +56,9 @@ async fn member_cannot_keep_positions_in_a_replaced_log_across_a_rebalance() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn epoch_of_an_offset_overrides_what_its_sender_joined_for() {
+async fn offset_with_the_epoch_of_a_replaced_log_is_refused() {
     let member = start_outdated_member("orders").await;
+    assert_eq!(commit_in_log(&member, 1).await, Err(OffsetOutOfRange));
     assert_eq!(commit_in_log(&member, SUCCESSOR_ID).await, Ok(()));
     member.leave_group().await.unwrap();
     let standalone = member.create_peer(&[]);
@@ -72,39 +67,14 @@ async fn epoch_of_an_offset_overrides_what_its_sender_joined_for() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn connection_commits_for_a_replaced_log_only_after_it_fetches_the_offsets_again() {
-    let client = Client::start_production();
-    client.fetch_offset("orders").await.unwrap();
-    client.backend.create_topic("orders", SUCCESSOR_ID, false);
-    for offset in [5, 5, 6] {
-        assert_eq!(client.commit_offset("orders", offset).await, Err(OffsetOutOfRange));
-    }
-    assert_eq!(client.fetch_offset("orders").await, Ok(-1));
-    assert_eq!(client.commit_offset("orders", 5).await, Ok(()));
-}
-
-#[tokio::test(start_paused = true)]
-async fn commit_during_the_revocation_of_a_replaced_log_is_refused() {
+async fn consumer_revokes_a_replaced_log_before_it_gets_the_next() {
     for name in ["orders", "fork-a"] {
         let mut member = Consumer::new(&Client::start_production(), "member", &[name]);
         assert_eq!(member.send_heartbeat().await, Ok(4));
         member.client.backend.create_topic(name, SUCCESSOR_ID, name.starts_with("fork"));
-        assert_eq!(member.commit_offset(name, member.get_epoch()).await, Err(OffsetOutOfRange));
         assert_eq!(member.send_heartbeat().await, Ok(0));
         member.client.backend.set_term(Some(2));
-        assert_eq!(member.commit_offset(name, member.get_epoch()).await, Err(OffsetOutOfRange));
         assert_eq!(reconcile_consumers(&mut [&mut member]).await, [4]);
         assert_eq!(member.commit_offset(name, member.get_epoch()).await, Ok(()));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn expired_member_cannot_commit_without_an_epoch_under_a_reused_name() {
-    let mut member = start_outdated_member("orders").await;
-    tokio::time::sleep(std::time::Duration::from_millis(2 * SESSION_TIMEOUT_MS)).await;
-    assert_eq!(member.send_heartbeat().await, Err(UnknownMemberId));
-    member.joined = Default::default();
-    let (context, request) = (member.create_context(3), member.create_commit_request("orders", 5));
-    let response = member.coordinator.commit_offsets(&context, request).await;
-    assert_eq!(check_code(response.topics[0].partitions[0].error_code), Err(OffsetOutOfRange));
 }

@@ -109,14 +109,37 @@ pub(super) struct CreateFork {
     lease_ms: Option<i64>,
     /// "severed" (the default), or "continuous" to also receive the parent's later records.
     mode: Option<String>,
+    /// Take the name of a dropped fork. No client of that fork may still run.
+    reuse_name: Option<bool>,
 }
 
 impl From<CreateFork> for ForkRequest {
     fn from(fork: CreateFork) -> Self {
-        let CreateFork { name, parent, at, offsets, partitions, history_ms, lease_ms, mode } = fork;
+        let CreateFork {
+            name,
+            parent,
+            at,
+            offsets,
+            partitions,
+            history_ms,
+            lease_ms,
+            mode,
+            reuse_name,
+        } = fork;
         let name = name.unwrap_or_else(|| format_generated_name(&parent, rand::random()));
         let (timestamp, configs) = (at, None);
-        Self { name, parent, offsets, timestamp, partitions, history_ms, lease_ms, mode, configs }
+        Self {
+            name,
+            parent,
+            offsets,
+            timestamp,
+            partitions,
+            history_ms,
+            lease_ms,
+            mode,
+            reuse_name,
+            configs,
+        }
     }
 }
 
@@ -274,13 +297,26 @@ pub(super) struct CreateBranch {
     /// Patterns of the consumer groups that start from production's offsets, such as "*".
     #[serde(default)]
     copy_groups: Vec<String>,
+    /// Take the name of a dropped branch. No client of that branch may still run.
+    reuse_name: Option<bool>,
 }
 
 impl From<CreateBranch> for BranchOptions {
-    fn from(CreateBranch { name, topics, at, lease_ms, mode, copy_groups }: CreateBranch) -> Self {
+    fn from(
+        CreateBranch { name, topics, at, lease_ms, mode, copy_groups, reuse_name }: CreateBranch,
+    ) -> Self {
         let name =
             name.unwrap_or_else(|| format_generated_name(GENERATED_BRANCH_PREFIX, rand::random()));
-        Self { name, topics, timestamp: at, lease_ms, mode, copy_groups, ..Self::default() }
+        Self {
+            name,
+            topics,
+            timestamp: at,
+            lease_ms,
+            mode,
+            copy_groups,
+            reuse_name,
+            ..Self::default()
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Creates a branch: the fork points of all its topics in parallel, then one catalog entry.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use forklog_access::{
     AuditedAction, LogAccess, NameResolver, Permission, Principal, Security, check_name,
@@ -9,19 +10,21 @@ use forklog_access::{
 use forklog_api::{
     BRANCH_SEPARATOR, BRANCH_USER_PREFIX, BranchOptions, BranchSummary, CreatedBranch, Credential,
     FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP,
-    MAX_MESSAGE_BYTES, MESSAGE_TIMESTAMP_AFTER_MAX_MS, Role, Secret, format_fork_offsets,
-    is_relative_time, parse_time,
+    MAX_MESSAGE_BYTES, MESSAGE_TIMESTAMP_AFTER_MAX_MS, NAME_REUSE, Role, Secret,
+    format_fork_offsets, is_relative_time, parse_time,
 };
 use forklog_cluster::protocol::{FindBranch, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::TopicId;
 use forklog_core::catalog::{
-    Branch, CatalogCommand, CatalogError, MAX_FORKS_PER_BRANCH, NewBranch, NewFork, TopicConfig,
+    Branch, CatalogCommand, CatalogError, MAX_FORKS_PER_BRANCH, NameReuse, NewBranch, NewFork,
+    TopicConfig,
 };
 use forklog_core::fork::PrefixTable;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use futures::{StreamExt, TryStreamExt};
+use tokio::time::{Instant, sleep};
 
 use super::group_offsets::{encode_copied_offsets, query_current_offsets};
 use super::management::describe_branch;
@@ -29,7 +32,9 @@ use super::start::BranchStart;
 use crate::forks::{
     commit_creation, confirm_fork_starts, create_new_fork, prepare_fork, reserve_creation_memory,
 };
+use crate::topics::DELETION_TIMEOUT;
 
+const CLOSURE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CONCURRENT_POINT_QUERIES: usize = 16;
 /// The fork descriptors of a branch are one Raft entry.
 const MAX_BRANCH_BYTES: usize = 2 << 20;
@@ -45,6 +50,7 @@ fn list_fork_configs(
         (FORK_HISTORY_MS, options.history_ms.map(|history_ms| history_ms.to_string())),
         (FORK_LEASE_MS, options.lease_ms.map(|lease_ms| lease_ms.to_string())),
         (FORK_MODE, options.mode.clone()),
+        (NAME_REUSE, options.reuse_name.map(|reuse_name| reuse_name.to_string())),
         (FORK_PROMOTE_ENABLE, parent.accepts_promotions().then(|| true.to_string())),
     ];
     configs.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
@@ -250,6 +256,7 @@ async fn commit_branch(
         let forks = prepare_forks(access, principal, options, &parents, &start, timestamp).await?;
         let branch = Branch {
             id: 0,
+            has_reused_name: false,
             name: name.clone(),
             owner: principal.get_owner_name().into(),
             owner_id: principal.get_owner_id(),
@@ -261,6 +268,7 @@ async fn commit_branch(
         let branch = NewBranch {
             branch,
             lease_ms: forks[0].lease_ms,
+            name_reuse: forks[0].name_reuse,
             copied_offsets: copied_offsets.clone(),
             forks,
         };
@@ -279,6 +287,7 @@ pub(crate) async fn create_private_topic(
     access: &LogAccess,
     principal: &Principal,
     name: &str,
+    name_reuse: NameReuse,
     partition_count: u32,
     config: &TopicConfig,
 ) -> Result<TopicId> {
@@ -291,6 +300,7 @@ pub(crate) async fn create_private_topic(
         config.accepts_promotions.then(|| (FORK_PROMOTE_ENABLE.into(), true.to_string())),
     ];
     let fork = NewFork {
+        name_reuse,
         requires_idempotence: config.requires_idempotence,
         configs: configs.into_iter().flatten().collect(),
         ..create_new_fork(&access.cluster, principal, name.clone(), PrefixTable::new(&[]))
@@ -298,11 +308,15 @@ pub(crate) async fn create_private_topic(
     let command = CatalogCommand::CreatePrivateTopic { fork: Box::new(fork), partition_count };
     let action = AuditedAction::new("fork.create", &name)
         .with_detail(format!("partitions={partition_count}"));
-    Ok(commit_command(
-        &access.cluster,
-        TrafficClass::Fork,
-        access.guards.audit_command(principal, action, command),
-    )
-    .await?
-    .result?)
+    let command = access.guards.audit_command(principal, action, command);
+    let deadline = Instant::now() + DELETION_TIMEOUT;
+    loop {
+        match commit_command(&access.cluster, TrafficClass::Fork, command.clone()).await?.result {
+            // The shards of its predecessor have not all reported their end offsets.
+            Err(CatalogError::BeingDeleted) if Instant::now() < deadline => {
+                sleep(CLOSURE_POLL_INTERVAL).await
+            }
+            result => return Ok(result?),
+        }
+    }
 }

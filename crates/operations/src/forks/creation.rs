@@ -8,7 +8,7 @@ use forklog_admission::{MemoryPermit, MemoryUse};
 use forklog_api::{FORK_LEASE_MS, FORK_PARENT, FORK_PARTITIONS, ForkMode, Role, parse_partitions};
 use forklog_cluster::protocol::PointRequest;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
-use forklog_core::catalog::{CatalogCommand, CatalogError, ForkPointBounds, NewFork};
+use forklog_core::catalog::{CatalogCommand, CatalogError, ForkPointBounds, NameReuse, NewFork};
 use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
 use forklog_core::{LogId, TopicId, compute_digest};
 use forklog_kafka::protocol::ResponseError;
@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::options::ForkOptions;
 use super::parent_starts::confirm_fork_starts;
 use super::points::{query_points, query_prefixes};
+use crate::name_reuse::parse_name_reuse;
 use crate::operations::Operations;
 
 /// A descriptor grows with the partitions in which ancestors have records that the fork reads.
@@ -167,6 +168,7 @@ pub(crate) fn create_new_fork(
         configs: Vec::new(),
         request_digest: 0,
         prefixes,
+        name_reuse: NameReuse::Refused,
         highest_term: view.get_highest_term(),
     }
 }
@@ -232,6 +234,7 @@ pub(crate) async fn prepare_fork(
         lease_ms: options.lease_ms,
         requires_idempotence: options.requires_idempotence,
         configs: options.stored_configs,
+        name_reuse: parse_name_reuse(&access.cluster, principal, configs)?,
         request_digest: compute_request_digest(principal, configs),
         ..create_new_fork(&access.cluster, principal, name, prefixes)
     })

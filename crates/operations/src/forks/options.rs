@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use forklog_access::Principal;
 use forklog_api::{
     FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MIN_CREATED_AT_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT,
-    FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP, ForkMode, NodeConfig,
+    FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP, ForkMode, NAME_REUSE, NodeConfig,
     PRODUCER_IDEMPOTENCE_REQUIRED, is_relative_time, parse_fork_offsets, parse_partitions,
     parse_time,
 };
@@ -66,7 +66,7 @@ impl ForkOptions {
     ) -> Result<()> {
         let invalid = |message: String| RequestError::invalid_config(format!("{name}: {message}"));
         match name {
-            FORK_PARENT => {}
+            FORK_PARENT | NAME_REUSE => {}
             FORK_OFFSETS => self.offsets = parse_fork_offsets(value).map_err(invalid)?,
             FORK_TIMESTAMP => self.timestamp = Some(parse_time(value, now_ms).map_err(invalid)?),
             FORK_PARTITIONS => {

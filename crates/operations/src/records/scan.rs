@@ -309,7 +309,10 @@ pub(crate) async fn scan_partition(
         (scan.filter.create_block_query(), *scan.filter.timestamps.start());
     let uses_placeholders = reader.address.class == TrafficClass::Fork;
     let partition = reader.address.source.log_id.partition;
-    let builder = PageBuilder::new(scan, partition, readable, uses_placeholders)?;
+    let offset =
+        scan.offset.map(|offset| reader.address.source.find_read_offset(offset, readable.start));
+    let builder =
+        PageBuilder::new(Scan { offset, ..scan }, partition, readable, uses_placeholders)?;
     let (step_bytes, end_offset) =
         (step_bytes.clamp(MIN_STEP_BYTES, MAX_STEP_BYTES), builder.offsets.end);
     let has_object_store = access.cluster.has_object_store();

@@ -14,7 +14,6 @@ use forklog_cluster::protocol::{
     PromotionQuery, truncate_conflicts,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass};
-use forklog_core::fork::Prefix;
 use forklog_core::shard::{
     AppendError, AppendItem, LogSource, PromotionCommand, Shard, ShardCommand,
 };
@@ -58,7 +57,7 @@ pub(super) struct PartitionWork<'a> {
 
 fn get_own_source(fork_id: TopicId, parent: &LogSource) -> LogSource {
     let log_id = LogId { owner_id: fork_id, ..parent.log_id };
-    LogSource { log_id, root_id: parent.root_id, prefix: Prefix::default() }
+    LogSource::from_log(log_id, parent.root_id)
 }
 
 fn read_tail(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Option<TailState>> {

@@ -86,6 +86,8 @@ impl ParentScan<'_> {
             let term = replica.get_leader_term().ok_or(ReplicaError::NotLeader)?;
             let shard = &replica.get_machine().shard;
             let offsets = shard.get_offsets(&source, catalog_index)?;
+            // A partition that the fork does not inherit has the fork point 0.
+            let offset = source.find_read_offset(offset, offsets.start);
             let find_pinned_end =
                 |id| shard.get_stops().find_end_offset(source.log_id, id).unwrap_or(i64::MAX);
             let unpinned_offset = offset.max(continuous_fork_id.map_or(0, find_pinned_end));
@@ -108,6 +110,7 @@ impl ParentScan<'_> {
         while Instant::now() < self.deadline {
             self.offset = skip_promoted_offsets(&self.finder.promoted_offsets, self.offset);
             let (offsets, position, plan) = self.plan_read().await?;
+            self.offset = self.reader.address.source.find_read_offset(self.offset, offsets.start);
             let (end_offset, position) = *target.get_or_insert((offsets.end, position));
             for batch in read_paced(&self.reader, plan).await? {
                 self.finder.examine_batch(&batch, self.offset)?;

@@ -116,7 +116,7 @@ fn use_of_one_topic_renews_the_branch_and_its_end_closes_connections() {
 
 #[test]
 fn old_connection_never_reaches_a_new_branch_of_the_same_name() {
-    run_scenario(async |production| {
+    run_scenario_with_name_reuse(async |production| {
         let options = json!({"name": "storm", "topics": [TOPIC]});
         let branch = create_branch(production, options.clone()).await?;
         let partition = get_partition(TOPIC);

@@ -180,7 +180,7 @@ fn fork_history_ms_limits_what_a_fork_reads_and_pins() {
 
 #[test]
 fn group_offsets_of_a_dropped_fork_are_freed() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         scenario.create_fork(FORK, TOPIC).await?;
         for (group, topic) in [("both", TOPIC), ("both", FORK), ("fork-only", FORK)] {
             let offsets = BTreeMap::from([(get_partition(topic), 7)]);

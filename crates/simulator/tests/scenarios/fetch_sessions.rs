@@ -188,7 +188,7 @@ fn pushed_batches_are_not_served_after_delete_records() {
 
 #[test]
 fn pushed_batches_of_a_deleted_topic_are_not_served_under_its_reused_name() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         let (mut session, _) = Session::open(scenario).await?;
         // One batch is in the session and one in its queue, at the offsets of the next topic's.
         session.check_wakeup(scenario, 0, 0..10).await?;

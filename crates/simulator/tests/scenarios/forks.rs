@@ -28,7 +28,7 @@ async fn run_after<T>(delay_ms: u64, request: impl Future<Output = T>) -> T {
 
 #[test]
 fn append_after_a_name_is_reused_never_reaches_the_old_fork() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         let (leader, [follower, _]) = scenario.get_roles().await?;
         let (data, admin) = (scenario.connect(leader).await?, scenario.connect(follower).await?);
         let configs = ForkOptions::new(TOPIC).to_configs();
@@ -160,7 +160,7 @@ fn race_requests_with_an_unapplied_start(history_ms: Option<i64>) {
 
 #[test]
 fn append_or_child_that_races_a_drop_leaves_no_orphan_tail_and_no_hole() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         scenario.append_records(TOPIC, 0..50).await?;
         let (leader, [follower, _]) = scenario.get_roles().await?;
         let (data, admin) = (scenario.connect(leader).await?, scenario.connect(follower).await?);

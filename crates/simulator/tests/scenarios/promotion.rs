@@ -167,7 +167,7 @@ fn conflict_of_a_continuous_fork_is_named_and_ends_when_the_fork_writes_the_key_
 
 #[test]
 fn promotion_needs_the_config_the_permission_a_live_parent_and_the_reviewed_records() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         let expect_error = async |client: &Client, name: &str, text: &str| {
             let error =
                 client.promote_fork(&create_request(name, ConflictCheck::None)).await.unwrap_err();
@@ -271,7 +271,7 @@ fn promotion_that_requires_an_unchanged_parent_follows_no_racing_append() {
 
 /// `parent` is the topic, or a continuous fork of it that has no records of its own yet.
 fn race_promotions_with_a_busy_topic(parent: &str) {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         scenario.enable_promotion(TOPIC).await?;
         let writer = scenario.connect(scenario.get_roles().await?.0).await?;
         let producer = scenario.client.init_producer_id().await?;

@@ -22,7 +22,7 @@ use crate::scenario::*;
 
 #[test]
 fn pipelined_append_after_a_drop_and_creation_reaches_the_new_fork() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         let connection = scenario.connect(scenario.get_roles().await?.0).await?;
         let (partition, configs) = (get_partition(FORK), ForkOptions::new(TOPIC).to_configs());
         connection.create_topic(FORK, -1, &configs).await?;

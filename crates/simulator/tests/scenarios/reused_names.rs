@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Buf;
 use forklog_client::protocol::messages::FetchRequest;
 use forklog_client::protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use forklog_client::{
@@ -16,7 +17,8 @@ use tokio::time::sleep;
 use crate::scenario::*;
 
 /// Fetches [`TOPIC`] by name, as a stock client does. `epoch` is that of its last batch, or -1.
-async fn fetch_at(connection: &Connection, offset: i64, epoch: i32) -> forklog_client::Result<()> {
+/// Returns the offset of the first batch.
+async fn fetch_at(connection: &Connection, offset: i64, epoch: i32) -> forklog_client::Result<i64> {
     let partition = FetchPartition::default()
         .with_fetch_offset(offset)
         .with_last_fetched_epoch(epoch)
@@ -26,7 +28,9 @@ async fn fetch_at(connection: &Connection, offset: i64, epoch: i32) -> forklog_c
         .with_max_bytes(1 << 20)
         .with_topics(vec![topic.with_partitions(vec![partition])]);
     let response = connection.send_with_version(&request, 12, TIMEOUT).await?;
-    check_error_code(response.responses[0].partitions[0].error_code, None)
+    let data = &response.responses[0].partitions[0];
+    check_error_code(data.error_code, None)?;
+    Ok(data.records.clone().expect("the partition has records").get_i64())
 }
 
 async fn recreate_topic(scenario: &Scenario) -> Result<()> {
@@ -39,20 +43,22 @@ async fn recreate_topic(scenario: &Scenario) -> Result<()> {
     scenario.append_records(TOPIC, 0..30).await
 }
 
-/// Returns whether the leader that `observer` knows refuses `offset` as out of range.
-async fn is_refused(scenario: &Scenario, observer: &Node, offset: i64) -> Result<bool> {
+/// Fetches from the leader that `observer` knows, on a new connection.
+async fn find_served_offset(scenario: &Scenario, observer: &Node, offset: i64) -> Result<i64> {
     wait_until(TIMEOUT, async || {
         let (leader, _) = scenario.query_leader(observer).await?;
-        match fetch_at(&scenario.connect(leader).await?, offset, -1).await {
-            Err(error) if error.get_code() == Some(ResponseError::OffsetOutOfRange) => Ok(true),
-            result => Ok(result.map(|()| false)?),
-        }
+        let result = fetch_at(&scenario.connect(leader).await?, offset, -1).await;
+        assert_ne!(
+            result.as_ref().err().and_then(|error| error.get_code()),
+            Some(ResponseError::OffsetOutOfRange)
+        );
+        Ok(result?)
     })
     .await
 }
 
 #[test]
-fn position_is_refused_in_the_next_log_although_its_node_is_cut_off_right_after_the_fetch() {
+fn position_continues_at_the_first_record_although_its_node_is_cut_off_after_the_fetch() {
     run_scenario(async |scenario| {
         scenario.append_records(TOPIC, 0..10).await?;
         let (leader, [observer, _]) = scenario.get_roles().await?;
@@ -61,8 +67,8 @@ fn position_is_refused_in_the_next_log_although_its_node_is_cut_off_right_after_
         scenario.cluster.isolate_node(leader);
         scenario.wait_for_successor(leader).await?;
         recreate_topic(scenario).await?;
-        assert!(is_refused(scenario, observer, 10).await?);
-        assert!(!is_refused(scenario, observer, 10).await?);
+        assert_eq!(find_served_offset(scenario, observer, 10).await?, 10);
+        scenario.check_records(TOPIC, 0..30).await?;
         Ok(())
     });
 }
@@ -82,7 +88,7 @@ fn first_response_of_a_moving_reader_is_not_refused_in_the_next_log_after_a_cras
         leader.host.kill_process();
         scenario.wait_for_successor(leader).await?;
         recreate_topic(scenario).await?;
-        assert!(!is_refused(scenario, observer, 5).await?);
+        assert_eq!(find_served_offset(scenario, observer, 5).await?, 30);
         Ok(())
     });
 }
@@ -116,7 +122,8 @@ fn slow_controller_does_not_reset_a_position_from_a_log_of_another_name() {
             sleep(Duration::from_millis(300)).await;
             controller.host.set_paused(false);
         };
-        Ok(join(fetch_at(&connection, 5, epoch), resume_controller).await.0?)
+        assert_eq!(join(fetch_at(&connection, 25, epoch), resume_controller).await.0?, 20);
+        Ok(())
     });
 }
 
@@ -131,7 +138,7 @@ fn group_consumer_commits_its_position_in_the_next_log() {
         assert_eq!(consumer.receive().await?.next_offset, 10);
         consumer.commit().await?;
         recreate_topic(scenario).await?;
-        while !consumer.receive().await.is_ok_and(|records| records.next_offset == 30) {}
+        while !consumer.receive().await.is_ok_and(|records| records.next_offset == 40) {}
         loop {
             match consumer.commit().await {
                 // A request that may be older than the reuse is refused.

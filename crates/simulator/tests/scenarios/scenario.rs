@@ -37,6 +37,13 @@ pub fn run_scenario(test: impl AsyncFn(&Scenario) -> Result<()>) {
     run_scenario_with(&ClusterSettings::default(), test);
 }
 
+/// Like [`run_scenario`], with the node setting `name.reuse=true`.
+pub fn run_scenario_with_name_reuse(test: impl AsyncFn(&Scenario) -> Result<()>) {
+    let mut settings = ClusterSettings::default();
+    settings.node_config.name_reuse = true;
+    run_scenario_with(&settings, test);
+}
+
 pub fn run_scenario_with(settings: &ClusterSettings, test: impl AsyncFn(&Scenario) -> Result<()>) {
     run_unsupervised(settings, async |scenario| scenario.cluster.supervise(test(scenario)).await);
 }

@@ -204,7 +204,7 @@ fn quotas_limit_live_forks_and_their_creation_rate() {
 
 #[test]
 fn quotas_limit_tails_and_their_bytes_until_a_fork_is_dropped() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         for (name, quotas, record_count, expected) in [
             ("planner", json!({"tails": 1}), 10, "tails=1"),
             ("reviewer", json!({"tail_mb": 1}), 3000, "tail_mb=1"),
@@ -379,7 +379,7 @@ fn create_append_request(name: &str, expected_offset: i64) -> Value {
 
 #[test]
 fn fork_of_another_user_receives_appends_only_after_their_sender_has_accepted_it() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         let owner = create_agent(scenario, "planner", json!({})).await?;
         let writers = [
             scenario.create_user("operator", json!({"role": "admin"})).await?,
@@ -427,7 +427,7 @@ fn service_does_not_read_a_shared_fork_in_place_of_a_granted_topic() {
 
 #[test]
 fn only_an_administrator_gives_a_fork_the_name_of_a_deleted_topic() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         let agent = create_agent(scenario, "planner", json!({})).await?;
         scenario.client.create_topic("invoices", 1, &[]).await?;
         scenario.client.delete_topic("invoices").await?;
@@ -598,7 +598,7 @@ fn late_attempt_of_a_request_undoes_no_later_change() {
 
 #[test]
 fn late_attempt_neither_creates_a_deleted_topic_nor_deletes_its_successor() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         let connection = scenario.connect(&scenario.cluster.nodes[0]).await?.with_request_id(1);
         for (name, configs) in [("invoices", vec![]), (FORK, ForkOptions::new(TOPIC).to_configs())]
         {

@@ -59,7 +59,11 @@ impl<'a> LogChecker<'a, '_> {
             let Some(reached) = reached_ends.get_maximum_before(operation.invoked_ns) else {
                 continue;
             };
-            for (promise, end) in get_claimed_ends(operation) {
+            for (promise, mut end) in get_claimed_ends(operation) {
+                if promise == Promise::FreshEmptyFetch && end >= 0 {
+                    // A read below the first offset is served from it.
+                    end = end.max(*self.incarnation.first_offsets.end());
+                }
                 if end < reached.value {
                     self.add_violation(
                         promise,

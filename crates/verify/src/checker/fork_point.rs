@@ -1,5 +1,7 @@
 //! Bounds a fork point from the request and the parent's model, without trusting the cluster.
 
+use std::ops::RangeInclusive;
+
 use super::log::{Log, LogChecker};
 use super::report::Promise;
 use super::start_offsets::StartOffset;
@@ -13,8 +15,10 @@ pub struct ForkPoint<'a> {
 }
 
 impl<'a> ForkPoint<'a> {
-    pub fn new_exact(value: i64, operation: &'a Operation) -> Self {
-        Self { lower: Evidence { value, operation }, upper: Evidence { value, operation } }
+    pub fn from_bounds(bounds: &RangeInclusive<i64>, operation: &'a Operation) -> Self {
+        let [lower, upper] =
+            [*bounds.start(), *bounds.end()].map(|value| Evidence { value, operation });
+        Self { lower, upper }
     }
 
     /// Returns the bound that `value` contradicts, if any.

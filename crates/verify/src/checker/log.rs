@@ -69,7 +69,9 @@ impl<'a, 'f> LogChecker<'a, 'f> {
             Some((specification, parent)) => {
                 self.bound_fork_point(specification, parent, &start_offset)
             }
-            None => ForkPoint::new_exact(0, self.incarnation.creation),
+            None => {
+                ForkPoint::from_bounds(&self.incarnation.first_offsets, self.incarnation.creation)
+            }
         };
         let placements = self.locate_records(parent, &mut point);
         let reached_ends = self.collect_reached_ends(&point);

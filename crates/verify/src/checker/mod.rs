@@ -6,6 +6,7 @@
 
 mod batches;
 mod end_offsets;
+mod first_offsets;
 mod fork_point;
 mod leases;
 mod lineage;

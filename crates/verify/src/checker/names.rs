@@ -8,11 +8,11 @@
 //! lag behind a topic's creation or deletion. Clients retry those. All other answers are final.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
-use std::rc::Rc;
+use std::ops::{Range, RangeInclusive};
 
 use kafka_protocol::ResponseError;
 
+use super::first_offsets::bound_first_offset;
 use super::leases::compute_lease_ends;
 use super::report::{Findings, Promise};
 use super::timeline::Timeline;
@@ -33,12 +33,12 @@ pub struct Incarnation<'a> {
     operations: BTreeMap<Option<i32>, Vec<&'a Operation>>,
     /// The writes that can have changed it, by partition.
     writes: BTreeMap<Option<i32>, Vec<&'a Operation>>,
+    /// Bounds the offset at which a recreated topic starts.
+    pub first_offsets: RangeInclusive<i64>,
     pub parent: Option<usize>,
     pub children: Vec<usize>,
     /// The indexes of all incarnations of this name.
     pub same_name: Range<usize>,
-    /// All operations on this name, in completion order.
-    pub name_operations: Rc<[&'a Operation]>,
 }
 
 impl<'a> Incarnation<'a> {
@@ -203,6 +203,10 @@ pub fn resolve_names<'a>(
         ranges.insert(*name, incarnations.len()..incarnations.len() + resolved.len());
         incarnations.append(&mut resolved);
     }
+    for index in 0..incarnations.len() {
+        incarnations[index].first_offsets =
+            bound_first_offset(&incarnations[index], &incarnations, findings);
+    }
     link_parents(&mut incarnations, &ranges, findings);
     // Through the administration API, "not found" can also mean that the new fork has expired.
     for operation in operations.iter().filter(|operation| !operation.context.is_admin) {
@@ -223,7 +227,6 @@ fn create_incarnations<'a>(
     let effective = operations.iter().copied().filter(|operation| !operation.outcome.is_refused());
     let creations: Vec<_> = effective.clone().filter(|operation| is_creation(operation)).collect();
     let drops: Vec<_> = effective.filter(|operation| operation.request == Request::Drop).collect();
-    let name_operations = Rc::<[_]>::from(operations);
     let create_incarnation = |creation: &&'a Operation| Incarnation {
         creation,
         created_before_ns: creation.get_effect_deadline_ns(),
@@ -236,10 +239,10 @@ fn create_incarnations<'a>(
         lease_ends: Timeline::new([]),
         operations: BTreeMap::new(),
         writes: BTreeMap::new(),
+        first_offsets: 0..=0,
         parent: None,
         children: Vec::new(),
         same_name: first_index..first_index + creations.len(),
-        name_operations: name_operations.clone(),
     };
     creations.iter().map(create_incarnation).collect()
 }

@@ -77,7 +77,9 @@ impl<'a> LogChecker<'a, '_> {
     ) {
         let Some(records) = read.outcome.get_records() else { return };
         let Some(first_run) = records.runs.first() else { return };
-        let mut expected_offset = first_run.offset.min(requested_offset);
+        // A read below the first offset is served from it.
+        let highest_offset = requested_offset.max(*self.incarnation.first_offsets.end());
+        let mut expected_offset = first_run.offset.min(highest_offset);
         for run in &records.runs {
             if run.offset != expected_offset {
                 let message =

@@ -63,6 +63,8 @@ pub enum Promise {
     NoStaleName,
     /// A consumer with a position from a dropped log skips no record of a newer one.
     NoStalePosition,
+    /// Without `name.reuse`, no fork takes a used name, and a recreated topic repeats no offset.
+    UniqueOffsets,
     /// A fork's start offset never moves, and its prefix stays readable.
     PinnedPrefix,
     /// A topic's records are removed only by DeleteRecords or after `retention.ms`.

@@ -5,7 +5,6 @@ use kafka_protocol::ResponseError;
 use super::fork_point::ForkPoint;
 use super::get_minimum_duration_ns;
 use super::log::{Log, LogChecker};
-use super::positions::can_continue_old_position;
 use super::report::Promise;
 use super::timeline::Timeline;
 use crate::history::{Operation, Request};
@@ -15,13 +14,10 @@ pub enum StartOffset<'a> {
         observed: Timeline<'a, i64>,
         deletions: Timeline<'a, i64>,
         retention_ns: u64,
+        maximum_first_offset: i64,
     },
     /// Inclusive bounds of a constant.
-    Fork {
-        lower: i64,
-        upper: i64,
-        witness: &'a Operation,
-    },
+    Fork { lower: i64, upper: i64, witness: &'a Operation },
 }
 
 impl StartOffset<'_> {
@@ -37,11 +33,11 @@ impl Log<'_> {
     /// A record is appended after it is sent, so its send time bounds its expiry from below.
     pub fn get_maximum_start_offset(&self, time_ns: u64) -> i64 {
         match &self.start_offset {
-            StartOffset::Topic { deletions, retention_ns, .. } => {
+            StartOffset::Topic { deletions, retention_ns, maximum_first_offset, .. } => {
                 let cutoff_ns = time_ns.checked_sub(*retention_ns);
                 let expired =
                     cutoff_ns.map_or(0, |cutoff_ns| self.get_maximum_end_offset(cutoff_ns));
-                expired.max(deletions.get_offset_before(time_ns))
+                expired.max(deletions.get_offset_before(time_ns)).max(*maximum_first_offset)
             }
             StartOffset::Fork { upper, .. } => *upper,
         }
@@ -88,6 +84,7 @@ impl<'a> LogChecker<'a, '_> {
                 ),
                 deletions: collect_deletions(self.incarnation.get_writes(self.partition)),
                 retention_ns: get_minimum_duration_ns(retention_ms),
+                maximum_first_offset: *self.incarnation.first_offsets.end(),
             };
         }
         let (mut lower, mut upper) = parent.map_or((0, 0), |parent| {
@@ -150,12 +147,15 @@ impl<'a> LogChecker<'a, '_> {
         let mut start = log.get_maximum_start_offset(read.completed_ns);
         if let StartOffset::Fork { .. } = log.start_offset {
             start = start.min(point.upper.value);
+        } else if start <= *self.incarnation.first_offsets.start() {
+            // The topic has all its records, so it serves any lower offset from the first.
+            start = 0;
         }
         if let Some(end) = log.reached_ends.get_maximum_before(read.invoked_ns)
             && (start..=end.value).contains(&offset)
-            && !can_continue_old_position(self.incarnation, read)
         {
-            let is_inherited = offset < point.lower.value;
+            let is_inherited =
+                (*self.incarnation.first_offsets.end()..point.lower.value).contains(&offset);
             self.add_violation(
                 if is_inherited { Promise::PinnedPrefix } else { Promise::FreshOutOfRange },
                 offset,

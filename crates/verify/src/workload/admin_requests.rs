@@ -52,6 +52,7 @@ fn convert_request(
     topic: &Topic,
     request: &Request,
     password: Option<Secret>,
+    reuses_name: bool,
 ) -> Option<AdminRequest> {
     let name = topic.name.to_string();
     let branch = name.split_once(BRANCH_SEPARATOR).map(|(branch, _)| branch.to_owned());
@@ -59,6 +60,7 @@ fn convert_request(
         Request::CreateFork(ref fork) => {
             let (parent, lease_ms) = (fork.parent.to_string(), Some(fork.lease_ms as i64));
             let mode = fork.is_continuous.then(|| ForkMode::Continuous.to_string());
+            let reuse_name = reuses_name.then_some(true);
             match branch {
                 Some(name) => AdminRequest::CreateBranch(BranchOptions {
                     name,
@@ -66,11 +68,18 @@ fn convert_request(
                     lease_ms,
                     mode,
                     password,
+                    reuse_name,
                     ..BranchOptions::default()
                 }),
                 None => {
-                    let request =
-                        ForkRequest { name, parent, lease_ms, mode, ..Default::default() };
+                    let request = ForkRequest {
+                        name,
+                        parent,
+                        lease_ms,
+                        mode,
+                        reuse_name,
+                        ..Default::default()
+                    };
                     AdminRequest::CreateFork(request)
                 }
             }
@@ -173,7 +182,7 @@ impl NodeConnection {
     /// Returns `None`, and sends nothing, if the administration API has no such request.
     pub async fn execute_admin(&self, topic: &Topic, request: &Request) -> Option<Outcome> {
         let password = self.context.request_id.map(|id| Secret(format!("{id:032}")));
-        let admin_request = convert_request(topic, request, password)?;
+        let admin_request = convert_request(topic, request, password, self.context.reuses_name)?;
         let exchange = async {
             match self.connection.execute_admin(&admin_request).await.map_err(Failure::from) {
                 Err(Failure { error_code: Some(code), .. })

@@ -10,7 +10,7 @@ use super::client::{Client, is_absent};
 use super::payload::compute_timestamp;
 use super::producer::Producer;
 use super::shared::Topic;
-use crate::history::{ForkSpecification, Outcome};
+use crate::history::{ForkSpecification, Outcome, RequestContext};
 
 const MAXIMUM_FORK_COUNT: usize = 5;
 /// Bounds the incarnations of a name, which the checker searches linearly.
@@ -123,7 +123,11 @@ impl Forker {
             .then(|| Duration::from_millis(specification.lease_ms));
         let topic = Topic::new(name.text.clone(), shared.options.partition_count, Some(&parent));
         estimate_ranges(&topic, &parent, &specification, shared.options.partition_count);
-        let outcome = client.connect_to_any_node().await.create_fork(&topic, specification).await;
+        // Without `reuses_name`, the name of a dropped fork must be refused.
+        let reuses_name = name.use_count > 0 && client.random.random_ratio(7, 8);
+        let context = RequestContext { reuses_name, ..RequestContext::default() };
+        let connection = client.connect_to_any_node().await.with_context(context);
+        let outcome = connection.create_fork(&topic, specification).await;
         let name = Name { use_count: name.use_count + 1, ..name };
         match outcome {
             Outcome::Ok(_) => {}

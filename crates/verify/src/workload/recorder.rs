@@ -7,9 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::progress::Progress;
-use crate::history::{
-    Failure, History, OMITTED_READ_MESSAGE, Operation, Outcome, Request, RequestContext,
-};
+use crate::history::{Failure, History, Operation, Outcome, Request, RequestContext};
 
 #[derive(Default)]
 struct State {
@@ -92,7 +90,9 @@ impl Recorder {
     pub fn complete_omitted_read(&self, id: u64) {
         let state = &mut *self.state.lock();
         let Some(operation) = state.pending.remove(&id) else { return };
-        let outcome = Outcome::Unknown(Failure::from_message(OMITTED_READ_MESSAGE));
+        let outcome = Outcome::Unknown(Failure::from_message(
+            "the response has only other partitions' records",
+        ));
         let operation = Operation { completed_ns: self.take_time_ns(state), outcome, ..operation };
         state.completed.push(operation);
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_api::{
     AdminRequest, AdminResponse, ConflictCheck, FORK_OFFSETS, FORK_PROMOTE_ENABLE, ForkMode,
-    PRODUCER_IDEMPOTENCE_REQUIRED, PromotionRequest, RETENTION_MS, parse_fork_offsets,
+    NAME_REUSE, PRODUCER_IDEMPOTENCE_REQUIRED, PromotionRequest, RETENTION_MS, parse_fork_offsets,
 };
 use forklog_client::{ClientError, ForkOptions};
 use kafka_protocol::ResponseError;
@@ -153,8 +153,9 @@ impl NodeConnection {
         &self,
         topic: &Topic,
         partition_count: i32,
-        configs: Vec<(String, String)>,
+        mut configs: Vec<(String, String)>,
     ) -> Reply {
+        configs.extend(self.context.reuses_name.then(|| (NAME_REUSE.into(), true.to_string())));
         self.connection.create_topic(&topic.name, partition_count, &configs).await?;
         Ok(Response::Done)
     }

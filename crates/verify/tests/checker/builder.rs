@@ -41,13 +41,16 @@ pub struct Builder {
     pub history: History,
     pub client: &'static str,
     pub time_ns: u64,
+    /// Whether the next creations of used names have `name.reuse=true`.
+    pub reuses_names: bool,
 }
 
 impl Builder {
     /// Starts with the topic `main`, whose partition 0 holds the records 100 to 103 in one batch
     /// with the timestamps 10, 30, 20 and 40.
     pub fn new() -> Self {
-        let mut builder = Self { history: History::default(), client: "service", time_ns: 0 };
+        let mut builder =
+            Self { history: History::default(), client: "service", time_ns: 0, reuses_names: true };
         let request = Request::CreateTopic {
             partition_count: 2,
             retention_ms: RETENTION_MS,
@@ -60,6 +63,9 @@ impl Builder {
 
     pub fn add(&mut self, topic: &str, request: Request, outcome: Outcome) -> &mut Self {
         self.advance_time(1);
+        let reuses_name = self.reuses_names
+            && matches!(request, Request::CreateTopic { .. } | Request::CreateFork(_))
+            && self.history.operations.iter().any(|operation| *operation.topic == *topic);
         self.history.operations.push(Operation {
             id: self.history.operations.len() as u64,
             client: self.client.into(),
@@ -69,7 +75,7 @@ impl Builder {
             topic: topic.into(),
             request,
             outcome,
-            context: RequestContext::default(),
+            context: RequestContext { reuses_name, ..RequestContext::default() },
         });
         self
     }

@@ -1,7 +1,7 @@
 //! Late requests, old positions, reused sequences, and answers from old state.
 
 use forklog_verify::Promise;
-use forklog_verify::history::{Batch, Failure, OMITTED_READ_MESSAGE, Outcome, Request, Setting};
+use forklog_verify::history::{Batch, RecordRun, Records, Request, Setting};
 use kafka_protocol::ResponseError::{
     DuplicateSequenceNumber, NotLeaderOrFollower, OffsetOutOfRange, UnknownTopicOrPartition,
 };
@@ -116,7 +116,8 @@ fn detects_a_position_from_an_earlier_log() {
         builder.set_context(|context| context.position_ns = position_ns).clone()
     };
     use_position(base.clone().read("main", 0, &[1])).assert_legal();
-    use_position(base.clone().refuse_read("main", 1, OffsetOutOfRange)).assert_legal();
+    use_position(base.clone().refuse_read("main", 1, OffsetOutOfRange))
+        .assert_violates(Promise::FreshOutOfRange);
     use_position(base.clone().read("main", 1, &[2])).assert_violates(Promise::NoStalePosition);
     let mut committed = use_position(base.commit_offset("main", 9, DONE));
     committed.clone().fetch_offset("main", -1).assert_legal();
@@ -124,20 +125,46 @@ fn detects_a_position_from_an_earlier_log() {
 }
 
 #[test]
-fn omitted_read_excuses_only_the_refusal_of_its_own_offset() {
-    let create_history = |outcome| {
-        let mut builder = Builder::new();
-        builder.add("main", Request::Read { partition: 0, offset: 1 }, outcome);
-        builder.recreate_main().append("main", 1, 0).append("main", 2, 1);
-        builder
+fn read_of_an_earlier_log_excuses_no_refusal() {
+    let mut builder = Builder::new();
+    builder.read("main", 0, &[100]).recreate_main().append("main", 1, 0).append("main", 2, 1);
+    builder.refuse_read("main", 1, OffsetOutOfRange).assert_violates(Promise::FreshOutOfRange);
+}
+
+#[test]
+fn detects_a_fork_that_takes_a_retired_name() {
+    let mut base = Builder::new();
+    base.fork("a", "main").drop_fork("a");
+    base.clone().fork("a", "main").assert_legal();
+    base.reuses_names = false;
+    base.clone().create_fork("a", create_specification("main"), create_timeout()).assert_legal();
+    base.fork("a", "main").assert_violates(Promise::UniqueOffsets);
+}
+
+#[test]
+fn requires_a_recreated_topic_to_continue_its_offsets() {
+    let mut base = Builder { reuses_names: false, ..Builder::new() };
+    base.recreate_main();
+    base.clone().append("main", 1, 3).assert_violates(Promise::UniqueOffsets);
+    base.clone().append("main", 1, 5).assert_violates(Promise::DenseOffsets);
+    let other_end = Request::GetEndOffset { partition: 1 };
+    base.clone().add("main", other_end, create_offset(0)).assert_violates(Promise::UniqueOffsets);
+    base.get_start("main", 4).append("main", 1, 4).assert_legal();
+}
+
+#[test]
+fn requires_a_read_below_the_first_offset_to_start_there() {
+    let mut base = Builder { reuses_names: false, ..Builder::new() };
+    base.recreate_main().read("main", 2, &[]).append("main", 1, 4).append("main", 2, 5);
+    let read_from = |offset, first_record_id| {
+        let runs = vec![RecordRun { offset, first_record_id, count: 1 }];
+        base.clone().add_read("main", 2, Records { runs, ..Records::default() }).clone()
     };
-    let check_refusal = |mut builder: Builder, offset| {
-        builder.refuse_read("main", offset, OffsetOutOfRange).get_start("main", 0).clone()
-    };
-    let omitted = create_history(Outcome::Unknown(Failure::from_message(OMITTED_READ_MESSAGE)));
-    check_refusal(omitted.clone(), 1).assert_legal();
-    check_refusal(omitted, 2).assert_violates(Promise::FreshOutOfRange);
-    check_refusal(create_history(create_timeout()), 1).assert_violates(Promise::FreshOutOfRange);
+    read_from(4, 1).assert_legal();
+    read_from(5, 2).assert_violates(Promise::DenseOffsets);
+    base.clone().read("main", 2, &[]).assert_violates(Promise::FreshEmptyFetch);
+    base.clone().refuse_read("main", 2, OffsetOutOfRange).assert_violates(Promise::FreshOutOfRange);
+    base.delete_records(5).refuse_read("main", 2, OffsetOutOfRange).assert_legal();
 }
 
 #[test]

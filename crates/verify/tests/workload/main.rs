@@ -78,6 +78,7 @@ fn detects_each_planted_bug() {
         (Bug::ForkPointOffByOne, Promise::ForkPoint),
         (Bug::StaleEndOffset, Promise::FreshEndOffset),
         (Bug::LostAppend, Promise::Durability),
+        (Bug::NoRetirement, Promise::UniqueOffsets),
         (Bug::StaleName, Promise::NoStaleName),
         (Bug::InheritedGroupOffsets, Promise::NoStaleName),
         (Bug::UnpinnedPrefix, Promise::PinnedPrefix),

@@ -15,6 +15,7 @@ pub enum Bug {
     StaleEndOffset,
     LostAppend,
     StaleName,
+    NoRetirement,
     InheritedGroupOffsets,
     UnpinnedPrefix,
     EarlyRetention,
@@ -118,6 +119,11 @@ impl Store {
         self.check_name_is_not_reused(name)?;
         if self.get_topic(name).is_ok() {
             return Err(ResponseError::TopicAlreadyExists);
+        }
+        let is_reuse_allowed =
+            configs.contains_key(NAME_REUSE) || self.bug == Some(Bug::NoRetirement);
+        if self.creation_times.contains_key(name) && !is_reuse_allowed {
+            return Err(ResponseError::PolicyViolation);
         }
         let lifetime_ms = configs.get(RETENTION_MS).or(configs.get(FORK_LEASE_MS)).unwrap();
         let mut topic = Topic {

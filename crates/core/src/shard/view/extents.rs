@@ -78,7 +78,7 @@ impl Shard {
     /// Whether the fork point of `source` depends on records that this replica lacks. Its state is
     /// that of some earlier point in the shard's log. `source` is from `Catalog::list_inexact_sources`.
     pub fn lacks_inherited_records(&self, source: &LogSource) -> bool {
-        let LogSource { log_id, root_id, prefix } = source;
+        let LogSource { log_id, root_id, prefix, .. } = source;
         let partition = log_id.partition;
         if self.get_log(*log_id).is_some() {
             // The tail was created after all that the fork inherits.

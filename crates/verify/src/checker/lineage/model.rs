@@ -7,7 +7,6 @@ use kafka_protocol::ResponseError;
 
 use super::Tree;
 use crate::checker::end_offsets::{get_claimed_ends, get_reached_end};
-use crate::checker::positions::can_continue_old_position;
 use crate::checker::report::Promise;
 use crate::checker::start_offsets::{collect_deletions, get_observed_start};
 use crate::checker::timeline::Timeline;
@@ -233,8 +232,7 @@ impl<'a> Tree<'a, '_> {
         }
 
         let fork_start = (number > 0 && !entries.is_empty()).then_some(start_offset);
-        let claims =
-            self.check_claims(number, operations, &Timeline::new(reached_ends), fork_start);
+        let claims = self.check_claims(operations, &Timeline::new(reached_ends), fork_start);
         Model { entries, claims }
     }
 
@@ -242,7 +240,6 @@ impl<'a> Tree<'a, '_> {
     /// `fork_start` is present for a fork with observed records.
     fn check_claims(
         &mut self,
-        number: usize,
         operations: &[&'a Operation],
         reached_ends: &Timeline<'a, i64>,
         fork_start: Option<i64>,
@@ -261,10 +258,6 @@ impl<'a> Tree<'a, '_> {
                 {
                     Some(offset).filter(|offset| {
                         fork_start.is_some_and(|start| (start..=reached.value).contains(offset))
-                            && !can_continue_old_position(
-                                self.members[number].incarnation,
-                                operation,
-                            )
                     })
                 }
                 _ => None,

@@ -54,6 +54,8 @@ pub struct Episode<'a> {
     pub log: Arc<Topic>,
     pub parent: Option<Arc<Topic>>,
     pub group: Arc<str>,
+    /// Its creations have `name.reuse=true`.
+    pub reuses_name: bool,
     kind: LogKind,
 }
 
@@ -71,8 +73,16 @@ impl<'a> Episode<'a> {
             if kind == LogKind::Topic { name.clone() } else { client.shared.create_name("parent") };
         let topic = Topic::new(topic_name, MAXIMUM_PARTITION_COUNT, None);
         topic.is_dropped.store(true, Ordering::Relaxed); // Any step can find it absent.
-        let mut episode =
-            Self { client, log: topic.clone(), parent: None, group: name.clone(), kind };
+        // Only a topic can be recreated without it.
+        let reuses_name = kind != LogKind::Topic || client.random.random();
+        let mut episode = Self {
+            client,
+            log: topic.clone(),
+            parent: None,
+            group: name.clone(),
+            reuses_name,
+            kind,
+        };
         if kind != LogKind::Topic {
             if episode.create_log().await.is_some() && episode.client.random.random() {
                 episode.append_records(0).await;
@@ -112,7 +122,9 @@ impl<'a> Episode<'a> {
         };
         let has_id = (is_admin || has_id) && request.is_write();
         let request_id = self.create_request_id().filter(|_| has_id);
-        RequestContext { is_admin, request_id, ..RequestContext::default() }
+        let reuses_name = self.reuses_name
+            && matches!(request, Request::CreateTopic { .. } | Request::CreateFork(_));
+        RequestContext { is_admin, request_id, reuses_name, ..RequestContext::default() }
     }
 
     /// Retries `request` through a random interface, until its outcome is final.

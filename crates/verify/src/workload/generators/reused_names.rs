@@ -1,5 +1,5 @@
 //! Drops a name and creates it again, while a producer keeps its sequence, and a consumer its
-//! position and either its connections or its leader epoch.
+//! position. Only with `name.reuse` does the consumer need a leader epoch, and can a fork be recreated.
 
 use forklog_client::{FetchOptions, TopicPartition};
 use kafka_protocol::ResponseError;
@@ -30,16 +30,20 @@ struct Consumer {
 
 pub async fn run_episodes(mut client: Client) {
     while client.wait_for_next_episode().await {
-        let uses_epochs = client.random.random();
-        let label = if uses_epochs { "old-epoch" } else { "old-connection" };
+        let (label, uses_epochs, reuses_name) = client.choose_value(&[
+            ("old-position", false, false),
+            ("old-epoch", true, false),
+            ("reused-name", true, true),
+        ]);
         let mut episode = Episode::start(&mut client, label, LogKind::ALL).await;
-        episode.reuse_name(uses_epochs).await;
+        episode.reuses_name = reuses_name;
+        episode.recreate_log(uses_epochs).await;
         episode.finish().await;
     }
 }
 
 impl Episode<'_> {
-    async fn reuse_name(&mut self, uses_epochs: bool) -> Option<()> {
+    async fn recreate_log(&mut self, uses_epochs: bool) -> Option<()> {
         self.create_log().await?;
         let mut batch = self.generate_first_batch().await;
         self.produce_batch(&batch).await.get_offset()?;
@@ -51,14 +55,15 @@ impl Episode<'_> {
             consumer.leader.fetch(&self.log, &mut consumer.fetcher).await;
         }
         self.create_log().await?;
-        loop {
+        // A consumer that skips the first batch must find another.
+        for batch_index in 0.. {
             batch = self.generate_successor(&batch);
             let mut outcome = self.produce_batch(&batch).await;
             if outcome.is_refused() {
                 batch = Batch { producer_epoch: batch.producer_epoch + 1, sequence: 0, ..batch };
                 outcome = self.produce_batch(&batch).await;
             }
-            if outcome.get_offset()? >= position {
+            if outcome.get_offset()? >= position && batch_index > 0 {
                 break;
             }
         }
@@ -73,8 +78,11 @@ impl Episode<'_> {
             consumer.fetcher.session = Default::default();
             consumer.poll_records(&self.log).await;
         }
-        for _ in 0..ATTEMPT_COUNT {
-            consumer.coordinator.execute(&self.log, &self.generate_commit()).await;
+        // Otherwise an old position is below all records, unlike the generated offset.
+        if self.reuses_name {
+            for _ in 0..ATTEMPT_COUNT {
+                consumer.coordinator.execute(&self.log, &self.generate_commit()).await;
+            }
         }
         self.inspect_log().await
     }

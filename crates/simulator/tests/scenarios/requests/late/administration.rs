@@ -89,7 +89,8 @@ fn every_administration_request_is_read_only_or_has_a_case() {
 
 #[test]
 fn late_administration_request_of_any_kind_is_refused_until_it_is_repeated() {
-    let settings = ClusterSettings { node_count: 4, ..ClusterSettings::default() };
+    let mut settings = ClusterSettings { node_count: 4, ..ClusterSettings::default() };
+    settings.node_config.name_reuse = true;
     run_scenario_with(&settings, async |scenario| {
         scenario.enable_promotion(TOPIC).await?;
         let sender = Sender::connect(scenario, &scenario.cluster.nodes[0]).await?;
@@ -104,7 +105,7 @@ fn late_administration_request_of_any_kind_is_refused_until_it_is_repeated() {
 
 #[test]
 fn late_acceptance_does_not_cover_a_newer_fork() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         let operator = scenario.create_user("operator", json!({"role": "admin"})).await?;
         scenario.create_fork(FORK, TOPIC).await?;
         let sender = Sender::connect(&operator, &scenario.cluster.nodes[0]).await?;

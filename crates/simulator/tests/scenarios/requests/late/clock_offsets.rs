@@ -12,11 +12,12 @@ use crate::scenario::*;
 /// Runs `test` with the replay node's clock ahead of the others, and behind them.
 fn run_with_offsets(test: impl AsyncFn(&Scenario) -> Result<()>) {
     for clock_offsets_ms in [vec![-20, 20, 0, 45], vec![20, -20, 0, -45]] {
-        let settings = ClusterSettings {
+        let mut settings = ClusterSettings {
             replay_node_count: 1,
             clock_offsets_ms,
             ..ClusterSettings::default()
         };
+        settings.node_config.name_reuse = true;
         run_scenario_with(&settings, async |scenario| test(scenario).await);
     }
 }

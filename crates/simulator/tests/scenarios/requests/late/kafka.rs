@@ -322,7 +322,7 @@ fn late_drop_spares_a_fork_that_was_created_after_its_retry_found_none() {
 
 #[test]
 fn deletions_in_the_socket_of_a_paused_node_spare_a_newer_fork() {
-    run_scenario(async |scenario| {
+    run_scenario_with_name_reuse(async |scenario| {
         let (node, [other_node, _]) = scenario.get_roles().await?;
         scenario.create_fork(FORK, TOPIC).await?;
         let connection = Sender::connect(scenario, node).await?.connection;
