@@ -10,7 +10,7 @@ from support.backups import back_up_cluster, restore_cluster
 from support.clients import ConfluentClient
 from support.cluster import run_cluster
 
-ARCHIVES = sorted((Path(__file__).parents[1] / "formats").glob("*.tar.zst"))
+ARCHIVES = sorted((Path(__file__).parents[1] / "formats").glob("*[0-9].tar.zst"))
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

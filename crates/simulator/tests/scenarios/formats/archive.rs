@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use forklog_env::OpenMode;
-use forklog_simulator::Node;
+use forklog_simenv::SimulatedObjectStore;
+use forklog_simulator::{Node, OBJECT_STORE_URL};
 
 const COMPRESSION_LEVEL: i32 = 19;
+const OBJECT_DIRECTORY: &str = "objects";
 
 /// File contents by their paths in the archive. Those of a node start with its host name.
 pub type Files = BTreeMap<PathBuf, Bytes>;
@@ -60,4 +62,21 @@ pub async fn install_node_files(node: &Node, files: &Files) -> Result<()> {
     }
     node.host.kill_process();
     Ok(())
+}
+
+pub fn read_objects(store: &SimulatedObjectStore) -> Files {
+    let get_path = |url: String| url.replacen(OBJECT_STORE_URL, OBJECT_DIRECTORY, 1).into();
+    store.list_objects().into_iter().map(|(url, content)| (get_path(url), content)).collect()
+}
+
+pub fn has_objects(files: &Files) -> bool {
+    files.keys().any(|path| path.starts_with(OBJECT_DIRECTORY))
+}
+
+pub fn install_objects(store: &SimulatedObjectStore, files: &Files) {
+    for (entry_path, content) in files {
+        let Ok(key) = entry_path.strip_prefix(OBJECT_DIRECTORY) else { continue };
+        let url = format!("{OBJECT_STORE_URL}/{}", key.display());
+        store.replace_object(&url, Some(content.clone()));
+    }
 }

@@ -74,6 +74,7 @@ impl DataSet<'_> {
         self.scenario.client.delete_topic(&self.create_topic("dropped", 1).await?).await?;
         self.create_topic("orders", 1).await?;
         self.append_idempotently(producer).await?;
+        self.write_refusals().await?;
         self.write_forks().await?;
         self.write_pins().await?;
         self.write_promotion().await?;
@@ -88,6 +89,17 @@ impl DataSet<'_> {
     /// Leaves a blob location in the WAL. Older records were copied forward, with their batches.
     pub async fn append_last_batch(&self) -> Result<()> {
         self.append_records("trimmed", 40..50).await
+    }
+
+    /// The shard and the catalog record these, to refuse delayed attempts too.
+    async fn write_refusals(&self) -> Result<()> {
+        let (name, records) = (self.get_name("orders"), [json!({"value": "refused"})]);
+        let request =
+            json!({"name": name, "partition": 0, "records": records, "expected_offset": 9000});
+        let result = self.scenario.execute_json(json!({"append_records": request})).await;
+        assert_eq!(get_error_kind(&result.unwrap_err()), Some(AdminErrorKind::Conflict));
+        self.create_topic("orders", 2).await.expect_err("the topic exists");
+        Ok(())
     }
 
     async fn write_forks(&self) -> Result<()> {
@@ -129,7 +141,17 @@ impl DataSet<'_> {
     async fn write_promotion(&self) -> Result<()> {
         self.create_topic("bookings", 1).await?;
         self.create_fork("promoted", self.get_fork_options("bookings"), PROMOTED_IDS).await?;
-        self.promote_fork().await
+        self.promote_fork().await?;
+        // A refusal after a promotion leaves a fence in the shard.
+        self.create_topic("reviews", 1).await?;
+        self.create_fork("fenced", self.get_fork_options("reviews"), 0..0).await?;
+        for (record_ids, expected_status) in [(0..5, "promoted"), (5..15, "refused")] {
+            self.append_records("fenced", record_ids).await?;
+            let request = json!({"name": self.get_name("fenced"), "expected_record_count": 5});
+            let report = self.scenario.execute_json(json!({"promote_fork": request})).await?;
+            assert_eq!(report["status"], expected_status);
+        }
+        Ok(())
     }
 
     async fn promote_fork(&self) -> Result<()> {

@@ -18,7 +18,10 @@ use forklog_simulator::{Cluster, ClusterSettings, Node, OBJECT_STORE_URL, wait_u
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use self::archive::{Files, install_node_files, read_archive, read_node_files, write_archive};
+use self::archive::{
+    Files, has_objects, install_node_files, install_objects, read_archive, read_node_files,
+    read_objects, write_archive,
+};
 use self::content::{DataSet, describe_cluster};
 use crate::object_store::restart_with_url;
 use crate::scenario::*;
@@ -33,11 +36,21 @@ const CHECKPOINT_DELAY: Duration = Duration::from_secs(11 * 60);
 /// The wall time at which an archive is opened, from the start of the run that wrote it.
 const OPENING_TIME: Duration = Duration::from_secs(20 * 60);
 
-fn get_current_archive_path() -> PathBuf {
-    Path::new(ARCHIVE_DIRECTORY).join(concat!(env!("CARGO_PKG_VERSION"), ".tar.zst"))
+fn get_archive_path(release: &str, has_store: bool) -> PathBuf {
+    let suffix = if has_store { "-store" } else { "" };
+    Path::new(ARCHIVE_DIRECTORY).join(format!("{release}{suffix}.tar.zst"))
 }
 
-fn run_cluster(test: impl AsyncFnOnce(&Scenario) -> Result<()>) {
+fn read_latest_archive() -> Files {
+    let changelog = Path::new(ARCHIVE_DIRECTORY).join("../../CHANGELOG.md");
+    let changelog = std::fs::read_to_string(changelog).unwrap();
+    let mut headings = changelog.lines().filter_map(|line| line.strip_prefix("## "));
+    let release = headings.find(|heading| *heading != "Unreleased").unwrap();
+    read_archive(&get_archive_path(release, false)).expect("the latest release has an archive")
+}
+
+/// With `has_store`, the cluster also has a replay node.
+fn run_cluster(has_store: bool, test: impl AsyncFnOnce(&Scenario) -> Result<()>) {
     let defaults = ClusterSettings::default();
     let node_config = NodeConfig {
         initial_shard_count: Some(3),
@@ -48,7 +61,14 @@ fn run_cluster(test: impl AsyncFnOnce(&Scenario) -> Result<()>) {
         group_consumer_session_timeout_ms: groups::SESSION_TIMEOUT_MS.into(),
         ..defaults.node_config
     };
-    let settings = ClusterSettings { spare_node_count: 2, rack_count: 3, node_config, ..defaults };
+    let mut settings =
+        ClusterSettings { spare_node_count: 2, rack_count: 3, node_config, ..defaults };
+    if has_store {
+        settings.replay_node_count = 1;
+        settings.node_config.object_store_url = Some(OBJECT_STORE_URL.into());
+        settings.node_config.local_retention_ms = 0;
+        settings.node_config.object_manifest_chunks = 2;
+    }
     let result = forklog_simenv::run_test(0, async |simulation| {
         let environment = simulation.add_host("client").start_process();
         let cluster = Rc::new(Cluster::start(simulation, &settings)?);
@@ -59,9 +79,14 @@ fn run_cluster(test: impl AsyncFnOnce(&Scenario) -> Result<()>) {
 }
 
 #[test]
-#[ignore = "replaces the archive of this release in tests/formats"]
-fn write_current_archive() {
-    run_cluster(async |scenario| {
+#[ignore = "replaces the archives of this release in tests/formats"]
+fn write_current_archives() {
+    write_current_archive(false);
+    write_current_archive(true);
+}
+
+fn write_current_archive(has_store: bool) {
+    run_cluster(has_store, async |scenario| {
         let (cluster, mut expected, mut members) = (&scenario.cluster, json!({}), Vec::new());
         let delays = [CHECKPOINT_DELAY, COLLECTION_TIMEOUT / 2];
         for (prefix, delay) in DATA_SET_PREFIXES.into_iter().zip(delays) {
@@ -76,11 +101,12 @@ fn write_current_archive() {
         expected["cluster"] = describe_cluster(scenario).await?;
         assert!(cluster.simulation.get_elapsed_time() < OPENING_TIME);
         let mut files = Files::from([(EXPECTED_ENTRY.into(), format!("{expected:#}\n").into())]);
-        for node in cluster.list_members() {
+        for node in cluster.list_members().into_iter().chain(&cluster.replay_nodes) {
             node.host.kill_process();
             files.append(&mut read_node_files(node)?);
         }
-        write_archive(&get_current_archive_path(), &files)
+        files.append(&mut read_objects(cluster.simulation.get_object_store()));
+        write_archive(&get_archive_path(env!("CARGO_PKG_VERSION"), has_store), &files)
     });
 }
 
@@ -116,8 +142,9 @@ fn check_fields(actual: &Value, expected: &Value, path: &str) {
 }
 
 async fn start_from_files(cluster: &Cluster, files: &Files) -> Result<()> {
-    cluster.nodes.iter().for_each(|node| node.host.kill_process());
-    for node in cluster.list_members() {
+    cluster.nodes.iter().chain(&cluster.replay_nodes).for_each(|node| node.host.kill_process());
+    install_objects(cluster.simulation.get_object_store(), files);
+    for node in cluster.list_members().into_iter().chain(&cluster.replay_nodes) {
         node.host.set_clock_offset_ms(OPENING_TIME.as_millis() as i64);
         install_node_files(node, files).await?;
     }
@@ -164,14 +191,13 @@ async fn check_archive(scenario: &Scenario, files: &Files) -> Result<()> {
 
 #[test]
 fn data_of_each_release_is_read_completely() {
-    assert!(get_current_archive_path().exists(), "tests/formats has no archive of this release");
     for entry in std::fs::read_dir(ARCHIVE_DIRECTORY).unwrap() {
         let path = entry.unwrap().path();
         println!(
             "opening {path:?}; after a failure, see \"Changing a format\" in docs/internals/formats.md"
         );
         let files = read_archive(&path).unwrap();
-        run_cluster(async |scenario| {
+        run_cluster(has_objects(&files), async |scenario| {
             start_from_files(&scenario.cluster, &files).await?;
             scenario.cluster.supervise(check_archive(scenario, &files)).await
         });
@@ -180,8 +206,8 @@ fn data_of_each_release_is_read_completely() {
 
 #[test]
 fn data_of_release_0_1_moves_to_an_object_store() {
-    let files = read_archive(&Path::new(ARCHIVE_DIRECTORY).join("0.1.0.tar.zst")).unwrap();
-    run_cluster(async |scenario| {
+    let files = read_archive(&get_archive_path("0.1.0", false)).unwrap();
+    run_cluster(false, async |scenario| {
         let cluster = &scenario.cluster;
         start_from_files(cluster, &files).await?;
         let restart_node = |node| restart_with_url(node, Some(OBJECT_STORE_URL));
@@ -230,12 +256,12 @@ fn raise_format_version(content: &[u8]) -> Result<(Bytes, String)> {
 
 #[test]
 fn newer_version_of_any_file_is_refused_before_anything_is_written() {
-    let mut files = read_archive(&get_current_archive_path()).unwrap();
+    let mut files = read_latest_archive();
     files.retain(|path, _| path.starts_with("node-1"));
     for magic in ["FLOGSTAT", "FLOG_WAL", "FLOGCKPT", "FLOG_SEG", "FLOGBLOB"] {
         assert!(files.values().any(|content| content.starts_with(magic.as_bytes())), "{magic}");
     }
-    run_cluster(async |scenario| {
+    run_cluster(false, async |scenario| {
         scenario.cluster.nodes.iter().for_each(|node| node.host.kill_process());
         let node = &scenario.cluster.nodes[0];
         for (path, content) in &files {
@@ -270,8 +296,8 @@ fn release_0_3_can_open_a_directory_only_while_its_protocol_version_is_limited()
 /// The check at startup reads only the newest segments of a shard.
 #[test]
 fn newer_segment_that_is_found_later_stops_the_node_and_is_not_repaired() {
-    let files = read_archive(&get_current_archive_path()).unwrap();
-    run_cluster(async |scenario| {
+    let files = read_latest_archive();
+    run_cluster(false, async |scenario| {
         start_from_files(&scenario.cluster, &files).await?;
         let node = &scenario.cluster.nodes[0];
         let disk = node.host.get_disk();
