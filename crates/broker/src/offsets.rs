@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 
 use forklog_access::{AuditedAction, Permission};
 use forklog_api::TOPIC_ID_TAG;
-use forklog_cluster::protocol::{PartitionAddress, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::CatalogCommand;
 use forklog_core::fork::Prefix;
@@ -304,7 +304,6 @@ impl Client {
         let logs = self.confirm_logs(topics, Permission::Manage).await;
         let (mut name_checks, mut is_relative) = (BTreeMap::new(), false);
         let (mut starts, mut results) = (BTreeMap::<ShardId, Vec<_>>::new(), Vec::new());
-        let is_audited = self.access.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
         let mut advanced_topics = BTreeMap::<TopicId, (String, Vec<_>)>::new();
         let entries = request.topics.iter().flat_map(|topic| {
             let expected_uuid = topic.unknown_tagged_fields.get(&TOPIC_ID_TAG);
@@ -327,7 +326,7 @@ impl Client {
                 let start = self.check_new_start(&log, partition.offset)?;
                 let PartitionAddress { shard_id, source, .. } = log.address;
                 starts.entry(shard_id).or_default().push((source.log_id, start));
-                if is_audited && start > log.contents.start {
+                if start > log.contents.start {
                     let (_, topic_starts) = advanced_topics
                         .entry(log.target.get_id())
                         .or_insert_with(|| (log.target.get_name().into(), Vec::new()));
@@ -337,11 +336,8 @@ impl Client {
             }));
         }
         // A late deletion up to the end would take records that followed its retry.
-        let guard = self
-            .access
-            .guards
-            .create_guard(&self.principal, TrafficClass::Production)
-            .filter(|_| is_relative);
+        let guard = is_relative
+            .then(|| self.access.guards.create_guard(&self.principal, TrafficClass::Production));
         // After any failure the catalog may have the new starts, which the shards then adopt.
         let audited_commits = advanced_topics
             .into_values()

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::{AdminError, AdminErrorKind};
-use forklog_cluster::protocol::{CheckNameNotReused, RELEASE_0_2_VERSION};
+use forklog_cluster::protocol::CheckNameNotReused;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, CatalogResult, RequestGuard, Subject};
 use forklog_logs::Target;
@@ -24,19 +24,14 @@ impl RequestGuards {
         Self { cluster }
     }
 
-    pub fn guards_requests(&self) -> bool {
-        self.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION
-    }
-
-    /// Returns `None` while the cluster has nodes that cannot apply a guard.
-    pub fn create_guard(&self, principal: &Principal, class: TrafficClass) -> Option<RequestGuard> {
-        self.guards_requests().then(|| RequestGuard {
+    pub fn create_guard(&self, principal: &Principal, class: TrafficClass) -> RequestGuard {
+        RequestGuard {
             origin: principal.attempt.origin,
             is_bound_to_id: principal.attempt.expected_id.is_some(),
             request_digest: principal.attempt.digest,
             is_production: class == TrafficClass::Production,
             ..RequestGuard::default()
-        })
+        }
     }
 
     /// Returns `command` with the condition that the principal's request is not late.
@@ -46,7 +41,7 @@ impl RequestGuards {
         class: TrafficClass,
         command: CatalogCommand,
     ) -> CatalogCommand {
-        let Some(guard) = self.create_guard(principal, class) else { return command };
+        let guard = self.create_guard(principal, class);
         CatalogCommand::Guarded { guard, command: Box::new(command) }
     }
 
@@ -62,7 +57,7 @@ impl RequestGuards {
             return Ok(Ok(0));
         }
         let class = if principal.is_agent() { TrafficClass::Fork } else { class };
-        let Some(guard) = self.create_guard(principal, class) else { return Ok(Ok(0)) };
+        let guard = self.create_guard(principal, class);
         let command = CatalogCommand::CloseRequest { guard, subject, outcome };
         Ok(commit_command(&self.cluster, class, command).await?.result)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use forklog_cluster::protocol::{FencePromotions, ListRevokedPromotions, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::{FencePromotions, ListRevokedPromotions};
 use forklog_cluster::{Cluster, Result, TrafficClass};
 use forklog_core::LogId;
 use forklog_core::catalog::StartedPromotion;
@@ -41,9 +41,6 @@ pub(crate) struct RevokedPromotions {
 impl RevokedPromotions {
     /// Stops the attempts that `sender_name` started with a credential that has since changed.
     pub async fn fence_attempts(&self, cluster: &Cluster, sender_name: &str) -> Result<()> {
-        if cluster.map.load().protocol_version < RELEASE_0_3_VERSION {
-            return Ok(());
-        }
         let after_index = self.fenced_indexes.lock().get(sender_name).copied().unwrap_or(0);
         let query = ListRevokedPromotions { sender_name: sender_name.into(), after_index };
         let promotions: Vec<(u64, StartedPromotion)> = cluster.query_catalog(query).await?;
