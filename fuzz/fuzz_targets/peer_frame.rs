@@ -3,6 +3,8 @@
 #![no_main]
 
 use bytes::Bytes;
+use forklog_core::shard::ShardCommand;
+use forklog_core::{decode, encode};
 use forklog_kafka::wire::FrameReader;
 use futures::executor::block_on;
 use tokio::io::AsyncReadExt;
@@ -19,4 +21,8 @@ libfuzzer_sys::fuzz_target!(|input: (usize, &[u8])| {
     let (head, rest) = bytes.split_at(split_index % (bytes.len() + 1));
     assert_eq!(read_frames(head, rest), read_frames(bytes, &[]));
     forklog_replication::fuzzing::decode_peer_frame(Bytes::copy_from_slice(bytes));
+    if let Ok(command) = decode::<ShardCommand>(bytes) {
+        let encoded = encode(&command);
+        assert_eq!(encode(&decode::<ShardCommand>(&encoded).unwrap()), encoded);
+    }
 });
