@@ -110,7 +110,7 @@ impl ChunkStore {
                 None => Arc::new(peer),
             },
         };
-        self.cache.open_chunk(origin, Lifetime::Persistent)
+        self.cache.open_chunk(origin, address.log_id.owner_id, Lifetime::Persistent)
     }
 
     pub fn open_provisional_chunk(
@@ -121,6 +121,7 @@ impl ChunkStore {
         let (peer, content) = (self.open_peer_chunk(address), OnceLock::new());
         self.cache.open_chunk(
             Arc::new(ProvisionalChunk { peer, history_id, content }),
+            address.log_id.owner_id,
             Lifetime::Temporary,
         )
     }
@@ -141,6 +142,7 @@ impl ChunkStore {
             }));
             self.cache.insert_chunk(
                 log.get_key(chunk),
+                log.log_id.owner_id,
                 encode_chunk(&batches),
                 Lifetime::Temporary,
             );

@@ -3,6 +3,7 @@
 
 mod chunks;
 mod end_leases;
+mod erasure;
 mod metrics;
 mod object_chunks;
 mod peer_chunks;

@@ -26,6 +26,7 @@ use futures::future::join_all;
 use prometheus_client::registry::Registry;
 
 use crate::chunks::ChunkStore;
+use crate::erasure::erase_dropped_records;
 use crate::metrics::{HitCounter, ServedBytes, register_cache_metrics};
 use crate::prefetch::Prefetcher;
 use crate::shard_cache::{Freshness, Round, ShardCache, ShardCacheSize};
@@ -119,6 +120,7 @@ impl RemoteReader {
             max_memory_bytes: get_memory_share(CACHE_METADATA_PERCENT),
         };
         let cache = ChunkCache::open(environment, options).await;
+        environment.spawn(Pool::Fork, erase_dropped_records(cluster.clone(), cache.clone()));
         let chunk_reader = ChunkReader::new(environment, Pool::Fork, block_cache_bytes);
         let reader = Arc::new(Self {
             shard_caches: ShardCaches::new(environment.clone()),

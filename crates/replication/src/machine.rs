@@ -63,6 +63,11 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
         0
     }
 
+    /// No entry after this index has data that was deleted since the state was restored.
+    fn get_deleted_index(&self) -> u64 {
+        0
+    }
+
     fn handle_leadership_loss(&mut self) {}
 }
 

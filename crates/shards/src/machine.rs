@@ -18,6 +18,8 @@ pub struct ShardMachine {
     pub durable_index: u64,
     /// The files on disk have not been compared with this state since it was restored.
     pub is_reconciliation_due: bool,
+    /// See [`StateMachine::get_deleted_index`].
+    deleted_index: u64,
     /// Since the last sample of the load.
     pub applied_bytes: u64,
     pub watchers: Watchers,
@@ -48,6 +50,7 @@ impl StateMachine for ShardMachine {
             shard,
             durable_index: 0,
             is_reconciliation_due: true,
+            deleted_index: 0,
             applied_bytes: 0,
             watchers: Watchers::default(),
             continuous_watchers: ContinuousWatchers::default(),
@@ -55,7 +58,7 @@ impl StateMachine for ShardMachine {
         })
     }
 
-    fn apply(&mut self, _index: u64, term: u64, command: &Bytes) -> ShardOutput {
+    fn apply(&mut self, index: u64, term: u64, command: &Bytes) -> ShardOutput {
         self.applied_bytes += command.len() as u64;
         let stop_count = self.shard.get_applied_stop_count();
         let output = self.shard.apply(term, command, |(log_id, batch)| {
@@ -63,6 +66,7 @@ impl StateMachine for ShardMachine {
             self.continuous_watchers.notify(log_id);
             self.subscriptions.record_change(log_id);
         });
+        self.deleted_index = self.deleted_index.max(self.shard.take_deleted_index().min(index));
         if matches!(output, ShardOutput::TopicClosed) {
             self.watchers.remove_all();
             self.subscriptions.record_change_of_all();
@@ -98,6 +102,10 @@ impl StateMachine for ShardMachine {
 
     fn get_transient_bytes(&self) -> u64 {
         self.shard.get_staged_bytes()
+    }
+
+    fn get_deleted_index(&self) -> u64 {
+        self.deleted_index
     }
 
     fn handle_leadership_loss(&mut self) {

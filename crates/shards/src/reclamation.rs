@@ -18,8 +18,11 @@ use crate::service::ShardService;
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// About 70 microseconds on the replication thread.
 const SEGMENTS_PER_PAGE: usize = 4096;
-/// A restart reads the indexes of at least this many of a shard's newest segments.
+/// A restart at once reads the indexes of at least this many of a shard's newest segments.
 const RECONCILED_SEGMENT_COUNT: usize = 16;
+/// The others follow after the node has had time to catch up.
+const DEFERRED_RECONCILIATION_DELAY: Duration = Duration::from_secs(120);
+const DEFERRED_SEGMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// Indexes and summaries, relative to the batches.
 const MAX_OVERHEAD_PERCENT: u64 = 5;
 
@@ -118,12 +121,13 @@ async fn has_expected_size(service: &ShardService, shard_id: ShardId) -> bool {
 
 /// After a restart or a snapshot: repeats deletions that were interrupted or never seen, and finds
 /// missing files. Only its index shows whether a segment has lost its last chunks, so an old one
-/// without a gap in its ordinals is left to the scrub.
+/// without a gap in its ordinals is read last, and slowly.
 async fn reconcile_shard(service: Arc<ShardService>, shard_id: ShardId) {
     let Ok(live) = list_live_segments(&service, shard_id, 0).await else { return };
     let live = BTreeSet::from_iter(live);
     let Ok(stored) = list_stored_segments(&service, shard_id).await else { return };
     let has_expected_size = has_expected_size(&service, shard_id).await;
+    let mut deferred_ids = Vec::new();
     for (age, seal_index) in (&live | &*stored).into_iter().rev().enumerate() {
         let segment_id = SegmentId { shard_id, seal_index };
         if has_expected_size
@@ -132,9 +136,15 @@ async fn reconcile_shard(service: Arc<ShardService>, shard_id: ShardId) {
             && let Some(ordinals) = get_kept_ordinals(&service, segment_id).await
             && ordinals.last().is_some_and(|&last| last as usize + 1 == ordinals.len())
         {
+            deferred_ids.push(segment_id);
             continue;
         }
         shrink_segment(&service, segment_id).await;
+    }
+    sleep(DEFERRED_RECONCILIATION_DELAY).await;
+    for segment_id in deferred_ids {
+        shrink_segment(&service, segment_id).await;
+        sleep(DEFERRED_SEGMENT_INTERVAL).await;
     }
 }
 

@@ -59,7 +59,7 @@ impl Format {
     pub const BLOB: Self = Self { name: "blob file", magic: b"FLOGBLOB", version: 1 };
     pub const SUMMARY: Self = Self { name: "summary file", magic: b"FLOGSUMM", version: 1 };
     pub const CHUNK_INDEX: Self = Self { name: "chunk index", magic: b"FLOGCIDX", version: 1 };
-    pub const CACHE_TABLE: Self = Self { name: "cache table", magic: b"FLOGCTBL", version: 1 };
+    pub const CACHE_TABLE: Self = Self { name: "cache table", magic: b"FLOGCTBL", version: 2 };
     pub const CHUNK_HEADER: Self = Self { name: "chunk header", magic: b"FLOGCHNK", version: 1 };
     pub const MANIFEST: Self = Self { name: "manifest", magic: b"FLOGMNFT", version: 1 };
     pub const MARKER: Self = Self { name: "owner object", magic: b"FLOGOWNR", version: 1 };

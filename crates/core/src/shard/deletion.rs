@@ -45,6 +45,21 @@ impl Shard {
         self.shrunk_segments.pop_first()
     }
 
+    /// Returns the highest seal index of the records that were deleted since the last call. It is
+    /// `u64::MAX` if some of them were not sealed.
+    pub fn take_deleted_index(&mut self) -> u64 {
+        std::mem::take(&mut self.deleted_index)
+    }
+
+    /// Call it when the records of `log_id` below `end_offset` leave its readable range.
+    fn record_unsealed_deletion(&mut self, log_id: LogId, end_offset: i64) {
+        let Some(log) = self.get_log(log_id) else { return };
+        let base_offset = log.get_state().open_chunk.batches.first().map(|c| c.batch.base_offset);
+        if base_offset.is_some_and(|offset| offset < end_offset) {
+            self.deleted_index = u64::MAX;
+        }
+    }
+
     pub(super) fn close_topic(&mut self, topic_id: TopicId) {
         self.closed_topics.insert(topic_id);
         self.has_deleted_batches = true;
@@ -85,6 +100,7 @@ impl Shard {
             let Some(log) = find_log_mut(&mut self.owners, log_id) else { return };
             for chunk in log.get_state_mut().chunks.remove_chunks_within(&offsets, budget.0) {
                 budget.0 -= 1;
+                self.deleted_index = self.deleted_index.max(chunk.seal_index);
                 self.changes.remove(&Key::Chunk(log_id, chunk.base_offset));
                 self.chunk_count -= 1;
                 if let Some(range) = chunk.object {
@@ -147,6 +163,7 @@ impl Shard {
                 continue;
             }
             log.advance_start(start_offset);
+            self.record_unsealed_deletion(log_id, start_offset);
             if let Some(pins) = pins {
                 self.delete_chunks(log_id, start_offset, &pins, &mut budget);
             }
@@ -161,6 +178,7 @@ impl Shard {
         pins: Option<&[Range<i64>]>,
         budget: &mut Budget,
     ) -> bool {
+        self.record_unsealed_deletion(log_id, i64::MAX);
         self.delete_chunks(log_id, i64::MAX, pins.unwrap_or_default(), budget);
         self.reduce_log_producers(log_id, i64::MAX, ProducerTable::expire_producers, budget);
         let is_deleted = pins.is_none() && budget.0 > 0;

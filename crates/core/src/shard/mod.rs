@@ -137,6 +137,8 @@ pub struct Shard {
     /// Entries since the last checkpoint may have batches of a deleted topic. Large ones are blobs,
     /// whose files stay until a checkpoint.
     has_deleted_batches: bool,
+    /// Not replicated. See [`Self::take_deleted_index`].
+    deleted_index: u64,
     /// Not replicated. See [`Self::take_topic_activity`].
     has_topic_activity: bool,
 }

@@ -68,6 +68,7 @@ impl<M: StateMachine> Replicas<M> {
         let removal_sequence = self.context.wal.append(encode_removal_record(group_id));
         self.context.last_appended_sequence = removal_sequence;
         self.handle_replica_count_change();
+        self.schedule_erasure();
         tracing::info!(group_id, channel = ?self.host.0.options.channel, "deleting a replica");
         Ok(removed.map(|(replica, checkpointer)| RemovedReplica {
             replica,

@@ -64,6 +64,8 @@ pub struct Replicas<M: StateMachine> {
     pub(super) durable_sequence: u64,
     /// (the sequence that must be durable first, the argument of `Wal::release_before`)
     pub(super) pending_release: Option<(u64, u64)>,
+    /// When the next erasure of the WAL starts, if it can hold deleted data.
+    pub(super) erasure_time: Option<Instant>,
     pub(super) unflushed_bytes: u64,
     /// The part of `unflushed_bytes` in replicas that cannot flush.
     pub(super) blocked_bytes: u64,
@@ -112,6 +114,7 @@ impl<M: StateMachine> Replicas<M> {
             },
             durable_sequence: last_sequence,
             pending_release: None,
+            erasure_time: None,
             unflushed_bytes: 0,
             blocked_bytes: 0,
             identity,
@@ -301,6 +304,7 @@ impl<M: StateMachine> Replicas<M> {
         self.poll_replicas();
         self.reclaim_memory();
         self.update_checkpoint_bytes();
+        self.start_due_erasure();
         self.reclaim_wal();
         self.publish_status();
     }

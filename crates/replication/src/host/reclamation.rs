@@ -1,6 +1,7 @@
 //! Keeps a host's memory and WAL within their limits, whatever state its groups are in.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tokio::time::Instant;
 
@@ -14,6 +15,9 @@ const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
 const MIN_SHARE_COUNT: usize = 4;
 
 const MIN_CATCH_UP_BYTES: u64 = 4 << 20;
+/// One erasure of the WAL covers the deletions of this time, since it takes checkpoints of slow
+/// groups. It has as long again to finish within the 10 minutes that the manual states.
+const ERASURE_DELAY: Duration = Duration::from_secs(270);
 
 /// The flushed entries that one replica has in memory.
 #[derive(Clone)]
@@ -106,6 +110,20 @@ impl<M: StateMachine> Replicas<M> {
             options.checkpoint_bytes.unwrap_or(share.min(MAX_CHECKPOINT_BYTES));
     }
 
+    pub(super) fn schedule_erasure(&mut self) {
+        self.erasure_time.get_or_insert(self.context.now + ERASURE_DELAY);
+    }
+
+    pub(super) fn start_due_erasure(&mut self) {
+        if self.replicas.values().any(Replica::needs_erasure) {
+            self.schedule_erasure();
+        }
+        if self.erasure_time.take_if(|time| *time <= self.context.now).is_some() {
+            self.replicas.values_mut().for_each(Replica::start_erasure);
+            self.context.wal.start_erasure();
+        }
+    }
+
     /// Frees the oldest WAL files. A group that still needs one takes a checkpoint if it can, and
     /// otherwise has its live entries copied forward.
     pub(super) fn reclaim_wal(&mut self) {
@@ -124,9 +142,18 @@ impl<M: StateMachine> Replicas<M> {
         let wal_size = context.wal.get_size();
         let is_old =
             |sequence: Option<u64>| sequence.is_some_and(|sequence| sequence < end_sequence);
+        let (is_erasing, mut has_new_request) = (context.wal.is_erasure_blocked(), false);
         for replica in self.replicas.values_mut().filter(|r| is_old(r.get_oldest_needed_sequence()))
         {
-            let is_cheap = replica.are_live_entries_smaller_than(options.get_cheap_copy_bytes());
+            let mut is_cheap =
+                replica.are_live_entries_smaller_than(options.get_cheap_copy_bytes());
+            if is_erasing && (!is_cheap || replica.has_unflushed_deleted_data()) {
+                // One group a tick, so that their flushes do not coincide.
+                has_new_request = has_new_request || replica.request_checkpoint(context.now);
+                // A copy of deleted data needs another erasure.
+                is_cheap &= replica.has_checkpoint_request_timed_out(context.now)
+                    || context.wal.get_spare_size() == 0;
+            }
             if is_cheap || wal_size > (soft_limit * 3 / 2).max(2 * self.unflushed_bytes) {
                 replica.copy_records_forward(context);
             } else if wal_size > soft_limit {

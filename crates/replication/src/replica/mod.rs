@@ -6,6 +6,7 @@ mod commands;
 mod configurations;
 mod divergence;
 mod election;
+mod erasure;
 mod followers;
 mod impairments;
 mod leadership;

@@ -7,6 +7,7 @@ use raft::eraftpb::MessageType;
 use tokio::time::Instant;
 
 use super::blobs::EntryBlob;
+use super::erasure::ErasureProgress;
 use super::log::{EntryKind, LogPosition, create_checkpoint_entry, get_memory_size};
 use super::recovery::RecoveryCause;
 use super::{Context, Installation, PendingWrite, Replica, create_raft, trim_log};
@@ -17,7 +18,8 @@ use crate::wal_record::{
 use crate::{NodeId, StateMachine};
 
 pub(super) struct CheckpointProgress {
-    durable: LogPosition,
+    pub durable: LogPosition,
+    pub erasure: ErasureProgress,
     /// Durable checkpoints whose entries are still in memory, with their bytes, oldest first.
     evictable: VecDeque<(Instant, LogPosition, u64)>,
     /// The bytes of each checkpoint that is being written, oldest first.
@@ -28,8 +30,15 @@ pub(super) struct CheckpointProgress {
 
 impl CheckpointProgress {
     pub fn new(durable: LogPosition, now: Instant) -> Self {
-        let (evictable, bytes_in_progress) = Default::default();
-        Self { durable, evictable, bytes_in_progress, applied_bytes_since: 0, last_time: now }
+        let (erasure, evictable, bytes_in_progress) = Default::default();
+        Self {
+            durable,
+            erasure,
+            evictable,
+            bytes_in_progress,
+            applied_bytes_since: 0,
+            last_time: now,
+        }
     }
 }
 
@@ -231,7 +240,8 @@ impl<M: StateMachine> Replica<M> {
     /// Returns the index that a follower asks the leader's next checkpoint to cover, or 0. The
     /// leader's own interval follows its memory budget, which can be larger than this node's.
     pub(super) fn get_checkpoint_request(&self, context: &Context) -> u64 {
-        let is_due = !context.has_spare_memory && self.has_filled_checkpoint_interval(context);
+        let is_due = self.needs_erasure_checkpoint()
+            || !context.has_spare_memory && self.has_filled_checkpoint_interval(context);
         if is_due && !self.is_flush_blocked() { self.applied_index } else { 0 }
     }
 
@@ -264,6 +274,7 @@ impl<M: StateMachine> Replica<M> {
 
     pub(crate) fn handle_durable_checkpoint(&mut self, position: LogPosition) {
         self.checkpoints.durable = position;
+        self.checkpoints.erasure.request_time = None;
         let byte_count =
             self.checkpoints.bytes_in_progress.pop_front().expect("checkpoints finish in order");
         self.checkpoints.evictable.push_back((Instant::now(), position, byte_count));
@@ -345,6 +356,7 @@ impl<M: StateMachine> Replica<M> {
     /// without a quorum would accumulate them.
     pub(crate) fn copy_records_forward(&mut self, context: &mut Context) {
         self.live_records.clear();
+        self.handle_copied_entries();
         self.append_record(context, self.checkpoints.durable.index, Vec::new());
     }
 

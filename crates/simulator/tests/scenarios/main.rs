@@ -10,6 +10,7 @@ mod consumer_protocol;
 mod continuous_forks;
 mod controller;
 mod disks;
+mod erasure;
 mod failover;
 mod fetch_limits;
 mod fetch_sessions;

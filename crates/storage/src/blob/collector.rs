@@ -9,8 +9,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 
 use super::{BlobLocation, BlobStore};
-use crate::deallocation::{punch_holes, remove_file_gradually};
-use crate::files::sync_file;
+use crate::deallocation::{erase_ranges, remove_file_gradually};
 
 /// Under retention, all blobs of a file die within a few seconds. Waiting for that replaces
 /// thousands of small holes with one removal.
@@ -55,8 +54,8 @@ async fn free_blobs(store: &BlobStore, requests: Vec<DeadBlobs>) -> io::Result<(
     for file_locations in locations.chunk_by(|left, right| left.file_id == right.file_id) {
         let file_id = file_locations[0].file_id;
         let Some(file) = store.open_file(file_id).await? else { continue };
-        punch_holes(&*file, join_adjacent_ranges(file_locations)).await?;
-        sync_file(environment, &*file, &store.directory.get_file_path(file_id)).await;
+        let path = store.directory.get_file_path(file_id);
+        erase_ranges(environment, (&*file, &path), &join_adjacent_ranges(file_locations)).await?;
     }
     for path in requests.iter().filter_map(|request| request.tombstone_path.as_ref()) {
         remove_file_gradually(environment, path, || ()).await?;

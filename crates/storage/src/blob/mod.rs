@@ -13,6 +13,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use forklog_env::{Environment, File, HashMap, Pool};
@@ -77,23 +78,43 @@ pub(crate) struct StoredBlob {
     pub file: Arc<FileReference>,
 }
 
+/// Erases a blob that no segment has taken, such as a retried or refused batch, when it is dropped.
+struct BlobState {
+    /// `None` if the write failed.
+    stored: SetOnce<Option<StoredBlob>>,
+    may_be_in_segment: AtomicBool,
+    dead_blobs: mpsc::UnboundedSender<DeadBlobs>,
+}
+
+impl Drop for BlobState {
+    fn drop(&mut self) {
+        if let Some(Some(StoredBlob { location, .. })) = self.stored.get()
+            && !*self.may_be_in_segment.get_mut()
+        {
+            let blobs = DeadBlobs { locations: vec![*location], tombstone_path: None };
+            let _ = self.dead_blobs.send(blobs);
+        }
+    }
+}
+
 /// Bytes that are written to a blob file, or queued for it. Keep it for as long as a WAL record
 /// that recovery would need has its location.
 #[derive(Clone)]
 pub struct Blob {
     pub(crate) bytes: Bytes,
-    /// `None` if the write failed.
-    stored: Arc<SetOnce<Option<StoredBlob>>>,
+    state: Arc<BlobState>,
 }
 
 impl Blob {
     /// Returns once the blob is durable, or `None` if it could not be written, as on a full disk.
     pub async fn wait_for_location(&self) -> Option<BlobLocation> {
-        self.wait_until_stored().await.map(|stored| stored.location)
+        self.state.stored.wait().await.as_ref().map(|stored| stored.location)
     }
 
-    pub(crate) async fn wait_until_stored(&self) -> Option<&StoredBlob> {
-        self.stored.wait().await.as_ref()
+    /// Afterwards, only the death of its chunk erases the blob.
+    pub(crate) async fn transfer_to_segment(&self) -> Option<&StoredBlob> {
+        self.state.may_be_in_segment.store(true, Ordering::Relaxed);
+        self.state.stored.wait().await.as_ref()
     }
 }
 
@@ -171,7 +192,7 @@ impl BlobStore {
         if bytes.len() < self.min_length || !self.rate.lock().add_bytes(bytes.len() as u64) {
             return None;
         }
-        let blob = Blob { bytes, stored: Arc::default() };
+        let blob = self.create_blob(bytes, None);
         self.queued_blobs.send(blob.clone()).ok().map(|()| blob)
     }
 
@@ -196,7 +217,17 @@ impl BlobStore {
     pub fn recover_blob(&self, location: BlobLocation, bytes: Bytes) -> Blob {
         let stored = self.find_recovered_file(location.file_id);
         let stored = stored.map(|file| StoredBlob { location, file });
-        Blob { bytes, stored: Arc::new(SetOnce::new_with(Some(stored))) }
+        self.create_blob(bytes, Some(stored))
+    }
+
+    /// A segment of an earlier process can refer to a `recovered` blob.
+    fn create_blob(&self, bytes: Bytes, recovered: Option<Option<StoredBlob>>) -> Blob {
+        let state = BlobState {
+            may_be_in_segment: recovered.is_some().into(),
+            stored: SetOnce::new_with(recovered),
+            dead_blobs: self.dead_blobs.clone(),
+        };
+        Blob { bytes, state: Arc::new(state) }
     }
 
     /// Returns `None` if the file does not exist.

@@ -60,7 +60,7 @@ impl Writer {
             has_failed = stored_blobs.is_empty();
             // The WAL waits for the first blob, and then finds all others ready for the same commit.
             for blob in blobs.iter().rev() {
-                let _ = blob.stored.set(stored_blobs.pop());
+                let _ = blob.state.stored.set(stored_blobs.pop());
             }
         }
     }

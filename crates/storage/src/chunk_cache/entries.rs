@@ -1,6 +1,7 @@
 //! The cache's resident metadata: where each entry is, and the entries that wait to be written.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,8 +10,8 @@ use forklog_env::HashMap;
 use super::eviction::Usage;
 use super::format::TableRecord;
 
-/// A key and a [`Location`] in B-tree nodes that are two thirds full, and the key in its region.
-const ENTRY_MEMORY_BYTES: u64 = 44;
+/// A key and a [`Location`] in B-tree nodes that are two thirds full, and the record in its region.
+const ENTRY_MEMORY_BYTES: u64 = 60;
 
 /// Entries of different lifetimes are in different files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,8 +32,10 @@ pub(super) struct Location {
 /// One data file and its table. It is written in sequence, and is the unit of eviction.
 #[derive(Default)]
 pub(super) struct Region {
-    /// Includes those of removed and replaced entries.
-    keys: Vec<u64>,
+    /// Includes those of removed and replaced entries, until they are erased.
+    pub records: Vec<TableRecord>,
+    /// Includes the erased entries.
+    entry_count: usize,
     live_count: usize,
     pub byte_count: u64,
     pub usage: Usage,
@@ -40,7 +43,7 @@ pub(super) struct Region {
 
 impl Region {
     pub fn get_live_share(&self) -> f64 {
-        self.live_count as f64 / self.keys.len().max(1) as f64
+        self.live_count as f64 / self.entry_count.max(1) as f64
     }
 }
 
@@ -62,8 +65,8 @@ pub(super) struct Entries {
     pub unwritten_bytes: usize,
     /// The part of them that readers have missed, by [`Lifetime`].
     pub unwritten_missed_bytes: [usize; 2],
-    /// The keys of `unwritten`, by [`Lifetime`].
-    pub write_queues: [VecDeque<u64>; 2],
+    /// The keys of `unwritten` with their owner IDs, by [`Lifetime`].
+    pub write_queues: [VecDeque<(u64, u64)>; 2],
 }
 
 impl Entries {
@@ -73,7 +76,8 @@ impl Entries {
 
     pub fn add_records(&mut self, region_id: u32, records: &[TableRecord], byte_count: u64) {
         let region = self.regions.entry(region_id).or_default();
-        region.keys.extend(records.iter().map(|record| record.key));
+        region.records.extend(records);
+        region.entry_count += records.len();
         region.live_count += records.len();
         region.byte_count += byte_count;
         if region.live_count == 0 {
@@ -81,7 +85,7 @@ impl Entries {
         }
         self.key_count += records.len() as u64;
         self.disk_bytes += byte_count;
-        for &TableRecord { key, position, length } in records {
+        for &TableRecord { key, position, length, .. } in records {
             self.remove_location(key);
             self.locations.insert(key, Location { region_id, position, length });
         }
@@ -109,6 +113,22 @@ impl Entries {
         }
     }
 
+    /// Forgets the region's entries of `owner_ids`, and returns their ranges in its data file.
+    pub fn remove_owned_entries(
+        &mut self,
+        region_id: u32,
+        owner_ids: &BTreeSet<u64>,
+    ) -> Vec<Range<u64>> {
+        let Some(region) = self.regions.get_mut(&region_id) else { return Vec::new() };
+        let records =
+            Vec::from_iter(region.records.extract_if(.., |r| owner_ids.contains(&r.owner_id)));
+        self.remove_records(region_id, &records);
+        let get_range = |&TableRecord { position, length, .. }| {
+            u64::from(position)..u64::from(position) + u64::from(length)
+        };
+        records.iter().map(get_range).collect()
+    }
+
     pub fn take_empty_region(&mut self) -> Option<u32> {
         std::iter::from_fn(|| self.emptied_region_ids.pop())
             .find(|id| self.regions.get(id).is_some_and(|region| region.live_count == 0))
@@ -116,9 +136,13 @@ impl Entries {
 
     pub fn remove_region(&mut self, region_id: u32) {
         let Some(region) = self.regions.remove(&region_id) else { return };
-        self.key_count -= region.keys.len() as u64;
         self.disk_bytes -= region.byte_count;
-        for key in region.keys {
+        self.remove_records(region_id, &region.records);
+    }
+
+    fn remove_records(&mut self, region_id: u32, records: &[TableRecord]) {
+        self.key_count -= records.len() as u64;
+        for &TableRecord { key, .. } in records {
             if self.locations.get(&key).is_some_and(|location| location.region_id == region_id) {
                 self.locations.remove(&key);
             }

@@ -37,6 +37,7 @@ pub(super) enum FillCause {
 #[derive(Clone)]
 pub(super) struct Fill {
     pub origin: Arc<dyn ChunkSource>,
+    pub owner_id: u64,
     pub lifetime: Lifetime,
     /// `None` for the head.
     pub part: Option<(SharedIndex, Range<usize>)>,
@@ -151,7 +152,7 @@ impl Fills {
             if permit.is_some() {
                 self.store.wait_for_write_queue().await;
             }
-            self.store.insert_entry(key, pieces.clone(), fill.lifetime);
+            self.store.insert_entry(key, fill.owner_id, pieces.clone(), fill.lifetime);
             if !is_prefetch {
                 self.store.record_miss(count_bytes(pieces), fill.lifetime);
             }

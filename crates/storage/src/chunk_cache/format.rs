@@ -5,12 +5,12 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::format::{Format, HEADER_LENGTH, PAGE_SIZE};
+use crate::format::{Format, PAGE_SIZE};
 use crate::{ChunkIndex, ChunkKey, MAX_BLOCK_LENGTH, SegmentError, SharedIndex, VerifiedBlock};
 
 /// Only a part of one block is longer.
 pub(super) const MAX_PART_LENGTH: usize = 1 << 20;
-const TABLE_RECORD_LENGTH: usize = 16;
+const TABLE_RECORD_LENGTH: usize = 24;
 
 fn get_digest(chunk_key: ChunkKey) -> u128 {
     match chunk_key {
@@ -77,6 +77,7 @@ pub(super) fn pad_to_page(length: usize) -> usize {
 #[derive(Clone, Copy)]
 pub(super) struct TableRecord {
     pub key: u64,
+    pub owner_id: u64,
     pub position: u32,
     pub length: u32,
 }
@@ -84,16 +85,19 @@ pub(super) struct TableRecord {
 pub(super) fn encode_table_records(records: &[TableRecord], output: &mut Vec<u8>) {
     for record in records {
         output.put_u64_le(record.key);
+        output.put_u64_le(record.owner_id);
         output.put_u32_le(record.position);
         output.put_u32_le(record.length);
     }
 }
 
 /// A record needs no checksum: a damaged one matches no key, or leads to bytes that fail theirs.
+/// A table of another version has no records.
 pub(super) fn decode_table(table: &[u8], data_length: u64) -> impl Iterator<Item = TableRecord> {
-    let records = Format::CACHE_TABLE.check_header(table).map(|()| &table[HEADER_LENGTH..]);
+    let records = table.strip_prefix(&Format::CACHE_TABLE.encode_header());
     let decode_record = |mut record: &[u8]| TableRecord {
         key: record.get_u64_le(),
+        owner_id: record.get_u64_le(),
         position: record.get_u32_le(),
         length: record.get_u32_le(),
     };

@@ -3,6 +3,7 @@
 //! `journal/decisions/replay-cache.md`.
 
 mod entries;
+mod erasure;
 mod eviction;
 mod fills;
 mod format;
@@ -69,24 +70,36 @@ impl ChunkCache {
     }
 
     /// Returns the chunk of `origin`, whose key is a [`ChunkKey::Content`], as read through the cache.
-    pub fn open_chunk(&self, origin: Arc<dyn ChunkSource>, lifetime: Lifetime) -> CachedChunk {
-        CachedChunk { cache: self.clone(), origin, lifetime, head_block: OnceLock::new() }
+    /// `owner_id` is that of its topic or fork.
+    pub fn open_chunk(
+        &self,
+        origin: Arc<dyn ChunkSource>,
+        owner_id: u64,
+        lifetime: Lifetime,
+    ) -> CachedChunk {
+        CachedChunk { cache: self.clone(), origin, owner_id, lifetime, head_block: OnceLock::new() }
     }
 
     /// Adds a chunk that the caller has built, unless the write queue is full.
     pub fn insert_chunk(
         &self,
         chunk_key: ChunkKey,
+        owner_id: u64,
         (index, blocks): (ChunkIndex, Vec<VerifiedBlock>),
         lifetime: Lifetime,
     ) {
         for part in iter_parts(&index) {
             let pieces = blocks[part.clone()].iter().map(|block| block.0.clone()).collect();
-            self.store.insert_entry(get_entry_key(chunk_key, Some(part.start)), pieces, lifetime);
+            self.store.insert_entry(
+                get_entry_key(chunk_key, Some(part.start)),
+                owner_id,
+                pieces,
+                lifetime,
+            );
         }
         let block = Head::has_block(&index).then(|| blocks[0].clone());
         let head = Head { index: index.into(), block }.encode(chunk_key);
-        self.store.insert_entry(get_entry_key(chunk_key, None), [head].into(), lifetime);
+        self.store.insert_entry(get_entry_key(chunk_key, None), owner_id, [head].into(), lifetime);
     }
 
     /// Frees a chunk of one block.
@@ -124,6 +137,7 @@ impl ChunkCache {
 pub struct CachedChunk {
     cache: ChunkCache,
     origin: Arc<dyn ChunkSource>,
+    owner_id: u64,
     lifetime: Lifetime,
     /// The only block of a short chunk, once its index has been read.
     head_block: OnceLock<VerifiedBlock>,
@@ -131,7 +145,13 @@ pub struct CachedChunk {
 
 impl CachedChunk {
     fn create_fill(&self, part: Option<(SharedIndex, Range<usize>)>, cause: FillCause) -> Fill {
-        Fill { origin: self.origin.clone(), lifetime: self.lifetime, part, cause }
+        Fill {
+            origin: self.origin.clone(),
+            owner_id: self.owner_id,
+            lifetime: self.lifetime,
+            part,
+            cause,
+        }
     }
 
     /// Returns the result of `read_stored`, or else of `convert_fetched` for the entry of `fill`.

@@ -143,14 +143,14 @@ impl EntryStore {
     }
 
     /// The entry is readable at once. It is dropped if the write queue is full.
-    pub fn insert_entry(&self, key: u64, pieces: Arc<[Bytes]>, lifetime: Lifetime) {
+    pub fn insert_entry(&self, key: u64, owner_id: u64, pieces: Arc<[Bytes]>, lifetime: Lifetime) {
         let entries = &mut *self.entries.lock();
         if entries.unwritten_bytes < self.max_unwritten_bytes
             && !entries.unwritten.contains_key(&key)
         {
             entries.unwritten_bytes += count_bytes(&pieces);
             entries.unwritten.insert(key, pieces);
-            entries.write_queues[lifetime as usize].push_back(key);
+            entries.write_queues[lifetime as usize].push_back((key, owner_id));
             self.work_added.notify_one();
         }
     }

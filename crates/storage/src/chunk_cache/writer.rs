@@ -1,5 +1,6 @@
 //! The task that owns the cache's files: it recovers them, appends entries and evicts regions.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -30,6 +31,9 @@ const MAX_REGION_BYTES: u64 = 256 << 20;
 const MAX_REGION_ENTRY_COUNT: usize = 8192;
 const CONCURRENT_TABLE_READS: usize = 16;
 
+/// (key, owner ID, pieces)
+type UnwrittenEntry = (u64, u64, Arc<[Bytes]>);
+
 struct OpenRegion {
     id: u32,
     data_file: Arc<dyn File>,
@@ -44,10 +48,10 @@ impl OpenRegion {
     /// Returns the entries' records, and the bytes by which the files have grown.
     async fn append_entries(
         &mut self,
-        entries: &[(u64, Arc<[Bytes]>)],
+        entries: &[UnwrittenEntry],
     ) -> io::Result<(Vec<TableRecord>, u64)> {
         let (mut records, mut placed_pieces, mut length) = (Vec::new(), Vec::new(), 0);
-        for (key, pieces) in entries {
+        for &(key, owner_id, ref pieces) in entries {
             let align = |position| if pieces.len() > 1 { pad_to_page(position) } else { position };
             let start = align(length);
             for piece in pieces.iter() {
@@ -55,7 +59,7 @@ impl OpenRegion {
                 length = align(length) + piece.len();
             }
             let position = (self.data_length + start) as u32;
-            records.push(TableRecord { key: *key, position, length: (length - start) as u32 });
+            records.push(TableRecord { key, owner_id, position, length: (length - start) as u32 });
         }
         let mut data = allocate_aligned(pad_to_page(length));
         for (position, piece) in placed_pieces {
@@ -97,7 +101,14 @@ async fn read_region(store: &EntryStore, id: u32) -> io::Result<(Vec<TableRecord
     let table = read_file(disk, &store.get_path(id, TABLE_EXTENSION)).await?.unwrap_or_default();
     let data_file = disk.open(&store.get_path(id, DATA_EXTENSION), OPEN_DIRECT).await?;
     let data_length = data_file.get_length().await?;
-    Ok((decode_table(&table, data_length).collect(), data_length + pad_to_page(table.len()) as u64))
+    let records = Vec::from_iter(decode_table(&table, data_length));
+    // A crash can leave entries without a record, which no erasure would find.
+    let ends = records.iter().map(|record| u64::from(record.position) + u64::from(record.length));
+    let used_length = pad_to_page(ends.max().unwrap_or(0) as usize) as u64;
+    if used_length < data_length {
+        data_file.set_length(used_length).await?;
+    }
+    Ok((records, used_length + pad_to_page(table.len()) as u64))
 }
 
 impl Writer {
@@ -213,9 +224,9 @@ impl Writer {
     async fn write_batch(
         &mut self,
         lifetime: Lifetime,
-        batch: &[(u64, Arc<[Bytes]>)],
+        batch: &[UnwrittenEntry],
     ) -> io::Result<()> {
-        let byte_count: usize = batch.iter().map(|(_, pieces)| count_bytes(pieces)).sum();
+        let byte_count: usize = batch.iter().map(|(.., pieces)| count_bytes(pieces)).sum();
         if byte_count as u64 > self.limit_bytes {
             return Ok(());
         }
@@ -224,10 +235,14 @@ impl Writer {
             Some(region) => region,
             None => self.create_region(lifetime).await?,
         };
-        let (mut records, byte_count) = region.append_entries(batch).await?;
+        let (records, byte_count) = region.append_entries(batch).await?;
         let entries = &mut *self.store.entries.lock();
-        records.retain(|record| entries.remove_unwritten(record.key));
         entries.add_records(region.id, &records, byte_count);
+        for key in BTreeSet::from_iter(records.iter().map(|record| record.key)) {
+            if !entries.remove_unwritten(key) {
+                entries.remove_location(key);
+            }
+        }
         entries.assign_misses(region.id, lifetime, byte_count as usize);
         if lifetime == Lifetime::Persistent {
             self.policy.record_write(&mut entries.regions, byte_count, self.limit_bytes);
@@ -240,15 +255,15 @@ impl Writer {
         Ok(())
     }
 
-    fn take_batch(&self, lifetime: Lifetime) -> Vec<(u64, Arc<[Bytes]>)> {
+    fn take_batch(&self, lifetime: Lifetime) -> Vec<UnwrittenEntry> {
         let entries = &mut *self.store.entries.lock();
         let (mut batch, mut byte_count) = (Vec::new(), 0);
         while byte_count < (2 * WRITE_LENGTH).min(self.get_region_bytes())
-            && let Some(key) = entries.write_queues[lifetime as usize].pop_front()
+            && let Some((key, owner_id)) = entries.write_queues[lifetime as usize].pop_front()
         {
             if let Some(pieces) = entries.unwritten.get(&key) {
                 byte_count += count_bytes(pieces);
-                batch.push((key, pieces.clone()));
+                batch.push((key, owner_id, pieces.clone()));
             }
         }
         batch
@@ -282,7 +297,7 @@ impl Writer {
                         Some(Instant::now() + WRITE_FAILURE_DURATION);
                 }
                 let mut entries = self.store.entries.lock();
-                batch.iter().for_each(|(key, _)| _ = entries.remove_unwritten(*key));
+                batch.iter().for_each(|(key, ..)| _ = entries.remove_unwritten(*key));
             }
             self.evict_regions(0).await;
             self.store.write_finished.notify_waiters();

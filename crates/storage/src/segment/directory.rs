@@ -11,7 +11,9 @@ use forklog_env::{Environment, File};
 use parking_lot::Mutex;
 
 use super::file::SegmentFile;
-use super::{ClassStatistics, SegmentError, SegmentId, SegmentStoreOptions};
+use super::{
+    ClassStatistics, SegmentError, SegmentId, SegmentStoreOptions, WeightedCache, create_cache,
+};
 use crate::blob::{BlobStore, FileReference};
 use crate::files::{OPEN_DIRECT, TEMPORARY_EXTENSION, allow_not_found, sync_directory};
 use crate::scheduler::{IoClass, IoScheduler, Requester};
@@ -22,6 +24,10 @@ pub(super) const TOMBSTONE_EXTENSION: &str = "removed";
 const SUMMARY_EXTENSION: &str = "summary";
 const BLOB_DIRECTORY_NAME: &str = "blobs";
 const VERSION_SLOT_COUNT: usize = 4096;
+const ERASED_RANGE_CACHE_BYTES: u64 = 1 << 20;
+
+/// (start, end)
+type RangeList = Arc<[(u64, u64)]>;
 
 #[derive(Default)]
 pub(super) struct Counters {
@@ -36,6 +42,8 @@ pub(super) struct SegmentDirectory {
     pub path: PathBuf,
     pub scheduler: IoScheduler,
     pub blobs: Arc<BlobStore>,
+    /// By segment and file version: the sorted logical ranges that need not be erased again.
+    pub erased_ranges: WeightedCache<(SegmentId, u64), RangeList>,
     /// The segments found at startup, if there were blob files, and the tombstones.
     recovered_ids: Mutex<(Vec<SegmentId>, Vec<SegmentId>)>,
     /// Indexed by [`IoClass`].
@@ -83,6 +91,9 @@ impl SegmentDirectory {
             path,
             scheduler: IoScheduler::new(options.sync_monitor.clone()),
             blobs,
+            erased_ranges: create_cache(ERASED_RANGE_CACHE_BYTES, 256, |ranges| {
+                128 + size_of_val(&**ranges)
+            }),
             recovered_ids: Mutex::new((segment_ids, tombstone_ids)),
             counters: Default::default(),
             file_versions: (0..VERSION_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),

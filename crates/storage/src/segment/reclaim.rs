@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::directory::{SegmentDirectory, TOMBSTONE_EXTENSION};
@@ -9,8 +10,8 @@ use super::file::SegmentFile;
 use super::index::Extent;
 use super::{SegmentError, SegmentId, summary_file};
 use crate::blob::{BlobLocation, DeadBlobs};
-use crate::deallocation::{punch_holes, remove_file_gradually};
-use crate::files::{allow_not_found, sync_file, sync_parent_directory};
+use crate::deallocation::{erase_ranges, remove_file_gradually};
+use crate::files::{allow_not_found, sync_parent_directory};
 use crate::format::PAGE_SIZE;
 
 const SCAN_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -54,6 +55,7 @@ pub(super) async fn free_dead_chunks(
     id: SegmentId,
     live_ordinals: &[u32],
 ) -> Result<(), SegmentError> {
+    let version = directory.get_file_version(id);
     let mut segment = directory.open_for_deallocation(id).await?;
     let (root, live_extents) = segment.read_live_extents(live_ordinals).await?;
     if (0..root.chunk_count).eq(live_ordinals.iter().copied()) {
@@ -63,15 +65,21 @@ pub(super) async fn free_dead_chunks(
     let ends = live_extents.iter().map(|extent| extent.position).chain([root.get_data_end()]);
     let blob_map = segment.get_blob_map();
     let (mut local_ranges, mut locations) = (Vec::new(), Vec::new());
-    for (start, end) in starts.zip(ends).filter(|(start, end)| start < end) {
+    let dead_ranges = Arc::<[_]>::from_iter(starts.zip(ends).filter(|(start, end)| start < end));
+    let erased_ranges = directory.erased_ranges.get(&(id, version)).unwrap_or_default();
+    for &(start, end) in dead_ranges.iter().filter(|r| erased_ranges.binary_search(r).is_err()) {
         local_ranges.push(blob_map.get_local_position(start)..blob_map.get_local_position(end));
         locations.extend(blob_map.find_blobs(start..end));
     }
     if !locations.is_empty() {
         directory.blobs.free_blobs(DeadBlobs { locations, tombstone_path: None });
     }
-    punch_holes(&*segment.file, local_ranges).await?;
-    sync_file(&directory.environment, &*segment.file, &directory.get_segment_path(id)).await;
+    let path = directory.get_segment_path(id);
+    erase_ranges(&directory.environment, (&*segment.file, &path), &local_ranges).await?;
+    // While a backup has a hard link to the file, its content stays.
+    if !segment.file.has_other_links().await? {
+        directory.erased_ranges.insert((id, version), dead_ranges);
+    }
     Ok(())
 }
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use forklog_env::{Environment, File, allocate_aligned};
 use futures::future::try_join_all;
 use tokio::time::{Instant, timeout_at};
@@ -23,10 +24,20 @@ const MIN_SPARE_COUNT: usize = 2;
 const FIRST_FILE_SIZE: u64 = 1 << 20;
 const FILE_SIZE_GROWTH_FACTOR: u64 = 4;
 /// The pause after each zero-filling write, unless the writer has no spare file.
-const ZERO_FILL_PAUSE: Duration = Duration::from_millis(4);
+pub(super) const ZERO_FILL_PAUSE: Duration = Duration::from_millis(4);
 /// No spare file is removed for this long after a file had to be created. A backlog needs more than
 /// `retained_file_count` files, and never drains if they are removed and zero-filled in turn.
 const SURPLUS_DELAY: Duration = Duration::from_secs(5);
+
+/// The position and the bytes of each write that zero-fills a file of `length` after its header.
+pub(super) fn iter_zero_writes(length: u64) -> impl Iterator<Item = (u64, Bytes)> {
+    let piece_size = BULK_WRITE_SIZE.min(length as usize);
+    let mut zeros = allocate_aligned(piece_size);
+    zeros.resize(piece_size, 0);
+    let zeros = zeros.freeze();
+    let positions = (FIRST_COMMIT_POSITION..length).step_by(piece_size);
+    positions.map(move |start| (start, zeros.slice(..piece_size.min((length - start) as usize))))
+}
 
 pub(super) struct Allocator {
     pub environment: Environment,
@@ -97,7 +108,8 @@ impl Allocator {
         let entries = manifest.files.drain(..released_count).filter(|e| e.length == self.file_size);
         let files = try_join_all(Vec::from_iter(entries.map(reopen_file))).await?;
         let mut spare_files = Vec::from_iter(files.into_iter().flatten());
-        for OpenFile { entry, .. } in &mut spare_files {
+        for OpenFile { entry, previous_generation, .. } in &mut spare_files {
+            *previous_generation = Some(entry.generation);
             *entry = manifest.push_file(entry.id, entry.length);
         }
         self.commit_manifest(manifest).await?;
@@ -150,13 +162,8 @@ impl Allocator {
 
     /// Writes real zeros: the first write to a range from `fallocate` needs a metadata sync.
     async fn fill_file(&self, file: &dyn File, length: u64) -> io::Result<()> {
-        let piece_size = BULK_WRITE_SIZE.min(length as usize);
-        let mut zeros = allocate_aligned(piece_size);
-        zeros.resize(piece_size, 0);
-        let zeros = zeros.freeze();
         file.write_at(0, Format::WAL.encode_header_page()).await?;
-        for position in (FIRST_COMMIT_POSITION..length).step_by(piece_size) {
-            let piece = zeros.slice(..piece_size.min((length - position) as usize));
+        for (position, piece) in iter_zero_writes(length) {
             file.write_at(position, piece).await?;
             if self.get_spare_count() > 0 {
                 tokio::time::sleep(ZERO_FILL_PAUSE).await;
@@ -192,5 +199,6 @@ impl Allocator {
     fn publish_spare_files(&self, files: impl IntoIterator<Item = OpenFile>) {
         self.shared.state.lock().spare_files.extend(files);
         self.shared.writer_event.notify_one();
+        self.shared.eraser_event.notify_one();
     }
 }

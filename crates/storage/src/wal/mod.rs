@@ -2,9 +2,10 @@
 //!
 //! [`writer`] commits records into files that [`allocator`] has zero-filled or recycled ahead of
 //! time, so a commit changes no file system metadata. [`manifest`] lists the files in order, and
-//! [`recovery`] replays them.
+//! [`recovery`] replays them. [`eraser`] removes released records from recycled files.
 
 mod allocator;
+mod eraser;
 mod fragment;
 #[cfg(fuzzing)]
 pub mod fuzzing;
@@ -61,6 +62,8 @@ struct OpenFile {
     entry: FileEntry,
     path: PathBuf,
     file: Arc<dyn File>,
+    /// That of the released records which remain where this use has not written yet.
+    previous_generation: Option<u64>,
 }
 
 impl OpenFile {
@@ -85,12 +88,15 @@ impl OpenFile {
             file = environment.disk.open(&path, mode).await?;
             file.try_lock()?;
         }
-        Ok(Self { entry, path, file })
+        // The manifest shows only whether the file was recycled.
+        let previous_generation = (entry.id != entry.generation).then_some(entry.id);
+        Ok(Self { entry, path, file, previous_generation })
     }
 }
 
 /// A full file that precedes the active one.
 struct SealedFile {
+    generation: u64,
     length: u64,
     /// The first sequence that has no fragment in this file or an earlier one.
     end_sequence: u64,
@@ -116,7 +122,21 @@ struct State {
     active_file_position: u64,
     spare_files: VecDeque<OpenFile>,
     release_sequence: u64,
+    /// That of the newest file that the writer has taken.
+    last_generation: u64,
+    /// [`Wal::start_erasure`] has covered the generations below it.
+    erasure_end_generation: u64,
+    /// Released records of the generations below it no longer wait for the reuse of their files.
+    overdue_end_generation: u64,
+    /// That of the spare file with a write of the eraser in progress.
+    locked_generation: Option<u64>,
     is_closed: bool,
+}
+
+impl State {
+    fn has_overdue_content(&self, file: &OpenFile) -> bool {
+        file.previous_generation.is_some_and(|generation| generation < self.overdue_end_generation)
+    }
 }
 
 #[derive(Default)]
@@ -125,6 +145,7 @@ struct Shared {
     state: Mutex<State>,
     writer_event: Notify,
     allocator_event: Notify,
+    eraser_event: Notify,
     sync_event: Notify,
 }
 
@@ -163,7 +184,10 @@ impl Wal {
         }
         let log = recovery::recover_log(environment, &directory, on_record).await?;
         let last_sequence = log.next_sequence - 1;
+        let active_generation = log.active_file.as_ref().map(|file| file.file.entry.generation);
+        let last_generation = active_generation.or(log.sealed_files.back().map(|f| f.generation));
         let state = State {
+            last_generation: last_generation.unwrap_or(0),
             durable_sequence: last_sequence,
             sealed_files: log.sealed_files,
             active_file_position: log.active_file.as_ref().map_or(0, |file| file.position),
@@ -175,6 +199,7 @@ impl Wal {
         let writer =
             Writer::new(environment.clone(), shared.clone(), sync_monitor, log.active_file);
         environment.spawn(pool, writer.run());
+        environment.spawn(Pool::Background, eraser::erase_spare_files(shared.clone()));
         let allocator = Allocator {
             environment: environment.clone(),
             shared: shared.clone(),
@@ -258,6 +283,21 @@ impl Wal {
         self.shared.state.lock().sealed_files.front().map(|file| file.end_sequence)
     }
 
+    /// Has all records that are durable now overwritten once they are released. For that, the writer
+    /// pads the active file to its end, within half a minute.
+    pub fn start_erasure(&mut self) {
+        let mut state = self.shared.state.lock();
+        state.erasure_end_generation = state.last_generation + 1;
+        self.shared.writer_event.notify_one();
+        self.shared.eraser_event.notify_one();
+    }
+
+    /// Whether [`Self::start_erasure`] waits for the release of the oldest file.
+    pub fn is_erasure_blocked(&self) -> bool {
+        let state = self.shared.state.lock();
+        state.sealed_files.front().is_some_and(|f| f.generation < state.erasure_end_generation)
+    }
+
     fn start_allocator(&mut self) {
         if let Some(allocator) = self.unstarted_allocator.take() {
             self.environment.spawn(Pool::Background, allocator.run());
@@ -270,5 +310,6 @@ impl Drop for Wal {
         self.shared.state.lock().is_closed = true;
         self.shared.writer_event.notify_one();
         self.shared.allocator_event.notify_one();
+        self.shared.eraser_event.notify_one();
     }
 }

@@ -165,9 +165,9 @@ impl RecoveredLog {
     }
 
     fn seal_active_file(&mut self) {
-        if let Some(ActiveFile { position, end_sequence, .. }) = self.active_file.take() {
-            self.manifest.files[self.sealed_files.len()].length = position;
-            self.sealed_files.push_back(SealedFile { length: position, end_sequence });
+        if let Some(file) = self.active_file.take() {
+            self.manifest.files[self.sealed_files.len()].length = file.position;
+            self.sealed_files.push_back(file.seal());
         }
     }
 
@@ -190,7 +190,7 @@ impl RecoveredLog {
         let file = if self.is_read_only {
             let path = entry.get_path(directory);
             let file = environment.disk.open_buffered_read_only(&path).await;
-            file.map(|file| OpenFile { entry, path, file })
+            file.map(|file| OpenFile { entry, path, file, previous_generation: None })
         } else {
             OpenFile::open(environment, directory, entry, OPEN_DIRECT).await
         };

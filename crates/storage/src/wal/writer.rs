@@ -5,9 +5,12 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use forklog_env::{Environment, allocate_aligned};
+use futures::future::OptionFuture;
+use tokio::time::{Instant, sleep_until};
 
 use super::fragment::PendingRecord;
 use super::{
@@ -21,6 +24,9 @@ use crate::format::PAGE_SIZE;
 
 /// Bounds the commit buffer, and the wait of the first record in a backlog.
 const MAX_COMMIT_LENGTH: u64 = 4 << 20;
+/// An erasure fills the active file with this many padded commits, at most one in each interval.
+const PADDED_COMMITS_PER_FILE: u64 = 512;
+const PADDING_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct ActiveFile {
     pub file: OpenFile,
@@ -30,6 +36,11 @@ pub(super) struct ActiveFile {
 }
 
 impl ActiveFile {
+    pub fn seal(self) -> SealedFile {
+        let Self { file, position, end_sequence } = self;
+        SealedFile { generation: file.entry.generation, length: position, end_sequence }
+    }
+
     fn get_free_length(&self) -> u64 {
         self.file.entry.length - self.position
     }
@@ -46,6 +57,8 @@ pub(super) struct Writer {
     /// The previous commit's buffer. Reusing it avoids page faults.
     buffer: BytesMut,
     nonce: u32,
+    /// While an erasure needs the active file to be full: when the next commit is padded.
+    padding_time: Option<Instant>,
 }
 
 impl Writer {
@@ -64,6 +77,7 @@ impl Writer {
             records: VecDeque::new(),
             waiting_records: VecDeque::new(),
             buffer: BytesMut::new(),
+            padding_time: None,
         }
     }
 
@@ -85,7 +99,8 @@ impl Writer {
         }
     }
 
-    /// Returns a file with free space once there are records to write, or `None` after closing.
+    /// Returns a file with free space once there are records or padding to write, or `None` after
+    /// closing.
     async fn wait_for_work(&mut self) -> Option<ActiveFile> {
         loop {
             {
@@ -97,13 +112,16 @@ impl Writer {
                 if self.active_file.as_ref().is_none_or(|file| file.get_free_length() == 0) {
                     // A full file is sealed without waiting for a spare: when the disk is full,
                     // recycling it may be the only way to get one.
-                    if let Some(ActiveFile { position, end_sequence, .. }) = self.active_file.take()
-                    {
-                        state.sealed_files.push_back(SealedFile { length: position, end_sequence });
+                    if let Some(file) = self.active_file.take() {
+                        state.sealed_files.push_back(file.seal());
                         state.active_file_position = 0;
                         self.shared.release_sealed_files(&mut state);
                     }
-                    if let Some(file) = state.spare_files.pop_front() {
+                    let locked_generation = state.locked_generation;
+                    let is_unlocked =
+                        |file: &mut OpenFile| Some(file.entry.generation) != locked_generation;
+                    if let Some(file) = state.spare_files.pop_front_if(is_unlocked) {
+                        state.last_generation = file.entry.generation;
                         let end_sequence = state.durable_sequence + 1;
                         self.active_file = Some(ActiveFile {
                             file,
@@ -113,12 +131,25 @@ impl Writer {
                         self.shared.allocator_event.notify_one();
                     }
                 }
+                let needs_padding =
+                    self.active_file.as_ref().is_some_and(|ActiveFile { file, .. }| {
+                        file.entry.generation < state.erasure_end_generation
+                            || state.has_overdue_content(file)
+                    });
+                self.padding_time =
+                    needs_padding.then(|| self.padding_time.unwrap_or_else(Instant::now));
             }
+            // Padding prefers a commit of records, which would otherwise wait for its sync.
+            let padding_deadline = self.padding_time.map(|time| time + PADDING_INTERVAL / 5);
+            let mut padding_timeout = pin!(OptionFuture::from(padding_deadline.map(sleep_until)));
             let shared = self.shared.clone();
             let mut writer_event = pin!(shared.writer_event.notified());
             let has_work = poll_fn(|context| {
                 self.admit_ready_records(context);
-                if !self.records.is_empty() && self.active_file.is_some() {
+                if !self.records.is_empty() && self.active_file.is_some()
+                    || padding_deadline.is_some()
+                        && padding_timeout.as_mut().poll(context).is_ready()
+                {
                     return Poll::Ready(true);
                 }
                 writer_event.as_mut().poll(context).map(|()| false)
@@ -145,7 +176,14 @@ impl Writer {
     fn encode_commit(&mut self, active_file: &mut ActiveFile) -> (Bytes, Option<u64>) {
         let page_limit = active_file.get_free_length().min(MAX_COMMIT_LENGTH) as usize / PAGE_SIZE;
         let queued_length: usize = self.records.iter().map(PendingRecord::get_encoded_length).sum();
-        let mut capacity = queued_length.min(page_limit * PAYLOAD_PER_PAGE);
+        let mut min_page_count = 0;
+        if let Some(time) = self.padding_time.as_mut().filter(|time| **time <= Instant::now()) {
+            *time = Instant::now() + PADDING_INTERVAL;
+            let length = active_file.file.entry.length.div_ceil(PADDED_COMMITS_PER_FILE);
+            min_page_count = (length as usize).div_ceil(PAGE_SIZE);
+        }
+        let mut capacity =
+            queued_length.max(min_page_count * PAYLOAD_PER_PAGE).min(page_limit * PAYLOAD_PER_PAGE);
         let generation = active_file.file.entry.get_sector_generation();
         let tag = CommitTag::new(generation, self.nonce, active_file.position, capacity);
 

@@ -98,7 +98,7 @@ impl TestCache {
     ) -> Result<(), SegmentError> {
         let mut batches: Vec<StoredBatch> = Vec::new();
         while batches.len() < origin.batches.len() {
-            let source = self.cache.open_chunk(origin.clone(), Lifetime::Persistent);
+            let source = self.cache.open_chunk(origin.clone(), 1, Lifetime::Persistent);
             let offset = batches.last().map_or(0, StoredBatch::get_end_offset);
             batches.extend(self.reader.read_batches(&source, offset..i64::MAX, max_bytes).await?);
         }
@@ -137,7 +137,7 @@ fn a_point_read_fills_one_part_and_a_prefetch_the_rest() {
     run_test(2, async |simulation| {
         let (host, origins) = (simulation.add_host("node"), create_origins(&[(600, 10_000)]));
         let TestCache { cache, reader } = &TestCache::open(&host.start_process(), 64 << 20).await;
-        let source = cache.open_chunk(origins[0].clone(), Lifetime::Persistent);
+        let source = cache.open_chunk(origins[0].clone(), 1, Lifetime::Persistent);
         origins[0].is_down.store(true, Relaxed);
         reader.read_batches(&source, 700..i64::MAX, 1).await.unwrap_err();
         origins[0].is_down.store(false, Relaxed);
@@ -176,7 +176,7 @@ fn missed_chunks_displace_prefetched_ones_at_once() {
         for origin in prefetched {
             cache
                 .cache
-                .open_chunk(origin.clone(), Lifetime::Persistent)
+                .open_chunk(origin.clone(), 1, Lifetime::Persistent)
                 .prefetch(true)
                 .await
                 .unwrap();
@@ -196,7 +196,7 @@ fn short_chunks_are_bounded_by_memory_and_temporary_ones_are_freed() {
         let TestCache { cache, .. } = TestCache::open(&host.start_process(), 16 << 20).await;
         let keys = Vec::from_iter((0..3000).map(|seed| ChunkKey::from_identity(&seed)));
         for &key in &keys {
-            cache.insert_chunk(key, encode_chunk(&build_chunk(0, 1, 900)), Lifetime::Temporary);
+            cache.insert_chunk(key, 1, encode_chunk(&build_chunk(0, 1, 900)), Lifetime::Temporary);
         }
         sleep_ms(2000).await;
         assert!((16 << 10..=64 << 10).contains(&cache.get_statistics().memory_bytes));

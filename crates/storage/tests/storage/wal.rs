@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_env::{Environment, OpenMode};
-use forklog_simenv::{Host, run_test};
+use forklog_simenv::{Host, Latency, run_test};
 use forklog_storage::{Wal, WalOptions, WalRecovery};
 use parking_lot::Mutex;
 use rand::Rng;
@@ -311,4 +311,44 @@ fn refuses_a_newer_version() {
         let error = Wal::open(&environment, get_options(), |_, _| ()).await.err().unwrap();
         assert_eq!(error.kind(), ErrorKind::Unsupported, "{error}");
     });
+}
+
+/// The eraser starts after 90 s, while the writer takes spare files at a rate that the seed selects.
+#[test]
+fn erasure_overwrites_released_records_and_keeps_all_others() {
+    const MARKER: &[u8] = b"released record ";
+    for seed in 0..40 {
+        run_test(seed, async |simulation| {
+            let (host, mut random) =
+                (simulation.add_host("node"), simulation.create_random_generator());
+            let (environment, disk) = (host.start_process(), host.get_disk());
+            disk.set_latency(Latency {
+                delay_probability: 0.5,
+                max_delay_ms: 3,
+                ..Latency::default()
+            });
+            let options =
+                WalOptions { file_size: 600 << 10, retained_file_count: 20, ..get_options() };
+            let (mut wal, _) = Wal::open(&environment, options, |_, _| ()).await.unwrap();
+            let sequence = append_durably(&mut wal, MARKER.repeat(400_000).into()).await;
+            wal.release_before(sequence + 1);
+            wal.start_erasure();
+            sleep_ms(90_000 - random.random_range(0..30)).await;
+            let (max_length, mut expected) = (random.random_range(1000..400_000), Vec::new());
+            for index in 0..random.random_range(1..40) {
+                let record = generate_bytes(index, random.random_range(1..max_length));
+                expected.push((append_durably(&mut wal, record.clone()).await, record));
+            }
+            if seed % 2 == 0 {
+                sleep_ms(30_000).await;
+                for path in disk.list_files(DIRECTORY) {
+                    let content = disk.read_file(&path).unwrap();
+                    assert!(!content.windows(MARKER.len()).any(|w| w == MARKER), "{path:?}");
+                }
+            }
+            let (_, recovery, records) = open_wal(&restart_after_power_loss(&host)).await;
+            assert_eq!(recovery.corruption, None);
+            assert!(records == expected);
+        });
+    }
 }
