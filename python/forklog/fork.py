@@ -96,11 +96,15 @@ class Fork(Topic):
         result = self._send_request("POST", "/renew", body)
         return decode_model(ForkSummary, result)
 
-    def drop(self) -> None:
-        """Drops the fork if it still exists. Its children stay whole."""
+    def drop(self, *, recursive: bool = False) -> None:
+        """Drops the fork if it still exists. Its children stay whole.
+
+        With `recursive`, all descendants are dropped with it, atomically. A missing fork then
+        raises `NotFoundError`, since its descendants can remain.
+        """
         self._stop_appender()
-        with contextlib.suppress(NotFoundError):
-            self._send_request("DELETE")
+        with contextlib.nullcontext() if recursive else contextlib.suppress(NotFoundError):
+            self._send_request("DELETE", recursive="true" if recursive else None)
             # Only now is it known that handles without an ID denoted this fork, not a newer one.
             self._stop_appender(includes_unbound=True)
 

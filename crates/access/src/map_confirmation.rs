@@ -52,6 +52,7 @@ impl MapDependence {
             | GetGroupLag { .. }
             | CreateFork(_)
             | DropFork { .. }
+            | DropForkTree { .. }
             | RenewFork { .. }
             | DescribeFork { .. } => Self::Refusal,
             _ => Self::AnyOutcome,

@@ -58,6 +58,7 @@ impl ForkWork {
             CreateFork(_)
             | PromoteFork(_)
             | DropFork { .. }
+            | DropForkTree { .. }
             | RenewFork { .. }
             | ShareFork { .. }
             | AcceptFork { .. }

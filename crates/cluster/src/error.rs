@@ -148,6 +148,9 @@ impl From<CatalogError> for RequestError {
             }
             CatalogError::BelowStart { .. } => ResponseError::InvalidConfig,
             CatalogError::PartitionCountNotHigher { .. } => ResponseError::InvalidPartitions,
+            CatalogError::SourceNotReadable | CatalogError::DescendantOutOfScope => {
+                ResponseError::TopicAuthorizationFailed
+            }
             CatalogError::Topology(_) => ResponseError::PolicyViolation,
             CatalogError::LimitExceeded(_)
             | CatalogError::NameReserved

@@ -30,6 +30,8 @@ pub(crate) struct LeaseTable {
     holders: HashMap<TopicId, SmallVec<[(LeaseHolder, Instant); 1]>>,
     /// The number of changes in progress. No lease is granted on their forks.
     change_counts: HashMap<ForkSelector, u32>,
+    /// Those among them that select a tree. Without any, a grant visits no ancestor.
+    tree_change_count: u32,
     next_sweep_time: Instant,
 }
 
@@ -43,27 +45,33 @@ impl LeaseTable {
             last_inherited_id: catalog.get_last_id(),
             holders: HashMap::default(),
             change_counts: HashMap::default(),
+            tree_change_count: 0,
             next_sweep_time: expiry_time,
         }
     }
 
-    fn is_changing(&self, fork: &ForkDescriptor) -> bool {
+    fn is_changing(&self, catalog: &Catalog, fork: &ForkDescriptor) -> bool {
         let has_change = |selector| self.change_counts.contains_key(&selector);
         !self.change_counts.is_empty()
             && (has_change(ForkSelector::All)
                 || has_change(ForkSelector::Id(fork.id))
                 || fork.branch_id.is_some_and(|branch_id| has_change(ForkSelector::Id(branch_id)))
-                || has_change(ForkSelector::Name(fork.name.clone())))
+                || has_change(ForkSelector::Name(fork.name.clone()))
+                || self.tree_change_count > 0
+                    && catalog
+                        .iter_lineage(fork.id)
+                        .any(|ancestor| has_change(ForkSelector::Tree(ancestor.descriptor.id))))
     }
 
     /// Returns false, without a grant, if a change of `fork` is in progress.
     pub fn grant_lease(
         &mut self,
+        catalog: &Catalog,
         fork: &ForkDescriptor,
         holder: LeaseHolder,
         now: Instant,
     ) -> bool {
-        if self.is_changing(fork) {
+        if self.is_changing(catalog, fork) {
             return false;
         }
         let holders = self.holders.entry(fork.id).or_default();
@@ -91,6 +99,7 @@ impl LeaseTable {
         // After a forced recovery, nodes can hold leases on forks that the catalog has lost.
         let is_inherited = selector == ForkSelector::All
             || fork_ids.iter().any(|&fork_id| fork_id <= self.last_inherited_id);
+        self.tree_change_count += u32::from(matches!(selector, ForkSelector::Tree(_)));
         *self.change_counts.entry(selector).or_default() += 1;
         let list_leases = |fork_id| {
             let holders = self.holders.get(&fork_id).into_iter().flatten();
@@ -111,6 +120,7 @@ impl LeaseTable {
     pub fn finish_change(&mut self, selector: &ForkSelector) {
         let change_count = self.change_counts.get_mut(selector).expect("the change was started");
         *change_count -= 1;
+        self.tree_change_count -= u32::from(matches!(selector, ForkSelector::Tree(_)));
         if *change_count == 0 {
             self.change_counts.remove(selector);
         }

@@ -80,8 +80,9 @@ fn answer_query(
         let fork = catalog.get_fork_by_id(fork_id).filter(|_| fork_id == descriptor.id);
         fork.is_some_and(|fork| !catalog.may_have_changed_after(fork, index))
     });
-    let is_granted =
-        query.requests_lease && covered_ms > 0 && table.grant_lease(&descriptor, holder, now);
+    let is_granted = query.requests_lease
+        && covered_ms > 0
+        && table.grant_lease(catalog, &descriptor, holder, now);
     // Within `covered_ms` the fork cannot expire, and a use needs no renewal.
     let lease_ms = covered_ms.min(DESCRIPTOR_LEASE.get_holder_duration().as_millis() as u64) as u32;
     let answer = DescriptorAnswer::Fork {

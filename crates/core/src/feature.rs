@@ -52,6 +52,9 @@ define_features! {
     BranchPoints since 6,
     /// Topics limit how far a timestamp can be ahead of the present.
     TimestampLimits since 6,
+    /// Forks keep their ancestors through drops, a tree can be dropped, and a creation checks the
+    /// owner's access to the root topic.
+    ForkTrees since 6,
     /// Values can have tagged fields.
     RetiredNames since 6,
     TaggedFields since 6,

@@ -34,6 +34,7 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
         ClaimObjects | ConfirmDisks | MoveStore { .. } => return None,
         CreateFork(ForkRequest { parent: name, .. })
         | DropFork { name }
+        | DropForkTree { name }
         | RenewFork { name, .. }
         | ShareFork { name, .. }
         | AcceptFork { name, .. } => (Fork, name_log(name), true),

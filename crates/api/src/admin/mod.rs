@@ -99,6 +99,10 @@ pub enum AdminRequest {
     DropFork {
         name: String,
     },
+    /// Drops a fork and all of its descendants, or nothing. Returns the number of dropped forks.
+    DropForkTree {
+        name: String,
+    },
     /// Lists the partitions in which the caller's group of that ID has committed an offset.
     GetGroupLag {
         group_id: String,
@@ -197,6 +201,7 @@ pub enum AdminResponse {
     DiffFork(ForkDiff),
     PromoteFork(PromotionReport),
     DropFork(()),
+    DropForkTree(u64),
     GetGroupLag(Vec<PartitionLag>),
     DrainNode(NodeState),
     ResumeNode(NodeState),

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use self::promotion::{PromoteArguments, promote_fork};
 use self::tree::{build_tree, format_tree};
-use crate::deletion::{TopicKind, drop_topics};
+use crate::deletion::{TopicKind, drop_fork_trees, drop_topics};
 use crate::output::{Output, format_fields, format_list, format_table};
 use crate::progress::Progress;
 use crate::values::{
@@ -106,12 +106,17 @@ Example:
         #[arg(long, value_name = "USER")]
         owner: String,
     },
-    /// Drop forks; their children stay whole
+    /// Drop forks; by default their children stay whole
     #[command(alias = "delete")]
-    #[command(after_help = "Example:\n  forklog fork drop what-if variant")]
+    #[command(
+        after_help = "Examples:\n  forklog fork drop what-if variant\n  forklog fork drop what-if --recursive"
+    )]
     Drop {
         #[arg(required = true)]
         names: Vec<String>,
+        /// Also drop all descendants, atomically for each name
+        #[arg(long = "recursive", short = 'r')]
+        is_recursive: bool,
     },
 }
 
@@ -207,7 +212,12 @@ pub async fn run_fork(
             })
         }
         ForkCommand::Promote(arguments) => promote_fork(client, arguments, output).await,
-        ForkCommand::Drop { names } => drop_topics(client, names, TopicKind::Fork, output).await,
+        ForkCommand::Drop { names, is_recursive: true } => {
+            drop_fork_trees(client, names, output).await
+        }
+        ForkCommand::Drop { names, is_recursive: false } => {
+            drop_topics(client, names, TopicKind::Fork, output).await
+        }
     }
 }
 

@@ -89,6 +89,9 @@ impl Catalog {
             CatalogCommand::Drop { name, expected_id } => {
                 return self.drop_name(&name, expected_id);
             }
+            CatalogCommand::DropForkTree { fork_id, scope } => {
+                return self.drop_fork_tree(fork_id, &scope);
+            }
             CatalogCommand::FinishTopicDeletion { topic_id, end_offset } => {
                 self.finish_topic_deletion(topic_id, end_offset)
             }

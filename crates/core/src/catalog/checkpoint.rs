@@ -49,6 +49,8 @@ pub(super) enum Key {
     TopicEnd(Digest) = 52,
     ClosingFork(TopicId) = 53,
     BranchPoint(branch_point::EntryKey) = 80,
+    /// By node of the fork tree. Since protocol version 6.
+    TreeParent(TopicId) = 100,
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -85,6 +87,7 @@ impl Catalog {
                     .get(id)
                     .and_then(|fork| fork.stored_first_ancestor_id.as_ref())
                     .map(encode),
+                Key::TreeParent(id) => self.tree.stored_parent_ids.get(id).map(encode),
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
@@ -136,6 +139,7 @@ impl Catalog {
                 Key::Tombstone(id) => catalog.tombstones.insert_entry(id, decode(&value)?),
                 Key::IdSkipTerm => catalog.id_skip_term = decode(&value)?,
                 Key::FirstAncestor(id) => catalog.store_first_ancestor_id(id, decode(&value)?),
+                Key::TreeParent(id) => catalog.set_tree_parent(id, decode(&value)?),
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {
                     drop(catalog.start_offsets.insert(topic_id, decode(&value)?))

@@ -239,6 +239,12 @@ pub enum CatalogCommand {
         fork_id: TopicId,
         end_offset: i64,
     } = 50,
+    /// Drops a fork and all of its descendants, unless one is outside `scope`. The result is their
+    /// number. It needs [`crate::Feature::ForkTrees`].
+    DropForkTree {
+        fork_id: TopicId,
+        scope: super::ForkScope,
+    } = 100,
 }
 
 impl CatalogCommand {
@@ -312,6 +318,14 @@ pub enum CatalogError {
         "the name is retired for forks, which cannot continue the offsets of its deleted topic: choose a new name, or set name.reuse=true (--reuse-name, reuse_name) once no client of that topic runs"
     )]
     NameOfDeletedTopic = 52,
+    #[error(
+        "the parent has records that this user may no longer read: a new fork or branch needs the read grant for the root topic, or a share from a user who still has access"
+    )]
+    SourceNotReadable = 100,
+    #[error(
+        "nothing was dropped, because a descendant belongs to another user or branch; an administrator can drop the whole tree"
+    )]
+    DescendantOutOfScope = 101,
 }
 
 /// The ID of the topic, fork, branch or user that was created, changed or dropped, and 0 for other commands.

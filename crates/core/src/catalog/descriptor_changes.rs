@@ -9,6 +9,8 @@ pub enum ForkSelector {
     Name(String),
     /// One fork, or the forks of one branch.
     Id(TopicId),
+    /// One fork and its descendants.
+    Tree(TopicId),
     All,
 }
 
@@ -25,6 +27,7 @@ impl CatalogCommand {
             | Self::ShareFork { fork_id: id, .. }
             | Self::AcceptFork { fork_id: id, .. } => Some(ForkSelector::Id(*id)),
             Self::Drop { name, expected_id: None } => Some(ForkSelector::Name(name.clone())),
+            Self::DropForkTree { fork_id, .. } => Some(ForkSelector::Tree(*fork_id)),
             Self::RenewForks { fork_ids, lease_ms: Some(_) } => Some(match fork_ids[..] {
                 [id] => ForkSelector::Id(id),
                 _ => ForkSelector::All,
@@ -78,6 +81,7 @@ impl Catalog {
                 let forks = self.get_fork_by_id(*id).into_iter().chain(self.iter_branch_forks(*id));
                 forks.map(|fork| fork.descriptor.id).collect()
             }
+            ForkSelector::Tree(fork_id) => self.list_tree_fork_ids(*fork_id),
             ForkSelector::All => self.forks.keys().copied().collect(),
         }
     }

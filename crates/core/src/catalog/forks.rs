@@ -206,6 +206,7 @@ impl Catalog {
             }
             (None, None) => return Err(CatalogError::ParentNotFound),
         };
+        self.check_source_access(&fork, &parent.root_name)?;
         Ok(self.add_child(parent, fork, grant))
     }
 
@@ -319,6 +320,7 @@ impl Catalog {
         self.add_to_user_index(&descriptor);
         self.charge_fork(descriptor.id, &descriptor.owner);
         self.add_tail_reader(&descriptor);
+        self.tree.edges.insert((descriptor.parent_id, descriptor.id));
         if let Some(branch) = descriptor.branch_id.and_then(|id| self.branches.get_mut(&id)) {
             branch.fork_ids.insert(descriptor.id);
         }
@@ -378,6 +380,7 @@ impl Catalog {
         self.fork_bytes -= descriptor.estimate_memory_bytes();
         self.remove_from_user_index(&descriptor);
         self.update_followers(&descriptor);
+        self.remove_tree_node(fork_id, descriptor.parent_id);
         self.release_dropped_fork(&descriptor, tail_usage);
         self.retire_promotion(fork_id);
         if let Some(branch) = descriptor.branch_id.and_then(|id| self.branches.get_mut(&id)) {

@@ -131,6 +131,7 @@ impl Catalog {
             CreateUser { settings, .. } => vec![create(Subject::UserName(settings.name.clone()))],
             Drop { name, .. } => vec![Some((Effect::Use, Subject::LogName(name.clone())))],
             DropBranch { branch_id: id }
+            | DropForkTree { fork_id: id, .. }
             | AddPartitions { topic_id: id, .. }
             | AcceptFork { fork_id: id, .. } => vec![use_id(id)],
             DropUser { name } => vec![use_user(name)],

@@ -11,7 +11,9 @@ mod cluster_map;
 mod command;
 mod descriptor_changes;
 mod followers;
+mod fork_access;
 mod fork_point_bounds;
+mod fork_tree;
 mod forks;
 mod late_requests;
 mod leases;
@@ -92,6 +94,7 @@ pub struct Catalog {
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
     forks: BTreeMap<TopicId, ForkEntry>,
     fork_ids: BTreeMap<String, TopicId>,
+    tree: fork_tree::ForkTree,
     fork_counts: stops::ForkCounts,
     stops: stops::ForkStops,
     /// (its owner or a user that it is shared with, fork)

@@ -7,6 +7,7 @@ mod configurations;
 mod continuous_forks;
 mod encodings;
 mod exact_ranges;
+mod fork_trees;
 mod idempotency_keys;
 mod late_requests;
 mod leases;

@@ -140,14 +140,28 @@ pub(super) async fn describe_fork(
     Ok(Json(Fork { summary, partitions, pinned_bytes, exclusive_bytes, tail_bytes, throttle }))
 }
 
-/// Drop a fork; its children stay whole
-#[utoipa::path(delete, path = "/v1/forks/{name}", tag = "forks", params(NamePath),
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct DropParameters {
+    /// Also drops all descendants, atomically.
+    #[serde(default, deserialize_with = "crate::extract::parse_boolean")]
+    recursive: Option<bool>,
+}
+
+/// Drop a fork; by default its children stay whole
+#[utoipa::path(delete, path = "/v1/forks/{name}", tag = "forks", params(NamePath, DropParameters),
     responses((status = NO_CONTENT, description = "The fork is dropped")))]
 pub(super) async fn drop_fork(
     Extension(caller): Extension<Caller>,
     Path(NamePath { name }): Path<NamePath>,
+    Query(DropParameters { recursive }): Query<DropParameters>,
 ) -> ApiResult<StatusCode> {
-    execute_admin!(caller, DropFork { name })?;
+    if recursive == Some(true) {
+        execute_admin!(caller, DropForkTree { name })?;
+    } else {
+        execute_admin!(caller, DropFork { name })?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

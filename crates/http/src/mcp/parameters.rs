@@ -81,9 +81,11 @@ pub(super) struct DescribeTopic {
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub(super) struct ForkName {
+pub(super) struct DropFork {
     /// The name of the fork.
     pub name: String,
+    /// Also drop all forks that descend from it.
+    pub recursive: Option<bool>,
 }
 
 #[derive(Deserialize, JsonSchema)]

@@ -239,9 +239,13 @@ impl McpServer {
         )
     }
 
-    /// Drop a fork and its own records. Its parent and its children stay whole.
+    /// Drop a fork and its own records. Its parent stays whole, and so do its children unless `recursive`.
     #[tool(annotations(destructive_hint = true))]
-    async fn drop_fork(&self, Parameters(fork): Parameters<parameters::ForkName>) -> ToolResult {
+    async fn drop_fork(&self, Parameters(fork): Parameters<parameters::DropFork>) -> ToolResult {
+        if fork.recursive == Some(true) {
+            let fork_count = execute_admin!(self, DropForkTree { name: fork.name.clone() })?;
+            return create_result(json!({"dropped": fork.name, "fork_count": fork_count}));
+        }
         execute_admin!(self, DropFork { name: fork.name.clone() })?;
         create_result(json!({"dropped": fork.name}))
     }

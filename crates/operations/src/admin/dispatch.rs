@@ -7,7 +7,7 @@ use forklog_cluster::protocol::ListAuditEvents;
 use forklog_core::membership::NodeState;
 
 use super::cluster::get_cluster_status;
-use super::fork_lifecycle::{create_or_find_fork, drop_fork};
+use super::fork_lifecycle::{create_or_find_fork, drop_fork, drop_fork_tree};
 use super::membership::{confirm_disks, recover_cluster, set_node_state};
 use super::object_store::{claim_objects, move_store};
 use super::topics::{describe_topic, list_topics};
@@ -40,6 +40,7 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
             | AdminRequest::DiffFork(_)
             | AdminRequest::PromoteFork(_)
             | AdminRequest::DropFork { .. }
+            | AdminRequest::DropForkTree { .. }
             | AdminRequest::GetGroupLag { .. }
             | AdminRequest::ListForks { .. }
             | AdminRequest::DescribeFork { .. }
@@ -151,6 +152,9 @@ async fn dispatch_request(
         }
         AdminRequest::DropFork { name } => {
             AdminResponse::DropFork(drop_fork(access, principal, &name).await?)
+        }
+        AdminRequest::DropForkTree { name } => {
+            AdminResponse::DropForkTree(drop_fork_tree(access, principal, &name).await?)
         }
         AdminRequest::GetGroupLag { group_id } => {
             AdminResponse::GetGroupLag(get_group_lag(access, principal, group_id).await?)

@@ -1,9 +1,11 @@
 //! Creates and drops forks for clients that do not send CreateTopics and DeleteTopics.
 
-use forklog_access::{LogAccess, Permission, Principal, check_name};
+use forklog_access::{AuditedAction, LogAccess, Permission, Principal, check_name};
 use forklog_api::{CreatedFork, ForkRequest};
 use forklog_cluster::protocol::TopicKey;
-use forklog_cluster::{RequestError, Result};
+use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
+use forklog_core::Feature;
+use forklog_core::catalog::CatalogCommand;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 
@@ -51,4 +53,20 @@ pub(crate) async fn create_or_find_fork(
 pub(crate) async fn drop_fork(access: &LogAccess, principal: &Principal, name: &str) -> Result<()> {
     let fork_id = resolve_fork(&access.names, principal, name, Permission::Manage).await?.get_id();
     drop_topic_or_fork(access, principal, TopicKey::Id(fork_id)).await.map(drop)
+}
+
+/// Returns the number of dropped forks.
+pub(crate) async fn drop_fork_tree(
+    access: &LogAccess,
+    principal: &Principal,
+    name: &str,
+) -> Result<u64> {
+    let fork = resolve_fork(&access.names, principal, name, Permission::Manage).await?;
+    access.cluster.require_feature(Feature::ForkTrees, "a recursive drop")?;
+    let command =
+        CatalogCommand::DropForkTree { fork_id: fork.get_id(), scope: principal.get_fork_scope() };
+    let action =
+        AuditedAction::new("fork.drop", fork.get_name()).with_detail("recursive=true".into());
+    let command = access.guards.audit_command(principal, action, command);
+    Ok(commit_command(&access.cluster, TrafficClass::Fork, command).await?.result?)
 }

@@ -16,6 +16,7 @@ mod fetch_limits;
 mod fetch_sessions;
 mod figures;
 mod fork_times;
+mod fork_trees;
 mod forks;
 mod formats;
 mod groups;

@@ -107,6 +107,7 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Operation::Admin("append_records"), Target(Write)),
     (Operation::Admin("renew_fork"), Target(Manage)),
     (Operation::Admin("drop_fork"), Target(Manage)),
+    (Operation::Admin("drop_fork_tree"), Target(Manage)),
     (Operation::Admin("share_fork"), Share),
     (Operation::Admin("accept_fork"), Target(Inspect)),
     (Operation::Admin("promote_fork"), Promote),

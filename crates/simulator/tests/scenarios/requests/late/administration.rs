@@ -59,6 +59,7 @@ fn list_cases() -> Vec<(Value, Vec<Value>)> {
         (share(&["intern"], &[]), reuse_user()),
         (share(&["intern"], &[]), vec![share(&[], &["intern"])]),
         (drop_name("fork", FORK), reuse_fork()),
+        (drop_name("fork_tree", FORK), vec![create_fork(FORK, TOPIC)]),
         (renew_branch(600_000), reuse_branch()),
         (renew_branch(600_000), vec![renew_branch(900_000)]),
         (drop_name("branch", "storm"), reuse_branch()),
