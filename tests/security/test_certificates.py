@@ -1,6 +1,7 @@
 """Certificates are replaced while the nodes run."""
 
 import os
+import shutil
 import signal
 import socket
 import ssl
@@ -23,8 +24,9 @@ def secure(tmp_path: Path) -> Iterator[Cluster]:
         yield cluster
 
 
-def get_tls_path(cluster: Cluster, node_id: int, kind: str) -> Path:
-    settings = tomllib.loads((cluster.directory / f"node-{node_id}.toml").read_text())
+def get_tls_path(cluster: Cluster, kind: str) -> Path:
+    """The nodes of `forklog dev` share their TLS files."""
+    settings = tomllib.loads((cluster.directory / "node-1.toml").read_text())
     return Path(settings[f"tls_{kind}_file"])
 
 
@@ -58,12 +60,20 @@ def read_metric(cluster: Cluster, node: Node, name: str) -> float:
     return next(float(line.split()[1]) for line in lines if line.startswith(f"forklog_{name} "))
 
 
+def wait_for_problem(cluster: Cluster, text: str) -> None:
+    def is_reported() -> bool:
+        address = f"--bootstrap-server={cluster.nodes[1].kafka_address}"
+        status = cluster.run_command("cluster", "status", address)
+        return status["health"] != "healthy" and text in "\n".join(status["problems"])
+
+    wait_until(is_reported, text)
+
+
 def test_authority_is_replaced_without_a_restart(secure: Cluster, tmp_path: Path) -> None:
-    files, ca_path = issue_files(tmp_path / "new-authority"), get_tls_path(secure, 1, "ca")
+    files, ca_path = issue_files(tmp_path / "new-authority"), get_tls_path(secure, "ca")
     ca_path.write_text(ca_path.read_text() + files["ca"])
-    for node_id in secure.nodes:
-        for kind in ("certificate", "key"):
-            get_tls_path(secure, node_id, kind).write_text(files[kind])
+    for kind in ("certificate", "key"):
+        get_tls_path(secure, kind).write_text(files[kind])
     nodes = secure.nodes.values()
     wait_until(lambda: all(is_serving(node, files["certificate"]) for node in nodes), "the reload")
     expiry_time = read_metric(secure, secure.nodes[1], "tls_certificate_expiry_timestamp_seconds")
@@ -83,7 +93,7 @@ def test_authority_is_replaced_without_a_restart(secure: Cluster, tmp_path: Path
 
 
 def test_incomplete_replacement_keeps_the_certificate(secure: Cluster) -> None:
-    node, path = secure.nodes[2], get_tls_path(secure, 2, "certificate")
+    node, path = secure.nodes[2], get_tls_path(secure, "certificate")
     certificate = path.read_text()
     path.write_text(certificate[:300])
     os.kill(node.pid, signal.SIGHUP)
@@ -91,9 +101,37 @@ def test_incomplete_replacement_keeps_the_certificate(secure: Cluster) -> None:
     assert is_serving(node, certificate)
     log_path = secure.directory / "node-2.log"
     wait_until(lambda: "tls_certificate_file: it has an incomplete" in log_path.read_text(), "log")
+    wait_for_problem(secure, "on node 2, the TLS files are invalid")
 
     path.write_text(certificate)
     wait_until(lambda: read_metric(secure, node, "tls_reload_failing") == 0, "the reload")
+
+
+def test_status_reports_a_node_that_lacks_the_new_authority(
+    secure: Cluster, tmp_path: Path
+) -> None:
+    for kind in ("certificate", "key", "ca"):
+        old_path = shutil.copy(get_tls_path(secure, kind), tmp_path)
+        secure.nodes[3].command.append(f"--set=tls_{kind}_file={old_path}")
+    secure.kill_nodes([3])
+    secure.restart_nodes([3])
+    files, ca_path = issue_files(tmp_path / "new-authority"), get_tls_path(secure, "ca")
+    ca_path.write_text(ca_path.read_text() + files["ca"])
+    for kind in ("certificate", "key"):
+        get_tls_path(secure, kind).write_text(files[kind])
+    wait_for_problem(secure, "tls_ca_file of node 3 does not accept the certificate of nodes 1, 2")
+
+
+def test_status_reports_wrong_advertised_addresses(secure: Cluster) -> None:
+    unnamed_address = secure.nodes[3].kafka_address.replace("127.0.0.1", "127.0.0.3")
+    for address, expected in [
+        (secure.nodes[2].kafka_address, "nodes 2, 3 advertise the same address"),
+        (unnamed_address, "on node 3, the certificate lacks the advertised name 127.0.0.3"),
+    ]:
+        secure.nodes[3].command.append(f"--set=advertised_kafka_address={address}")
+        secure.kill_nodes([3])
+        secure.restart_nodes([3])
+        wait_for_problem(secure, expected)
 
 
 def test_sighup_does_not_end_a_node_without_tls(tmp_path: Path) -> None:

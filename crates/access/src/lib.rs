@@ -13,7 +13,9 @@ mod map_confirmation;
 mod metrics;
 mod name_syntax;
 mod names;
+mod node_health;
 mod principal;
+mod refused_producers;
 mod security;
 
 pub use self::authorization::Permission;
@@ -28,6 +30,7 @@ pub use self::metrics::{TrafficMetrics, iter_append_buckets};
 pub use self::name_syntax::{check_name, check_patterns, check_reference};
 pub use self::names::{HIDDEN_NAME, NameResolver};
 pub use self::principal::{Principal, RequestAttempt};
+pub use self::refused_producers::RefusedProducers;
 pub use self::security::{
     ConnectionSlot, Listener, Login, PrincipalSlot, Security, SecuritySettings, TlsReloader,
     load_tls,

@@ -12,6 +12,7 @@ use crate::late_requests::RequestGuards;
 use crate::map_confirmation::MapConfirmer;
 use crate::metrics::TrafficMetrics;
 use crate::names::NameResolver;
+use crate::refused_producers::RefusedProducers;
 use crate::security::{Security, SecuritySettings, register_tls_metrics};
 
 /// A function that needs only one of these components takes that one.
@@ -26,6 +27,7 @@ pub struct LogAccess {
     pub guards: RequestGuards,
     pub reader: Arc<dyn LogReader>,
     pub appender: Arc<dyn LogAppender>,
+    pub refused_producers: RefusedProducers,
     pub metrics: TrafficMetrics,
 }
 
@@ -45,6 +47,7 @@ impl LogAccess {
             names: NameResolver { cluster: cluster.clone(), directory: directory.clone() },
             confirmer: MapConfirmer { cluster: cluster.clone() },
             guards: RequestGuards::new(cluster.clone()),
+            refused_producers: RefusedProducers::default(),
             metrics: TrafficMetrics::default(),
             cluster,
             admission,

@@ -55,6 +55,8 @@ define_features! {
     /// Forks keep their ancestors through drops, a tree can be dropped, and a creation checks the
     /// owner's access to the root topic.
     ForkTrees since 6,
+    /// Every node reports the problems of its clients on request.
+    NodeHealth since 6,
     /// Values can have tagged fields.
     RetiredNames since 6,
     TaggedFields since 6,

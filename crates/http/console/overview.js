@@ -52,6 +52,7 @@ function createHeading(status) {
     formatQuantity(status.topic_count, "topic"),
   ];
   const tone = HEALTH_TONES[status.health];
+  const problemTone = status.health === "healthy" ? "warning" : tone;
   const health = html(`span.badge.health.${tone}`, {}, html("i.dot"), status.health);
   return [
     html(
@@ -61,7 +62,7 @@ function createHeading(status) {
       health,
       html("span.muted", {}, facts.join(" · ")),
     ),
-    status.problems.map((problem) => html(`div.notice.${tone}`, {}, problem)),
+    status.problems.map((problem) => html(`div.notice.${problemTone}`, {}, problem)),
     liveCount < nodes.length &&
       html("p.muted", {}, "The charts can lack the past traffic of the nodes that are down."),
   ];

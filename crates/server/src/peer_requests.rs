@@ -100,6 +100,9 @@ impl RpcHandler for Services {
             }
             Request::GetMap(request) => respond_now(request, |GetMap| Ok(cluster.map.load_full())),
             Request::GetMapState(request) => respond_now(request, |_| Ok(cluster.get_map_state())),
+            Request::GetNodeHealth(request) => {
+                respond_now(request, |_| Ok(self.access.get_node_health()))
+            }
             Request::GetTraffic(request) => respond_now(request, |GetTraffic { after_ms }| {
                 Ok(self.operations.traffic.list_samples(after_ms))
             }),

@@ -39,6 +39,10 @@ impl Listener {
             Self::Http => max_connections / 4,
         }
     }
+
+    pub(crate) fn get_agent_connection_limit(self, max_connections: u64) -> u64 {
+        self.get_connection_limit(max_connections) / 4 * 3
+    }
 }
 
 /// A connection's part of its owner's quota and of the agents' share, until it is dropped.
@@ -68,7 +72,8 @@ impl PrincipalSlot {
         let mut slot =
             Self { security: security.clone(), listener, is_agent: false, account: None };
         if principal.is_agent() {
-            let limit = node_limit / 4 * 3;
+            let limit =
+                listener.get_agent_connection_limit(security.cluster.config.max_connections);
             if !try_increment(
                 &security.connections.agent_connection_counts[listener as usize],
                 limit,

@@ -12,5 +12,5 @@ mod tls;
 pub use self::authentication::Login;
 pub use self::connections::{ConnectionSlot, Listener, PrincipalSlot};
 pub use self::state::{Security, SecuritySettings};
-pub(crate) use self::tls::register_tls_metrics;
 pub use self::tls::{TlsReloader, load_tls};
+pub(crate) use self::tls::{get_advertised_host, register_tls_metrics};

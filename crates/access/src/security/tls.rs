@@ -29,7 +29,7 @@ pub fn load_tls(config: &NodeConfig) -> anyhow::Result<Option<NodeTls>> {
     config.tls_certificate_file.as_ref().map(|_| NodeTls::new(read_tls_files(config)?)).transpose()
 }
 
-fn get_advertised_host(config: &NodeConfig) -> &str {
+pub(crate) fn get_advertised_host(config: &NodeConfig) -> &str {
     parse_address(config.get_advertised_kafka_address()).map_or("", |(host, _)| host)
 }
 

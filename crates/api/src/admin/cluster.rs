@@ -28,7 +28,8 @@ pub struct ClusterStatus {
     /// Null without an object store.
     #[serde(default)]
     pub object_store: Option<ObjectStoreStatus>,
-    /// What is wrong, why, and what to do, worst first. Empty in a healthy cluster.
+    /// What is wrong, why, and what to do, worst first. A healthy cluster lists only the producers
+    /// that it refuses for lack of idempotence.
     pub problems: Vec<String>,
 }
 

@@ -387,6 +387,8 @@ impl Client {
                 .unwrap_or(self.access.cluster.config.producer_idempotence_required)
         {
             self.broker.metrics.record_non_idempotent_batch(&self.client_id);
+            let Self { access, principal, client_id, remote_address, .. } = self;
+            access.refused_producers.record_refusal(principal, client_id, remote_address, target);
             let message = "a batch without a producer ID could be duplicated by a retry: set enable.idempotence=true on the \
                            producer, or producer.idempotence.required=false on the topic";
             return Err(RequestError::new(ResponseError::PolicyViolation, message));

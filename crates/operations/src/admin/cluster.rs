@@ -5,6 +5,7 @@ use forklog_api::ClusterStatus;
 use forklog_cluster::protocol::CountForks;
 use forklog_cluster::{RequestError, TrafficClass, describe_cluster};
 
+use super::client_problems::find_client_problems;
 use super::group_problems::find_group_problems;
 use super::object_store::describe_object_store;
 use super::problems::{find_divergences, find_problems};
@@ -21,9 +22,10 @@ pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal
         Some(_) => cluster.call_controller(TrafficClass::Production, CountForks).await,
         None => Err(RequestError::not_leader("it has no leader")),
     };
-    let (mut problems, (stalled_groups, group_problems)) = futures::join!(
+    let (mut problems, (stalled_groups, group_problems), client_problems) = futures::join!(
         find_divergences(cluster, &status),
-        find_group_problems(cluster, &status, principal)
+        find_group_problems(cluster, &status, principal),
+        find_client_problems(access, &status, principal)
     );
     problems.extend(group_problems);
     problems.extend(find_problems(
@@ -43,6 +45,7 @@ pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal
         status.object_store = Some(store);
         problems.extend(store_problems);
     }
+    problems.extend(client_problems);
     problems.sort_by_key(|(health, _)| std::cmp::Reverse(*health));
     status.fork_count = fork_count.ok();
     status.health = problems.first().map(|(health, _)| *health).unwrap_or_default();

@@ -1,5 +1,6 @@
 //! Administration requests, and the cluster's health.
 
+mod client_problems;
 mod cluster;
 mod dispatch;
 mod fork_lifecycle;

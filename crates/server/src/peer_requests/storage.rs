@@ -98,6 +98,7 @@ impl Services {
             | Request::GetMapState(_)
             | Request::RecordCatalogIndex(_)
             | Request::GetProcessTime(_)
+            | Request::GetNodeHealth(_)
             | Request::GetTraffic(_)
             | Request::RevokeLeases(_)
             | Request::ExchangeOpenPositions(_)

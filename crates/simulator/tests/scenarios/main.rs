@@ -5,6 +5,7 @@ mod backups;
 mod branch_points;
 mod branches;
 mod capacity;
+mod client_problems;
 mod collection;
 mod consumer_protocol;
 mod continuous_forks;
