@@ -165,7 +165,7 @@ impl Client {
         let leader = routes.view.get_shard(shard_id).leader.filter(|&leader| {
             leader != config.node_id && !config.is_replay_node() && !routes.are_to_replay_nodes()
         })?;
-        let epoch = target.get_leader_epoch(&routes.map, routes.get_leader_version(shard_id));
+        let epoch = target.get_leader_epoch(routes.get_leader_version(shard_id));
         Some((leader as i32, epoch))
     }
 }

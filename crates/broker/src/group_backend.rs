@@ -352,11 +352,10 @@ impl GroupBackend for Backend {
             let result = self.access.guards.check_name_not_reused(principal, target).await;
             result.map_err(|_| BackendError::Unavailable)?;
         }
-        let map = self.access.cluster.map.load();
         let to_log = |(target, is_readable): (Target, bool)| ResolvedLog {
             is_readable,
             topic: to_reference(&target),
-            epoch: target.get_log_epoch(&map),
+            epoch: Some(target.get_log_epoch()),
         };
         Ok(targets.into_iter().map(|target| target.map(to_log)).collect())
     }

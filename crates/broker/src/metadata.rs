@@ -85,7 +85,7 @@ fn describe_partitions(target: &Target, routes: &ClientRoutes) -> Vec<MetadataRe
             .with_partition_index(partition as i32)
             .with_error_code(leader.map_or(ResponseError::LeaderNotAvailable.code(), |_| 0))
             .with_leader_id(BrokerId(leader.map_or(-1, |leader| leader as i32)))
-            .with_leader_epoch(target.get_leader_epoch(map, routes.get_leader_version(shard_id)));
+            .with_leader_epoch(target.get_leader_epoch(routes.get_leader_version(shard_id)));
         if routes.are_to_replay_nodes() {
             return entry
                 .with_replica_nodes(to_brokers(&mut leader.iter()))

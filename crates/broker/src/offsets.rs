@@ -165,8 +165,7 @@ impl Client {
     }
 
     fn list_log_epochs(&self, logs: &[Result<ConfirmedLog>]) -> Vec<Option<LogEpoch>> {
-        let map = self.access.cluster.map.load();
-        logs.iter().map(|log| log.as_ref().ok()?.target.get_log_epoch(&map)).collect()
+        logs.iter().map(|log| Some(log.as_ref().ok()?.target.get_log_epoch())).collect()
     }
 
     pub(crate) async fn list_offsets(

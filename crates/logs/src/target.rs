@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use forklog_api::{FORK_PARTITIONS, ForkMode, parse_partitions};
-use forklog_cluster::protocol::RELEASE_0_2_VERSION;
 use forklog_cluster::{RequestError, Result};
-use forklog_core::catalog::{ClusterMap, NameHistory, Topic};
+use forklog_core::catalog::{NameHistory, Topic};
 use forklog_core::fork::{ForkDescriptor, Prefix};
 use forklog_core::shard::{LogSource, get_allocation_time_ms};
 use forklog_core::{LogId, Placement, TopicId};
@@ -104,8 +103,8 @@ impl Target {
         self.get_name_history() == NameHistory::Reused
     }
 
-    /// The epoch that clients see in its batches. `None` while a node may send Raft terms instead.
-    pub fn get_log_epoch(&self, map: &ClusterMap) -> Option<LogEpoch> {
+    /// The epoch that clients see in its batches.
+    pub fn get_log_epoch(&self) -> LogEpoch {
         let ancestor_ids = match self {
             Self::Topic(_) => [self.get_id(); 2],
             // Its root is the earlier log of its name.
@@ -114,15 +113,14 @@ impl Target {
             }
             Self::Fork { descriptor: fork, .. } => [fork.parent_id, fork.placement.root_id],
         };
-        (map.protocol_version >= RELEASE_0_2_VERSION)
-            .then(|| LogEpoch::new(self.get_id(), ancestor_ids, self.may_repeat_offsets()))
+        LogEpoch::new(self.get_id(), ancestor_ids, self.may_repeat_offsets())
     }
 
     /// Rises with leadership and with each reuse of the name, and is above the epoch of the batches.
-    pub fn get_leader_epoch(&self, map: &ClusterMap, leader_version: u64) -> i32 {
+    pub fn get_leader_epoch(&self, leader_version: u64) -> i32 {
         let step =
             i32::try_from(u64::from(self.get_epoch_base()) + leader_version).unwrap_or(i32::MAX);
-        self.get_log_epoch(map).map_or(0, LogEpoch::get_value).saturating_add(step)
+        self.get_log_epoch().get_value().saturating_add(step)
     }
 
     /// Whether the producer can have appended to an earlier topic or fork of this name.

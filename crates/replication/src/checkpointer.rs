@@ -64,8 +64,12 @@ impl<M: StateMachine> RestoredMachine<M> {
             Some(Checkpoint { metadata, entries }) => {
                 let (head, tail) =
                     postcard::take_from_bytes(&metadata).map_err(io::Error::other)?;
-                // Releases 0.1 and 0.2 write no `term_starts`, and ignore them.
-                (head, postcard::from_bytes(tail).unwrap_or_default(), entries)
+                // Releases 0.1 and 0.2 write no `term_starts`.
+                let term_starts = match tail {
+                    [] => VecDeque::new(),
+                    _ => postcard::from_bytes(tail).map_err(io::Error::other)?,
+                };
+                (head, term_starts, entries)
             }
             None => Default::default(),
         };

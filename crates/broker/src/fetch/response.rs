@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use forklog_cluster::{RequestError, TrafficClass};
-use forklog_core::catalog::ClusterMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::fetch_response::NodeEndpoint;
 use forklog_kafka::records::StoredBatch;
@@ -22,12 +21,7 @@ fn estimate_unread_bytes(batches: &[StoredBatch], end_offset: i64) -> usize {
 }
 
 impl Connection {
-    fn describe_slot(
-        &mut self,
-        slot_index: u32,
-        content: Content,
-        map: &ClusterMap,
-    ) -> FetchedPartition {
+    fn describe_slot(&mut self, slot_index: u32, content: Content) -> FetchedPartition {
         let slot = &mut self.fetch_session.slots[slot_index as usize];
         let topic = &self.fetch_session.topics[slot.topic_index];
         let class = topic
@@ -49,9 +43,8 @@ impl Connection {
                 if let Some(last_batch) = batches.last() {
                     slot.continuation_offset = Some(last_batch.get_end_offset());
                 }
-                if let Some(epoch) =
-                    topic.target.as_ref().ok().and_then(|log| log.get_log_epoch(map))
-                {
+                if let Ok(log) = &topic.target {
+                    let epoch = log.get_log_epoch();
                     batches.iter_mut().for_each(|batch| batch.leader_epoch = epoch.get_value());
                 }
                 let byte_count = count_bytes(&batches) as u64;
@@ -144,10 +137,9 @@ impl Connection {
                 self.fetch_session.slots[*slot_index as usize].topic_index
             });
         }
-        let map = self.client.access.cluster.map.load();
         let partitions: Vec<_> = contents
             .into_iter()
-            .map(|(slot_index, content)| self.describe_slot(slot_index, content, &map))
+            .map(|(slot_index, content)| self.describe_slot(slot_index, content))
             .collect();
         let mut endpoints = Vec::new();
         if partitions.iter().any(|partition| partition.current_leader.is_some()) {

@@ -80,14 +80,11 @@ impl Connection {
             return Ok((shard_id, Arc::new(source)));
         }
         let routes = self.client.create_routes();
-        let (map, leader_version) = (&routes.map, routes.get_leader_version(shard_id));
+        let leader_version = routes.get_leader_version(shard_id);
         let has_old_metadata = LogEpoch::identifies_log(slot.leader_epoch)
-            && slot.leader_epoch < target.get_leader_epoch(map, leader_version);
-        let log_epoch = target.get_log_epoch(map);
+            && slot.leader_epoch < target.get_leader_epoch(leader_version);
         // kafka-python can fetch before it has validated its position.
-        if slot.fetch_offset > 0
-            && log_epoch.is_some_and(|log| log.supersedes(slot.last_fetched_epoch))
-        {
+        if slot.fetch_offset > 0 && target.get_log_epoch().supersedes(slot.last_fetched_epoch) {
             let message = "the offset belongs to a topic or fork that was dropped";
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));
         }

@@ -45,38 +45,33 @@ define_requests! {
         MeasureForks { scope: ForkScope, fork_id: Option<TopicId>, limit: u32 } -> Vec<ForkUsage> = 9;
         /// Any replica answers it.
         GetCatalogSnapshot -> Bytes = 10;
-        /// Also sends `catalog_index` and `has_proposed_starts`. Since protocol version 4.
+        /// Also sends `catalog_index` and `has_proposed_starts`.
         CommitGuarded { command: CatalogCommand, is_fork_work: bool } -> (u64, bool, Committed) = 11;
-        /// Since protocol version 4.
         LookUpDescriptors { holder: LeaseHolder, queries: Vec<DescriptorQuery> } -> DescriptorAnswers = 12;
         /// Renews descriptor leases, and the leases of the forks in `report`. Also reads the lease
-        /// clock. Since protocol version 4.
+        /// clock.
         RenewLeases {
             holder: LeaseHolder,
             queries: Vec<DescriptorQuery>,
             report: UseReport,
         } -> (DescriptorAnswers, u64) = 13;
-        /// Also lists the topics that have forks. Since protocol version 4.
+        /// Also lists the topics that have forks.
         ReportDisk { node_id: NodeId, forecast: DiskForecast } -> Vec<TopicId> = 14;
-        /// Since protocol version 4.
         FindStoppedForks { fork_ids: Vec<TopicId> } -> Vec<TopicId> = 16;
-        /// Since protocol version 4.
         ReplayNodes(super::ReplayNodeRequest) = 17;
-        /// Also lists each node that has a backlog. Since protocol version 4.
+        /// Also lists each node that has a backlog.
         ExchangeBacklogs {
             node_id: NodeId,
             backlog: ReplayBacklog,
         } -> BTreeMap<NodeId, ReplayBacklog> = 18;
-        /// Since protocol version 5.
         GetExactPins {
             shard_id: ShardId,
             topic_logs: Vec<LogId>,
             owner_ids: Vec<TopicId>,
         } -> (Pins, Vec<StoppedPin>, Vec<MergedPin>) = 19;
-        /// Any intact replica that has `min_map_version` answers it, with its catalog index. Since
-        /// protocol version 5.
+        /// Any intact replica that has `min_map_version` answers it, with its catalog index.
         ResolveUnconfirmed { min_map_version: u64, keys: Vec<TopicKey> } -> (u64, Vec<Lookup>) = 20;
-        /// The node is about to exit, and has reported all its uses of forks. Since protocol version 5.
+        /// The node is about to exit, and has reported all its uses of forks.
         ConfirmCleanStop { node_id: NodeId } -> () = 21;
     }
 }
@@ -96,34 +91,32 @@ define_requests! {
         GetUserVersion { name: String } -> Option<u64> = 6;
         GetQuotaUsage { owner: String } -> QuotaUsage = 7;
         ListAuditEvents { after_sequence: u64, limit: u32 } -> Vec<AuditEvent> = 8;
-        /// Also reads the catalog index. Since protocol version 4.
+        /// Also reads the catalog index.
         CheckNameNotReused {
             origin: RequestOrigin,
             name: String,
         } -> (Result<(), CatalogError>, u64) = 9;
         /// One page of the partitions that the survivor of a forced recovery checks, and the ID of
-        /// the page's last fork. Since protocol version 5.
+        /// the page's last fork.
         ListInexactSources {
             shard_id: ShardId,
             after_id: TopicId,
         } -> (Vec<LogSource>, Option<TopicId>) = 10;
-        /// This and the next exist since protocol version 5.
         GetStartedPromotion { fork_id: TopicId } -> Option<StartedPromotion> = 11;
         /// Those of the live and the dropped forks named `fork_name`.
         ListStartedPromotions { fork_name: String } -> Vec<StartedPromotion> = 12;
-        /// Whether the live or dropped log `log_id` is known to have another name than `name`. Since
-        /// protocol version 5.
+        /// Whether the live or dropped log `log_id` is known to have another name than `name`.
         HasOtherName { log_id: TopicId, name: String } -> bool = 13;
-        /// See `Catalog::list_revoked_promotions`. Since protocol version 5.
+        /// See `Catalog::list_revoked_promotions`.
         ListRevokedPromotions {
             sender_name: String,
             after_index: u64,
         } -> Vec<(u64, StartedPromotion)> = 14;
-        /// The committed start of each partition. Since protocol version 5.
+        /// The committed start of each partition.
         GetStartOffsets { topic_id: TopicId } -> Vec<i64> = 15;
-        /// Whether one of the forks is stopped, but not yet in all shards. Since protocol version 5.
+        /// Whether one of the forks is stopped, but not yet in all shards.
         HasUnfinishedStop { fork_ids: Vec<TopicId> } -> bool = 16;
-        /// See `Catalog::check_admin_login`. Also reads the catalog index. Since protocol version 5.
+        /// See `Catalog::check_admin_login`. Also reads the catalog index.
         CheckAdminLogin { origin: Option<RequestOrigin> } -> ((u64, bool), u64) = 17;
     }
 }

@@ -13,9 +13,9 @@ pub enum UsedForks {
     One(TopicKey) = 0,
     /// Those of the principal with this name, or of its branch.
     OwnedBy(String) = 1,
-    /// The parent of this fork, which a promotion appends to. Since protocol version 5.
+    /// The parent of this fork, which a promotion appends to.
     ParentOf(TopicKey) = 2,
-    /// It replaces uses that exceed the size of a report. Since protocol version 5.
+    /// It replaces uses that exceed the size of a report.
     All = 3,
 }
 

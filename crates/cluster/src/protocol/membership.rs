@@ -32,18 +32,14 @@ define_requests! {
         ForceSoleVoter { group: Group, version: u64, term: u64 } -> () = 4;
         GetFormationState -> FormationState = 5;
         StartFormation { boot_id: u64 } -> () = 6;
-        /// Since protocol version 4.
         ListDivergedGroups -> Vec<Group> = 7;
         /// Tells the sender's new address without the controller, and returns the receiver's addresses
         /// of the storage nodes. Only a guest sends it, to a process that has sent its identity.
         AnnounceAddress { peer_address: String } -> Vec<String> = 8;
-        /// Since protocol version 5.
         GetReplicaHealth -> ReplicaHealth = 9;
-        /// Since protocol version 5.
         GetControllerCommitIndex -> u64 = 10;
-        /// Like `ForceSoleVoter` for the controller. Since protocol version 5.
+        /// Like `ForceSoleVoter` for the controller.
         ForceController { version: u64, term: u64, replacement: SuffixReplacement } -> () = 11;
-        /// Since protocol version 5.
         GetSeenCounters -> SeenCounters = 12;
         /// Only for a node whose release has `Feature::Restores`.
         ConfirmDisk -> () = 70;

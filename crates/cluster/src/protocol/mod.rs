@@ -19,7 +19,6 @@ mod resolution;
 mod shard_caches;
 mod shards;
 mod typing;
-mod versions;
 
 pub use self::controller::*;
 pub use self::descriptor_leases::*;
@@ -37,4 +36,3 @@ pub use self::resolution::*;
 pub use self::shard_caches::*;
 pub use self::shards::*;
 pub use self::typing::*;
-pub use self::versions::*;

@@ -31,29 +31,29 @@ define_requests! {
         Shard(ShardRequest) = 5;
         Membership(MembershipRequest) = 6;
         GetTraffic { after_ms: i64 } -> Vec<Arc<NodeSample>> = 7;
-        /// Carries an encoded request to `receiver`, and its response back. Since protocol version 4.
+        /// Carries an encoded request to `receiver`, and its response back.
         Relay { sender: NodeId, receiver: NodeId, channel: Channel, request: Bytes } = 8;
         /// Release 0.3 replicates its readers' positions with these three, whose fields are ignored.
         ChangeLostPositions -> () = 9;
         ExchangeOpenPositions -> Vec<()> = 18;
         GetReaderStates -> Vec<()> = 19;
-        /// Ends descriptor leases. Since protocol version 4.
+        /// Ends descriptor leases.
         RevokeLeases { holder: super::LeaseHolder, fork_ids: Vec<TopicId> } -> () = 10;
         /// One client connection's appends, from a replay node. It is refused if a later message of
-        /// its stream has arrived. Since protocol version 4.
+        /// its stream has arrived.
         ForwardAppends {
             stream_id: u64,
             sequence: u64,
             sender: super::AppendSender,
             appends: Vec<super::ForwardedAppend>,
         } -> Vec<crate::Result<Vec<super::ForwardedResult>>> = 12;
-        /// Commits new start offsets in shards that the node leads. Since protocol version 4.
+        /// Commits new start offsets in shards that the node leads.
         ForwardDeleteRecords {
             guard: Option<RequestGuard>,
             starts: BTreeMap<ShardId, Vec<(LogId, i64)>>,
         } -> () = 13;
         /// A Kafka group request of a replay node's client. It returns the response's body, and an
-        /// empty map for release 0.3. Since protocol version 4.
+        /// empty map for release 0.3.
         ForwardGroupRequest {
             client: super::ForwardedClient,
             api_key: i16,
@@ -62,9 +62,8 @@ define_requests! {
         } -> (Bytes, BTreeMap<u64, TopicId>) = 14;
         ShardCache(ShardCacheRequest) = 15;
         /// Like [`GetMap`], but only a storage node answers it, and only to a replay node with its own
-        /// `requires_authentication`. Since protocol version 4.
+        /// `requires_authentication`.
         GetMapForReplayNode { requires_authentication: bool } -> Arc<ClusterMap> = 16;
-        /// Since protocol version 5.
         GetMapState -> MapState = 17;
         /// Only release 0.3 sends it. `attempts` is ignored.
         ForwardAppendsWithAttempts {

@@ -1,4 +1,4 @@
-//! What nodes tell each other about the object store. Since protocol version 4.
+//! What nodes tell each other about the object store.
 
 use serde::{Deserialize, Serialize};
 

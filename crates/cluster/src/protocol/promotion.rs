@@ -49,7 +49,7 @@ pub struct PromotionQuery {
     pub shards: Vec<(ShardId, Vec<PartitionTask>)>,
 }
 
-/// The keys that all searches of a query look for. Since protocol version 5.
+/// The keys that all searches of a query look for.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct KeyScope {
     /// Of the own end of each partition. With equal digests, a later scope has no new key.

@@ -17,7 +17,7 @@ define_requests! {
         ScanPartition { scan: Scan } -> RecordPage = 0;
         /// Waits until the partition may have a record at `offset`, for `wait_ms` at most.
         AwaitRecord { offset: i64, wait_ms: u32 } -> () = 1;
-        /// Also sends the page's `is_stopped`. Since protocol version 4.
+        /// Also sends the page's `is_stopped`.
         ScanContinuous { scan: Scan } -> (RecordPage, bool) = 2;
     }
 }

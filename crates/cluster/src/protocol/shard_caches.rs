@@ -1,4 +1,4 @@
-//! What a replay node asks of storage nodes in order to read. Since protocol version 4.
+//! What a replay node asks of storage nodes in order to read.
 
 use std::ops::Range;
 use std::time::Duration;

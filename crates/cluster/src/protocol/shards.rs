@@ -71,11 +71,8 @@ define_requests! {
             batch: Bytes,
             condition: AppendCondition,
         } -> AppendResult = 12;
-        /// Since protocol version 4.
         StopForks { shard_id: ShardId, topic_id: TopicId, stop_ids: Vec<TopicId> } -> () = 13;
-        /// Since protocol version 4.
         GetStops { shard_id: ShardId } -> StopTable = 14;
-        /// This and the next three exist since protocol version 4.
         GetObjectStatus -> ObjectStatus = 15;
         /// Takes the object store's prefix from any other copy of the cluster.
         ClaimPrefix -> () = 16;
@@ -83,8 +80,7 @@ define_requests! {
         /// Writes one object of `epoch` from the receiver's segments, and has it committed.
         UploadChunks { shard_id: ShardId, epoch: u32, chunks: Vec<(LogId, Chunk)> } -> () = 17;
         CommitUpload { shard_id: ShardId, chunks: Vec<(LogId, Chunk, ObjectRange)> } -> () = 18;
-        /// Reads the object `owner`. `None` means that it is missing or corrupt. This and the next
-        /// four exist since protocol version 5.
+        /// Reads the object `owner`. `None` means that it is missing or corrupt.
         ReadPrefixClaim -> Option<PrefixClaim> = 19;
         /// A missing object has the length 0.
         ReadObjectLengths { shard_id: ShardId, object_ids: Vec<ObjectId> } -> Vec<u64> = 20;
@@ -94,24 +90,21 @@ define_requests! {
         /// chunks. Otherwise it starts to look for them, and to replace lost ones.
         CheckLocalCopies { shard_id: ShardId } -> bool = 22;
         ListObjectProblems -> Vec<String> = 23;
-        /// What each of `sources` reads in its ancestors' logs. Since protocol version 5.
+        /// What each of `sources` reads in its ancestors' logs.
         ListInheritedExtents { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<Vec<Extent>> = 24;
         /// The forks of `sources` that inherit records which are missing from the state that a forced
-        /// recovery would continue from. Since protocol version 5.
+        /// recovery would continue from.
         FindLostForks { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<TopicId> = 25;
         PromoteWithKeyScope {
             query: PromotionQuery,
             fencing: Option<super::Fencing>,
             key_scope: super::KeyScope,
         } -> Vec<PartitionAnswer> = 26;
-        /// Stops the attempts that started up to `catalog_index`, also of a dropped fork. Since
-        /// protocol version 5.
+        /// Stops the attempts that started up to `catalog_index`, also of a dropped fork.
         FencePromotions { shard_id: ShardId, catalog_index: u64, fork_log_ids: Vec<LogId> } -> () = 27;
-        /// Deletes an object that never exists, to test the receiver's permission. Since protocol
-        /// version 5.
+        /// Deletes an object that never exists, to test the receiver's permission.
         ProbeDeletion { shard_id: ShardId } -> () = 28;
         /// The producer's latest batches, if `header` is that of a batch which starts a later epoch.
-        /// Since protocol version 5.
         ListEarlierBatches {
             shard_id: ShardId,
             class: TrafficClass,
@@ -162,8 +155,7 @@ pub enum PointRequest {
     ResolvedEnd = 4,
     /// The fork's own prefix, with any timestamps resolved.
     ResolvedForkPoint = 5,
-    /// Records that are certain to precede the fork point at this time. It reads none. Since
-    /// protocol version 5.
+    /// Records that are certain to precede the fork point at this time. It reads none.
     BeforeTimestamp(i64) = 6,
     /// The end offset at `time_ms`, from which a history is measured. Without one, the partition did
     /// not exist yet, and has no records.
