@@ -27,7 +27,7 @@ The wall time was there only to avoid refusals, since a node's index lags by up 
 | The lagging index alone | Safe, but a new client is refused just after a change through another node, and librdkafka does not retry. Not measured. |
 | Ask the controller during each handshake | Production connections would wait for the controller, and HTTP has no handshake. Not measured. |
 | On a conflict, compare the change's age with the response's | No broadcast, but the error is one message's latency, so a busy host still refuses. Not measured. |
-| Send the index to all nodes before acknowledging | Chosen, for reuses and changes of settings only. A fork with a new name sends nothing. It costs those changes a round trip, and up to 1 s while a node has just stopped answering. |
+| Send the index to all nodes before acknowledging | Chosen, for reuses, creations with `name.reuse=true` and changes of settings. Any other fork sends nothing. It costs those changes a round trip, and up to 1 s while a node has just stopped answering. |
 
 ## A shared admin client
 

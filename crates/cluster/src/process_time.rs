@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use forklog_core::NodeId;
-use forklog_replication::Channel;
+use forklog_replication::{Channel, LeaseDuration};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
@@ -38,8 +38,9 @@ impl Cluster {
         time_since_boot: Duration,
     ) -> Result<ProcessTime> {
         let time: ProcessTime = self.peers.call(node_id, channel, GetProcessTime).await?;
-        // Two clocks can differ in rate by 10%.
-        let max_age = (self.environment.get_time_since_boot() - time_since_boot) * 11 / 10;
+        let age = self.environment.get_time_since_boot() - time_since_boot;
+        // The other clock can run faster, as a lease's grantor's can.
+        let max_age = LeaseDuration::from_holder_duration(age).get_grantor_duration();
         Ok(ProcessTime { time_since_boot: time.time_since_boot.saturating_sub(max_age), ..time })
     }
 }

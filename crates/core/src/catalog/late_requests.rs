@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
 use super::request_history::{Event, HistoryEntry, RequestOrigin, Subject};
-use super::{Catalog, CatalogCommand, CatalogError, CatalogResult};
+use super::{Catalog, CatalogCommand, CatalogError, CatalogResult, NameReuse};
 use crate::membership::TopologyCommand;
 use crate::{Feature, TopicId, compute_digest};
 
@@ -290,6 +290,9 @@ impl Catalog {
                 self.check_creation_not_refused(origin, &command, &effects)?;
             }
         }
+        // The next creation of such a name can follow at once, through any node.
+        let expects_reuse =
+            command.list_new_forks().iter().any(|fork| fork.name_reuse != NameReuse::Refused);
         let result = self.apply(raft_index, command);
         for (effect, subject) in effects {
             match effect {
@@ -306,7 +309,7 @@ impl Catalog {
                         entry.change = if is_late { entry.change } else { event };
                         entry.reuse = if is_reuse { event } else { entry.reuse };
                     });
-                    if is_reuse {
+                    if is_reuse || expects_reuse {
                         self.request_history.last_superseding_index = self.counters.index;
                     }
                 }
@@ -320,8 +323,8 @@ impl Catalog {
         result
     }
 
-    /// Whether the last command has reused a name or changed a setting, so that requests are refused
-    /// on a node that lacks its index.
+    /// Whether the last command has created a reusable name or changed a setting, so that requests
+    /// are refused on a node that lacks its index.
     pub fn has_superseded_requests(&self) -> bool {
         self.request_history.last_superseding_index == self.counters.index
     }

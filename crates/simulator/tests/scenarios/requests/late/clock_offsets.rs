@@ -88,3 +88,18 @@ fn new_connection_is_not_refused_straight_after_a_change_through_another_node() 
         Ok(())
     });
 }
+
+#[test]
+fn first_reuse_of_a_name_is_not_refused_by_a_node_that_took_no_part_in_its_first_use() {
+    run_with_offsets(async |scenario| {
+        for node in scenario.cluster.iter_all_nodes() {
+            let name = format!("{FORK}-{}", node.get_id());
+            let creation = json!({"create_fork": {"name": name, "parent": TOPIC}});
+            let other = scenario.connect(scenario.cluster.list_other_nodes(node)[0]).await?;
+            send_json(&other, &creation).await?;
+            send_json(&other, &json!({"drop_fork": {"name": name}})).await?;
+            send_json(&scenario.connect(node).await?, &creation).await?;
+        }
+        Ok(())
+    });
+}
