@@ -31,7 +31,7 @@ counts in no poll until the controller has confirmed its map.
 **Cost.** A Metadata request takes a round trip if the node has answered none in 450 ms. On a node that has just been cut off, it waits for up to 2 s before its connection is closed.
 Adding partitions takes 0.5 s longer while a storage node is down. A replay node asks three nodes for each renewal instead of one. Appends and fetches do no more work. None of this was measured.
 
-**Not covered.** A node forgets that its first map is unconfirmed if it restarts once more before it reaches the controller. The types do not force a refusal
-through `read_map`: `NameResolver::resolve` returns plain errors, and its callers confirm them.
+**Not covered.** A node forgets that its first map is unconfirmed if it restarts once more before it reaches the controller. A list of topics requires the `FreshMap` that
+`read_map` returns, but a refusal does not: `NameResolver::resolve` and the role checks return plain errors, which their callers confirm. DescribeLogDirs had omitted that.
 
 **Tests.** `scenarios::controller::map_leases`.

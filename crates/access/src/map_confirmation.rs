@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use forklog_api::{AdminError, AdminErrorKind, AdminRequest};
 use forklog_cluster::{
-    Cluster, Freshness, RequestError, Result, TrafficClass, create_unconfirmed_map_error,
+    Cluster, FreshMap, Freshness, RequestError, Result, TrafficClass, create_unconfirmed_map_error,
 };
 use forklog_logs::Target;
 use tokio::time::timeout;
@@ -55,6 +55,8 @@ impl MapDependence {
             | DropForkTree { .. }
             | RenewFork { .. }
             | DescribeFork { .. } => Self::Refusal,
+            // It needs a `FreshMap`, and so confirms the map itself.
+            ListTopics { .. } => Self::Refusal,
             _ => Self::AnyOutcome,
         }
     }
@@ -67,12 +69,12 @@ fn get_class(principal: &Principal) -> TrafficClass {
 impl MapConfirmer {
     /// Returns once the map has every change that was committed before the call. Fails if one of
     /// them has changed `principal`.
-    pub async fn confirm_map(&self, principal: &Principal) -> Result<()> {
-        self.cluster.read_map(Freshness::Linearizable(get_class(principal))).await?;
+    pub async fn confirm_map(&self, principal: &Principal) -> Result<FreshMap> {
+        let map = self.cluster.read_map(Freshness::Linearizable(get_class(principal))).await?;
         if principal.identity.is_revoked(&self.cluster) {
             return Err(RequestError::not_leader(format!("{} has changed; retry", principal.name)));
         }
-        Ok(())
+        Ok(map)
     }
 
     /// [`Self::confirm_map`] for the Kafka data path, which waits for no election.
@@ -83,7 +85,7 @@ impl MapConfirmer {
             .controller_leader
             .ok_or_else(create_unconfirmed_map_error)?;
         let result = timeout(DATA_PATH_TIMEOUT, self.confirm_map(principal)).await;
-        result.map_err(|_| create_unconfirmed_map_error())?
+        result.map_err(|_| create_unconfirmed_map_error())?.map(drop)
     }
 
     /// Fails unless `map_version` is current. Without the controller, most nodes having no newer map
@@ -137,7 +139,7 @@ impl MapConfirmer {
             TooLarge | InvalidArgument if dependence == MapDependence::AppendRefusal => {
                 self.confirm_configs(principal, map.version).await
             }
-            _ => self.confirm_map(principal).await,
+            _ => self.confirm_map(principal).await.map(drop),
         };
         confirmation?;
         // A second attempt counts against the caller's rate quotas again.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use forklog_cluster::protocol::{ListForksOf, TopicKey};
-use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, create_expired_error};
+use forklog_cluster::{
+    Cluster, FreshMap, RequestError, Result, TrafficClass, create_expired_error,
+};
 use forklog_core::TopicId;
 use forklog_logs::{LogDirectory, Target};
 use futures::future::Either;
@@ -107,8 +109,7 @@ impl NameResolver {
         Ok(principal.strip_branch_name(parent_name).into())
     }
 
-    pub fn list_visible_topics(&self, principal: &Principal) -> Vec<Target> {
-        let map = self.cluster.map.load();
+    pub fn list_visible_topics(&self, principal: &Principal, map: &FreshMap) -> Vec<Target> {
         let topics = map.iter_topics().cloned().map(Target::Topic);
         topics.filter(|topic| principal.authorize(Permission::Inspect, topic).is_ok()).collect()
     }

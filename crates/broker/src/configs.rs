@@ -311,7 +311,7 @@ impl Client {
         let (mut response, mut byte_count) = (DescribeConfigsResponse::default(), 0);
         let has_topic = request.resources.iter().any(|r| r.resource_type == TOPIC_RESOURCE);
         let confirmation = if has_topic {
-            self.access.confirmer.confirm_map(&self.principal).await
+            self.access.confirmer.confirm_map(&self.principal).await.map(drop)
         } else {
             Ok(())
         };

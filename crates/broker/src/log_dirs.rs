@@ -1,7 +1,7 @@
 //! DescribeLogDirs: the sizes of this node's replicas. A node has one log directory.
 
-use forklog_access::Permission;
-use forklog_cluster::Result;
+use forklog_access::{MapDependence, Permission};
+use forklog_cluster::{Freshness, Result};
 use forklog_kafka::protocol::messages::describe_log_dirs_response::{
     DescribeLogDirsPartition, DescribeLogDirsResult, DescribeLogDirsTopic,
 };
@@ -29,6 +29,7 @@ impl Client {
         &mut self,
         request: DescribeLogDirsRequest,
     ) -> Result<Vec<(Target, Vec<u32>)>> {
+        let map = self.access.cluster.read_map(Freshness::Leased).await?;
         let mut selection = Vec::new();
         if let Some(topics) = request.topics {
             let resolutions = topics.iter().map(|topic| {
@@ -46,7 +47,7 @@ impl Client {
                 selection.push((target.clone(), partitions.collect()));
             }
         } else {
-            for target in self.access.names.list_visible_topics(&self.principal) {
+            for target in self.access.names.list_visible_topics(&self.principal, &map) {
                 let partitions = Vec::from_iter(0..target.get_placement().partition_count);
                 selection.push((target, partitions));
             }
@@ -64,7 +65,9 @@ impl Client {
         &mut self,
         request: DescribeLogDirsRequest,
     ) -> Result<DescribeLogDirsResult> {
-        self.principal.require_admin()?;
+        let (confirmer, principal) = (&self.access.confirmer, &self.principal);
+        let check_role = || async { principal.require_admin() };
+        confirmer.run_on_confirmed_map(principal, MapDependence::Refusal, check_role).await?;
         let selection = self.select_partitions(request).await?;
         let (access, principal) = (self.access.clone(), self.principal.clone());
         let replicas = self.broker.replicas.clone();

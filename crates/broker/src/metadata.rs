@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
-use forklog_cluster::{ClientRoutes, Freshness, TrafficClass};
+use forklog_cluster::{ClientRoutes, Cluster, FreshMap, Freshness, TrafficClass};
 use forklog_core::compute_digest;
 use forklog_core::{LogId, NodeId};
 use forklog_kafka::protocol::ResponseError;
@@ -149,6 +149,11 @@ fn encode_metadata(
     Ok(frame)
 }
 
+/// A failure closes the connection, which makes the client select another node.
+async fn read_leased_map(cluster: &Cluster) -> io::Result<FreshMap> {
+    cluster.read_map(Freshness::Leased).await.map_err(|error| io::Error::other(error.message))
+}
+
 impl Client {
     /// The topics that the principal has a grant for, and an agent's own forks. Other forks are left
     /// out, so that a pattern subscription never picks one up.
@@ -158,7 +163,8 @@ impl Client {
         if self.access.cluster.map.load().version == 0 {
             return Err(io::Error::other(self.broker.operations.control.explain_missing_map()));
         }
-        let mut targets = self.access.names.list_visible_topics(&self.principal);
+        let map = read_leased_map(&self.access.cluster).await?;
+        let mut targets = self.access.names.list_visible_topics(&self.principal, &map);
         if self.principal.is_agent() {
             let forks = self.access.names.list_own_forks(&self.principal);
             let forks = finish_fork_work(self.get_fork_deadline(), forks).await;
@@ -251,12 +257,12 @@ impl Client {
         let resolution = self.resolve_metadata_topics(version, requested.clone()).await?;
         let is_topic =
             |(_, source): &_| matches!(source, PartitionSource::Resolved(Target::Topic(_)));
-        if requested.is_none() || resolution.0.iter().any(is_topic) {
-            let map = self.access.cluster.read_map(Freshness::Leased).await;
-            let map = map.map_err(|error| io::Error::other(error.message))?;
-            if map.version != cached_version {
-                return self.resolve_metadata_topics(version, requested).await;
-            }
+        // A list of all topics has taken the lease itself.
+        if requested.is_some()
+            && resolution.0.iter().any(is_topic)
+            && read_leased_map(&self.access.cluster).await?.version != cached_version
+        {
+            return self.resolve_metadata_topics(version, requested).await;
         }
         Ok(resolution)
     }

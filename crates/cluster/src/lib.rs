@@ -49,7 +49,7 @@ pub use self::map::{
     publish_map, wait_for_map, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
 };
 pub use self::map_enforcement::{enforce_map, find_side_without_map, list_nodes_without_map};
-pub use self::map_freshness::{Freshness, create_unconfirmed_map_error};
+pub use self::map_freshness::{FreshMap, Freshness, create_unconfirmed_map_error};
 pub use self::map_lease::renew_replay_map_lease;
 pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
 pub use self::node_files::{

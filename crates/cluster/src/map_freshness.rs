@@ -41,6 +41,18 @@ pub enum Freshness {
     Linearizable(TrafficClass),
 }
 
+/// Only [`Cluster::read_map`] returns one, so a function that takes it cannot get the cached map.
+#[derive(Clone)]
+pub struct FreshMap(Arc<ClusterMap>);
+
+impl std::ops::Deref for FreshMap {
+    type Target = ClusterMap;
+
+    fn deref(&self) -> &ClusterMap {
+        &self.0
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct FreshnessState {
     pub lease: HeldLease,
@@ -128,7 +140,7 @@ pub(crate) async fn confirm_first_map(cluster: Arc<Cluster>) {
 
 impl Cluster {
     /// Afterwards, the cached map has `freshness` too. Each error is retriable.
-    pub async fn read_map(&self, freshness: Freshness) -> Result<Arc<ClusterMap>> {
+    pub async fn read_map(&self, freshness: Freshness) -> Result<FreshMap> {
         match freshness {
             Freshness::Leased if self.holds_map_lease() => {}
             Freshness::Leased => {
@@ -148,7 +160,7 @@ impl Cluster {
                 }
             }
         }
-        Ok(self.map.load_full())
+        Ok(FreshMap(self.map.load_full()))
     }
 
     /// This node's answer to a poll.

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::NodeRole;
-use forklog_cluster::protocol::{GetMapVersion, JoinCluster};
+use forklog_cluster::protocol::JoinCluster;
 use forklog_cluster::{
-    Cluster, PeerVerification, RequestError, Result, TrafficClass, change_topology,
-    describe_duplicate, list_peer_addresses, publish_map, wait_for_map, wait_for_map_everywhere,
+    Cluster, Freshness, PeerVerification, RequestError, Result, TrafficClass, change_topology,
+    describe_duplicate, list_peer_addresses, publish_map, wait_for_map_everywhere,
 };
 use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogError, ClusterMap};
@@ -116,8 +116,7 @@ async fn confirm_membership(cluster: &Cluster, node_id: NodeId) -> Result<()> {
     if cluster.map.load().version == 0 {
         return Err(RequestError::not_leader("the contacted node has no cluster map yet"));
     }
-    let version = cluster.call_controller(TrafficClass::Production, GetMapVersion).await?;
-    wait_for_map(cluster, version).await?;
+    cluster.read_map(Freshness::Linearizable(TrafficClass::Production)).await?;
     if !cluster.map.load().topology.nodes.contains_key(&node_id) {
         return Err(RequestError::refused(format!(
             "node {node_id} has data of this cluster, but is no member of it, as after a forced \

@@ -118,9 +118,9 @@ async fn dispatch_request(
         AdminRequest::MoveStore { url } => {
             AdminResponse::MoveStore(move_store(access, principal, url).await?)
         }
-        AdminRequest::ListTopics { after_name, limit } => AdminResponse::ListTopics(
-            list_topics(&access.names, principal, after_name, limit).await?,
-        ),
+        AdminRequest::ListTopics { after_name, limit } => {
+            AdminResponse::ListTopics(list_topics(access, principal, after_name, limit).await?)
+        }
         AdminRequest::DescribeTopic { name } => {
             AdminResponse::DescribeTopic(describe_topic(access, principal, name).await?)
         }

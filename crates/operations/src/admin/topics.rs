@@ -1,6 +1,6 @@
 //! Lists and describes topics.
 
-use forklog_access::{LogAccess, NameResolver, Permission, Principal};
+use forklog_access::{LogAccess, Permission, Principal};
 use forklog_api::{PartitionOffsets, TopicDescription, TopicPage, TopicSummary};
 use forklog_cluster::Result;
 use forklog_logs::Target;
@@ -11,15 +11,16 @@ const MAX_PAGE_SIZE: usize = 10_000;
 
 /// A branch's topics are its forks.
 pub(crate) async fn list_topics(
-    names: &NameResolver,
+    access: &LogAccess,
     principal: &Principal,
     after_name: Option<String>,
     limit: u32,
 ) -> Result<TopicPage> {
     let limit = (limit as usize).clamp(1, MAX_PAGE_SIZE);
+    let (names, map) = (&access.names, access.confirmer.confirm_map(principal).await?);
     let targets = match principal.get_branch() {
         Some(_) => names.list_own_forks(principal).await?,
-        None => names.list_visible_topics(principal),
+        None => names.list_visible_topics(principal, &map),
     };
     let summarize = |target: &Target| TopicSummary {
         name: principal.get_visible_name(target).into(),

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use forklog_cluster::protocol::{GetDeletionDelay, GetMapVersion};
-use forklog_cluster::{RequestError, Result, TrafficClass, wait_for_map};
+use forklog_cluster::protocol::GetDeletionDelay;
+use forklog_cluster::{Freshness, RequestError, Result, TrafficClass};
 use forklog_core::shard::{ObjectCommand, ObjectId, ObjectState, ObjectTable, Shard};
 use forklog_core::{NodeId, ShardId};
 use forklog_storage::SegmentError;
@@ -114,8 +114,7 @@ pub(super) async fn delete_unknown_shards(
             continue;
         }
         // A shard that does not exist after the listing has uploaded none of these.
-        let version = cluster.call_controller(TrafficClass::Production, GetMapVersion).await?;
-        wait_for_map(cluster, version).await?;
+        cluster.read_map(Freshness::Linearizable(TrafficClass::Production)).await?;
         if is_unknown(shard_id) {
             for object_ids in object_ids.chunks(OBJECTS_PER_ENTRY) {
                 delete_objects(tiering, shard_id, object_ids, &mut Vec::new()).await?;

@@ -10,8 +10,8 @@ use forklog_client::protocol::messages::create_partitions_request::CreatePartiti
 use forklog_client::protocol::messages::describe_configs_request::DescribeConfigsResource;
 use forklog_client::protocol::messages::metadata_request::MetadataRequestTopic;
 use forklog_client::protocol::messages::{
-    CreatePartitionsRequest, DescribeConfigsRequest, FindCoordinatorRequest, GroupId,
-    HeartbeatRequest, MetadataRequest,
+    CreatePartitionsRequest, DescribeConfigsRequest, DescribeLogDirsRequest,
+    FindCoordinatorRequest, GroupId, HeartbeatRequest, MetadataRequest,
 };
 use forklog_client::{ClientError, Connection, ForkOptions, ResponseError, TopicPartition};
 use forklog_simulator::{ClusterSettings, wait_until};
@@ -259,6 +259,22 @@ fn isolated_node_refuses_nothing_for_an_old_config_or_grant() {
         ];
         let errors = codes.map(ResponseError::try_from_code);
         assert!(errors.iter().all(|error| error.is_some_and(|e| e.is_retriable())), "{errors:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn isolated_node_refuses_no_log_dirs_for_an_old_role() {
+    run_scenario(async |scenario| {
+        let user = scenario.create_user("router", json!({"role": "service"})).await?;
+        let (_, [node, _]) = scenario.get_roles().await?;
+        let (connection, request) = (user.connect(node).await?, DescribeLogDirsRequest::default());
+        let refusal_code = ResponseError::ClusterAuthorizationFailed.code();
+        assert_eq!(connection.send(&request).await?.error_code, refusal_code);
+        // The role can change now without the node's knowledge.
+        scenario.cluster.isolate_node(node);
+        let error = ResponseError::try_from_code(connection.send(&request).await?.error_code);
+        assert!(error.is_some_and(|error| error.is_retriable()), "{error:?}");
         Ok(())
     });
 }
