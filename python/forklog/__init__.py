@@ -14,6 +14,7 @@ from forklog.errors import (
 )
 from forklog.fork import Fork
 from forklog.models import (
+    AppendReceipt,
     Conflict,
     DiffSide,
     ForkDiff,
@@ -28,6 +29,7 @@ from forklog.topic import Topic
 
 __all__ = [
     "AlreadyExistsError",
+    "AppendReceipt",
     "Branch",
     "Client",
     "Conflict",

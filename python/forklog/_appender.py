@@ -1,41 +1,35 @@
 """Appends records to one topic or fork through an idempotent Kafka producer."""
 
-import itertools
+import contextlib
 import threading
 import time
-from collections.abc import Callable
 from typing import Any
 
-from confluent_kafka import KafkaError, KafkaException, Message, Producer
-from confluent_kafka.admin import AdminClient, ConfigResource  # type: ignore[attr-defined]
+from confluent_kafka import KafkaError, KafkaException
 
-from forklog._failures import HandleFailures, raise_failures
+from forklog._deliveries import POLL_TIMEOUT_S, Delivery, TrackedProducer
+from forklog._failures import HandleFailures
+from forklog._log_configs import DESCRIPTION_TIMEOUT_S, LogConfigs, fetch_log_configs
 from forklog._settings import Settings
-from forklog.errors import NotFoundError, convert_kafka_error
+from forklog.errors import (
+    InvalidArgumentError,
+    UnavailableError,
+    convert_kafka_error,
+)
 
-_QUEUE_POLL_TIMEOUT_S = 0.01
-# An acknowledged record occupies memory until a poll serves its delivery report.
-_POLL_INTERVAL_RECORD_COUNT = 1024
+_METADATA_INTERVAL_S = 5
+_RETRY_DELAY_S = 0.1
 # A topic can gain partitions. librdkafka would derive a `metadata.max.age.ms` of 15 s from this
 # interval, and then stop sending while a Metadata request hangs.
-_TOPIC_CONFIG = {"topic.metadata.refresh.interval.ms": 5000, "metadata.max.age.ms": 900_000}
+_TOPIC_CONFIG = {
+    "topic.metadata.refresh.interval.ms": _METADATA_INTERVAL_S * 1000,
+    "metadata.max.age.ms": 900_000,
+}
 _METADATA_ERROR_CODES = (KafkaError._UNKNOWN_TOPIC, KafkaError._UNKNOWN_PARTITION)
 # librdkafka's default `batch.size`.
 _DEFAULT_BATCH_BYTES = 1_000_000
-_DESCRIPTION_TIMEOUT_S = 2.0
-
-
-def _fetch_batch_limit(settings: Settings, name: str) -> int | None:
-    """Returns the log's `max.message.bytes`, or `None` if the request fails: it needs the
-    controller, and appends do not."""
-    admin, resource = AdminClient(dict(settings.kafka_config)), ConfigResource("topic", name)
-    timeout_s = min(_DESCRIPTION_TIMEOUT_S, settings.timeout_s)
-    try:
-        configs = admin.describe_configs([resource], request_timeout=timeout_s)[resource].result()
-    except KafkaException:
-        return None
-    entry = configs.get("max.message.bytes")
-    return None if entry is None else int(entry.value)
+# librdkafka's name for each value of the config `partitioner`.
+_PARTITIONERS = {"murmur2": "murmur2_random", "crc32": "consistent_random", "fnv1a": "fnv1a_random"}
 
 
 def _bind_to_fork(fork_id: int | None) -> dict[str, str]:
@@ -48,27 +42,12 @@ def _bind_to_fork(fork_id: int | None) -> dict[str, str]:
 class Appender:
     """It lives no longer than its fork, because librdkafka never forgets a topic."""
 
-    def __init__(
-        self,
-        settings: Settings,
-        name: str,
-        fork_id: int | None,
-        on_failure: Callable[[HandleFailures], None],
-    ) -> None:
+    def __init__(self, settings: Settings, name: str, fork_id: int | None) -> None:
+        self._settings = settings
         self._name = name
-        self._timeout_s = settings.timeout_s
         # A topic can gain partitions or be created again, unlike the fork `fork_id`.
         self._cached_error_codes = _METADATA_ERROR_CODES if fork_id is None else ()
-        self._on_failure = on_failure
-        # No record is queued after `discard_records` has purged the queue.
-        self._queue_lock = threading.Lock()
-        self._is_closed = False
-        self._sequences = itertools.count(1)
-        # The records whose result is not recorded yet.
-        self._pending_sequences: set[int] = set()
-        config = {
-            # The default of the Java client, the `forklog` command and the HTTP API.
-            "partitioner": "murmur2_random",
+        self._config = {
             "message.timeout.ms": int(settings.timeout_s * 1000),
             "queue.buffering.max.kbytes": 64 << 10,
             **(_TOPIC_CONFIG if fork_id is None else {}),
@@ -77,87 +56,171 @@ class Appender:
             "delivery.report.only.error": False,
             **_bind_to_fork(fork_id),
         }
-        # It raises the errors of the login and of `name`, which `_fetch_batch_limit` ignores.
-        self._start_producer(config)
-        limit = None if "batch.size" in config else _fetch_batch_limit(settings, name)
-        if limit is not None and limit < _DEFAULT_BATCH_BYTES:
-            # librdkafka splits no refused batch. A tenth is left for a codec's expansion.
-            self._start_producer({**config, "batch.size": max(1, limit // 10 * 9)})
-
-    def _start_producer(self, config: dict[str, Any]) -> None:
-        self._producer = Producer(config)
-        # librdkafka asks for its producer ID after 500 ms, or at the first Metadata response that
-        # does not come from its bootstrap connection.
-        for _ in range(2):
-            self._check_existence(self._timeout_s)
+        # It guards the attributes below. No future is completed under it.
+        self._lock = threading.Lock()
+        self._producer: TrackedProducer | None = None
+        self._log_configs: LogConfigs | None = None
+        # That of `_producer`.
+        self._partitioner: str | None = None
+        self._partition_count = 0
+        self._metadata_time = 0.0
 
     def append_record(
-        self, failures: HandleFailures, value: bytes | str | None, **fields: Any
-    ) -> None:
+        self,
+        failures: HandleFailures,
+        value: bytes | str | None,
+        partitioner: str | None,
+        **fields: Any,
+    ) -> Delivery:
         """Blocks while the queue is full."""
-        owner, name, on_failure = failures.get_thread_failures(), self._name, self._on_failure
-        sequence, pending_sequences = next(self._sequences), self._pending_sequences
-
-        def on_delivery(error: KafkaError | None, _message: Message) -> None:
-            if error is not None:
-                failures.record_failure(owner, convert_kafka_error(error, name))
-                on_failure(failures)
-            pending_sequences.discard(sequence)
-
-        if sequence % _POLL_INTERVAL_RECORD_COUNT == 0:
-            self._producer.poll(0)
         has_refreshed_metadata = False
         while True:
-            try:
-                with self._queue_lock:
-                    if self._is_closed:
-                        raise NotFoundError(f"{self._name} was dropped")
-                    # Another thread can serve the delivery report before `produce` returns.
-                    pending_sequences.add(sequence)
-                    try:
-                        self._producer.produce(self._name, value, on_delivery=on_delivery, **fields)
-                    except Exception:
-                        pending_sequences.discard(sequence)
-                        raise
-                    return
-            except BufferError:
-                self._producer.poll(_QUEUE_POLL_TIMEOUT_S)
-                raise_failures([failures.take_own_report()])
-            except KafkaException as error:
-                if has_refreshed_metadata or error.args[0].code() not in self._cached_error_codes:
-                    raise convert_kafka_error(error.args[0], self._name) from error
-                has_refreshed_metadata = True
-                self._check_existence(self._timeout_s)
+            with self._lock:
+                producer = self._producer or self._start_producer()
+                if fields["key"] is not None and fields["partition"] == -1:
+                    producer, fields["partition"] = self._route_key(
+                        producer, fields["key"], partitioner
+                    )
+                try:
+                    with contextlib.suppress(BufferError):
+                        return producer.queue_record(failures, value, fields)
+                except KafkaException as error:
+                    code = error.args[0].code()
+                    if has_refreshed_metadata or code not in self._cached_error_codes:
+                        raise convert_kafka_error(error.args[0], self._name) from error
+                    has_refreshed_metadata = True
+                    self._refresh_metadata(producer, self._settings.timeout_s)
+                    continue
+            failures.raise_failures(includes_other_handles=False)
+            time.sleep(POLL_TIMEOUT_S)
 
     def has_queued_records(self) -> bool:
-        return len(self._producer) > 0
+        return (producer := self._producer) is not None and producer.has_queued_records()
 
     def wait_for_deliveries(self) -> None:
-        """Waits for the records that were queued before the call, so at most for
-        `message.timeout.ms`. Other threads can keep the producer's queue from ever being empty."""
-        with self._queue_lock:
-            sequences = self._pending_sequences.copy()
-        while self._producer.flush(_QUEUE_POLL_TIMEOUT_S) > 0:
-            if sequences.isdisjoint(self._pending_sequences):
-                return
+        if producer := self._producer:
+            producer.wait_for_deliveries()
 
     def discard_records(self) -> None:
         """The queued records count as failed."""
-        with self._queue_lock:
-            self._is_closed = True
-        self._producer.purge()
-        self.wait_for_deliveries()
+        with self._lock:
+            if not (producer := self._producer):
+                return
+            producer.client.purge()
+            producer.wait_for_reports()
+            self._producer = None
+        producer.wait_for_deliveries()
 
-    def _check_existence(self, timeout_s: float) -> None:
+    def stop_producer(self) -> None:
+        """Delivers the queued records and ends the producer's threads, unless another thread goes
+        on appending. The next append starts another producer."""
+        self.wait_for_deliveries()
+        with self._lock:
+            if not (producer := self._producer) or producer.has_queued_records():
+                return
+            self._producer = None
+        producer.join_poller()
+
+    def _start_producer(self) -> TrackedProducer:
+        # It raises the errors of the login and of the name, which `fetch_log_configs` ignores.
+        producer = self._create_producer({})
+        self._log_configs = fetch_log_configs(self._settings, self._name) or self._log_configs
+        self._partitioner = self._log_configs.partitioner if self._log_configs else None
+        if overrides := self._select_properties(self._partitioner):
+            producer = self._create_producer(overrides)
+        self._producer = producer
+        return producer
+
+    def _select_properties(self, partitioner: str | None) -> dict[str, Any]:
+        properties: dict[str, Any] = {}
+        if partitioner:
+            properties["partitioner"] = _PARTITIONERS[partitioner]
+        if self._log_configs and self._log_configs.max_batch_bytes < _DEFAULT_BATCH_BYTES:
+            # librdkafka splits no refused batch. A tenth is left for a codec's expansion.
+            properties["batch.size"] = max(1, self._log_configs.max_batch_bytes // 10 * 9)
+        return properties
+
+    def _create_producer(self, defaults: dict[str, Any]) -> TrackedProducer:
+        producer = TrackedProducer(self._name, defaults | self._config)
+        # librdkafka asks for its producer ID after 500 ms, or at the first Metadata response that
+        # does not come from its bootstrap connection.
+        for _ in range(2):
+            self._refresh_metadata(producer, self._settings.timeout_s)
+        return producer
+
+    def _route_key(
+        self, producer: TrackedProducer, key: bytes | str, named_partitioner: str | None
+    ) -> tuple[TrackedProducer, int]:
+        """Returns a producer and the partition of `key`, which is -1 if the producer selects it."""
+        if "partitioner" in self._config:
+            if named_partitioner:
+                raise InvalidArgumentError("give partitioner here or in kafka_config, not in both")
+            return producer, -1
+        partitioner = self._select_partitioner(producer, named_partitioner)
+        # librdkafka would spread empty keys. Their CRC32 is 0.
+        if partitioner is None or (partitioner == "crc32" and not key):
+            return producer, 0
+        if partitioner != self._partitioner:
+            # The earlier records stay first.
+            producer.wait_for_reports()
+            producer = self._create_producer(self._select_properties(partitioner))
+            self._producer, self._partitioner = producer, partitioner
+        return producer, -1
+
+    def _select_partitioner(self, producer: TrackedProducer, named: str | None) -> str | None:
+        """Returns `None` if the log has no partitioner and one partition."""
+        configured = self._log_configs.partitioner if self._log_configs else None
+        if named is not None and named not in _PARTITIONERS:
+            raise InvalidArgumentError(f"partitioner must be murmur2, crc32 or fnv1a: {named!r}")
+        if not (named or configured) and self._has_one_partition(producer):
+            return None
+        if not (named or configured) or (named and configured not in (None, named)):
+            # A refusal must not rest on an earlier value.
+            configured = self._confirm_log_configs().partitioner
+        if named and configured not in (None, named):
+            raise InvalidArgumentError(
+                f"partitioner is {named}, but {self._name} has the config partitioner={configured}"
+            )
+        if not (named or configured):
+            raise InvalidArgumentError(
+                f"the partition of a key is unknown, because {self._name} has no config "
+                "partitioner: set it on the topic, or pass partitioner or partition. Use murmur2 "
+                "for the Java client and kafka-python, crc32 for librdkafka, or fnv1a for sarama"
+            )
+        return named or configured
+
+    def _has_one_partition(self, producer: TrackedProducer) -> bool:
+        if time.monotonic() - self._metadata_time >= _METADATA_INTERVAL_S:
+            # Without an answer, the known count stays in use.
+            with contextlib.suppress(UnavailableError):
+                self._refresh_metadata(producer, DESCRIPTION_TIMEOUT_S)
+            self._metadata_time = time.monotonic()
+        return self._partition_count == 1
+
+    def _confirm_log_configs(self) -> LogConfigs:
+        deadline = time.monotonic() + self._settings.timeout_s
+        while (configs := fetch_log_configs(self._settings, self._name)) is None:
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    f"cannot read the config partitioner of {self._name}, which needs the "
+                    "controller: retry, or pass partitioner or partition"
+                )
+            time.sleep(_RETRY_DELAY_S)
+        self._log_configs = configs
+        return configs
+
+    def _refresh_metadata(self, producer: TrackedProducer, timeout_s: float) -> None:
+        """Raises if the log does not exist."""
         deadline = time.monotonic() + timeout_s
         while True:
             try:
-                error = self._producer.list_topics(self._name, timeout_s).topics[self._name].error
+                topic = producer.client.list_topics(self._name, timeout_s).topics[self._name]
                 break
             except KafkaException as failure:
                 # A node that cannot resolve the name closes the connection.
                 timeout_s = deadline - time.monotonic()
                 if failure.args[0].code() != KafkaError._TRANSPORT or timeout_s <= 0:
                     raise convert_kafka_error(failure.args[0], self._name) from failure
-        if error and error.code() != KafkaError.LEADER_NOT_AVAILABLE:
-            raise convert_kafka_error(error, self._name)
+        if topic.error and topic.error.code() != KafkaError.LEADER_NOT_AVAILABLE:
+            raise convert_kafka_error(topic.error, self._name)
+        self._partition_count, self._metadata_time = len(topic.partitions), time.monotonic()

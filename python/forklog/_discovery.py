@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from confluent_kafka import KafkaError, KafkaException
 from confluent_kafka.admin import AdminClient, ConfigResource  # type: ignore[attr-defined]
 
+from forklog._processes import check_process
 from forklog._settings import Settings
 from forklog.errors import ForklogError, PermissionDeniedError, convert_kafka_error
 
@@ -34,6 +35,7 @@ def discover_http_address(settings: Settings, servers: str, deadline: float) -> 
         "bootstrap.servers": servers,
         "error_cb": record_error,
     }
+    check_process()
     admin = AdminClient(config)
     timeout_s = max(0.001, min(_ATTEMPT_TIMEOUT_S, deadline - time.monotonic()))
 

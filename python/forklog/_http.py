@@ -14,6 +14,7 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from forklog._discovery import discover_http_address
+from forklog._processes import guard_connection_setup
 from forklog._settings import Settings
 from forklog.errors import (
     ForklogError,
@@ -142,7 +143,8 @@ class HttpApi:
         address = f"{connection.host}:{connection.port}"
         try:
             if connection.sock is None:
-                connection.connect()
+                with guard_connection_setup():
+                    connection.connect()
             # A node that has stopped answering must leave time to try another.
             remaining_s = max(0.001, deadline - time.monotonic())
             connection.sock.settimeout(min(remaining_s, self._settings.timeout_s / 2))

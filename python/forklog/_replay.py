@@ -10,6 +10,7 @@ from typing import Any
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
+from forklog._processes import check_process
 from forklog._settings import Settings
 from forklog.errors import ForklogError, UnavailableError, convert_kafka_error
 from forklog.models import Record
@@ -65,6 +66,7 @@ def replay_ranges(
     }
     if not end_offsets:
         return
+    check_process()
     with contextlib.closing(Consumer({**_CONSUMER_CONFIG, **settings.kafka_config})) as consumer:
         consumer.assign([TopicPartition(name, index, ranges[index].start) for index in end_offsets])
         idle_time_s = 0

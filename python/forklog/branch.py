@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Mapping
 from typing import Any
 
+from forklog._append_queue import AppendQueue
 from forklog._http import HttpApi, build_path
 from forklog._resource import Resource
 from forklog._settings import Settings
@@ -34,11 +35,13 @@ class Branch(Resource):
         config = {**settings.kafka_config, **self.kafka_config, **servers}
         self._settings = Settings(config, settings.timeout_s)
         self._api = api.copy_with_settings(self._settings)
-        self._topics: dict[str, Topic] = {}
+        self._queues: dict[str, AppendQueue] = {}
 
     def get_topic(self, name: str) -> Topic:
-        """Returns the branch's fork of the topic `name`."""
-        return self._topics.setdefault(name, Topic(self._settings, self._api, name))
+        """Returns a new handle of the branch's fork of the topic `name`."""
+        topic = Topic(self._settings, self._api, name)
+        topic._queue = self._queues.setdefault(name, topic._queue)
+        return topic
 
     def renew_lease(self, lease: Duration | None = None) -> None:
         """Restarts the lease, as every read and append does. `lease` also changes its length."""
@@ -49,8 +52,8 @@ class Branch(Resource):
 
     def drop(self) -> None:
         """Drops the branch if it still exists, which revokes its credential."""
-        for topic in self._topics.values():
-            topic._stop_appender()
+        for name in list(self._queues):
+            self.get_topic(name)._stop_appender()
         self._api.close()
         with contextlib.suppress(NotFoundError):
             self._owner_api.send_request(
@@ -59,7 +62,7 @@ class Branch(Resource):
 
     def _exit_block(self, has_failed: bool) -> None:
         try:
-            for topic in () if has_failed else self._topics.values():
-                topic.flush()
+            for name in () if has_failed else list(self._queues):
+                self.get_topic(name).flush()
         finally:
             self.drop()

@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 
 ForkMode = Literal["severed", "continuous"]
 ConflictCheck = Literal["keys", "unchanged", "none"]
+Partitioner = Literal["murmur2", "crc32", "fnv1a"]
 
 
 class Record(NamedTuple):
@@ -14,6 +15,13 @@ class Record(NamedTuple):
     key: bytes | None
     value: bytes | None
     headers: list[tuple[str, bytes | None]]
+
+
+class AppendReceipt(NamedTuple):
+    """Where a record is saved. `offset` is `None` if librdkafka has not learned it."""
+
+    partition: int
+    offset: int | None
 
 
 @dataclass(frozen=True)

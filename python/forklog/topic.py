@@ -2,7 +2,8 @@
 
 import contextlib
 from collections.abc import Generator, Iterable, Iterator, Mapping
-from typing import Any, Literal
+from concurrent.futures import Future
+from typing import Any
 
 from forklog._append_queue import AppendQueue
 from forklog._failures import HandleFailures
@@ -19,7 +20,7 @@ from forklog._values import (
     encode_time,
 )
 from forklog.errors import ForklogError, InvalidArgumentError
-from forklog.models import Record
+from forklog.models import AppendReceipt, Partitioner, Record
 
 Headers = Mapping[str, bytes | str | None] | Iterable[tuple[str, bytes | str | None]]
 
@@ -59,7 +60,7 @@ class Topic(Resource):
         self._settings = settings
         self._api = api
         self._queue = AppendQueue(settings, api, name, fork_id)
-        self._failures = HandleFailures()
+        self._failures = HandleFailures(self._queue.key, self._queue.binding)
 
     def get_offsets(self) -> dict[int, range]:
         """Returns the readable offsets of each partition."""
@@ -127,7 +128,7 @@ class Topic(Resource):
         since: Time | None = None,
         until: Time | None = None,
         partitions: Partitions | None = None,
-        partitioner: Literal["murmur2", "crc32"] | None = None,
+        partitioner: Partitioner | None = None,
     ) -> Iterator[Record]:
         """Yields the records that meet every condition. The nodes evaluate them.
 
@@ -177,21 +178,24 @@ class Topic(Resource):
         key: bytes | str | None = None,
         headers: Headers = (),
         partition: int | None = None,
+        partitioner: Partitioner | None = None,
         timestamp_ms: int | None = None,
-    ) -> None:
-        """Queues a record. It is saved once `flush` has returned.
+    ) -> Future[AppendReceipt]:
+        """Queues a record. It is saved once its future has a result, or `flush` has returned.
 
         Args:
-            partition: The default is the one that Murmur2 selects for `key`.
+            partition: The default is the one that the partitioner selects for `key`.
+            partitioner: The default is the log's config `partitioner`.
             timestamp_ms: Positive. The default is now.
         """
         # librdkafka would replace 0 with the present.
         if timestamp_ms is not None and timestamp_ms <= 0:
             raise InvalidArgumentError(f"timestamp_ms must be positive, but is {timestamp_ms}")
         queue = self._queue = self._queue.select_queue()
-        queue.append_record(
+        return queue.append_record(
             self._failures,
             value,
+            partitioner,
             key=key,
             headers=_encode_headers(headers) if headers else None,
             partition=-1 if partition is None else partition,
@@ -200,12 +204,14 @@ class Topic(Resource):
 
     def flush(self) -> None:
         """Waits until every record that the client's handles have queued for this log is
-        acknowledged, or raises `DeliveryError`."""
-        self._queue.flush_log(self._failures, reports_other_handles=True)
+        acknowledged, or raises `DeliveryError`. After that, every flush of this handle does."""
+        self._queue.flush_log()
+        self._failures.raise_failures(includes_other_handles=True)
 
     def _flush_before_read(self) -> None:
         """Leaves the failures of other handles to a later `flush`."""
-        self._queue.flush_log(self._failures, reports_other_handles=False)
+        self._queue.flush_log()
+        self._failures.raise_failures(includes_other_handles=False)
 
     def _read_page(self, topic_id: int | None, index: int, **query: Any) -> Any:
         path = build_path("topics", self.name, f"/partitions/{index}/records")
@@ -222,7 +228,8 @@ class Topic(Resource):
         return description.get("topic_id"), ranges
 
     def _stop_appender(self, *, includes_unbound: bool = False) -> None:
-        self._queue.discard_records(self._failures, includes_unbound=includes_unbound)
+        self._queue.discard_records(includes_unbound=includes_unbound)
+        self._failures.forget_dropped_log(includes_unbound=includes_unbound)
 
     def _get_name_for(self, settings: Settings) -> str:
         """Returns the name that denotes this log for the credential of `settings`."""

@@ -24,6 +24,7 @@ pub const RETENTION_BYTES: &str = "retention.bytes";
 pub const LOCAL_RETENTION_MS: &str = "local.retention.ms";
 pub const MAX_MESSAGE_BYTES: &str = "max.message.bytes";
 pub const MESSAGE_TIMESTAMP_AFTER_MAX_MS: &str = "message.timestamp.after.max.ms";
+pub const PARTITIONER: &str = "partitioner";
 pub const PRODUCER_IDEMPOTENCE_REQUIRED: &str = "producer.idempotence.required";
 /// A config of a creation alone, which no topic or fork keeps.
 pub const NAME_REUSE: &str = "name.reuse";

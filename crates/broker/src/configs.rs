@@ -7,8 +7,9 @@ use forklog_admission::MemoryUse;
 use forklog_api::{
     FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MIN_CREATED_AT_MS, FORK_MODE, FORK_OFFSETS,
     FORK_PARENT, FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_STOPPED, LOCAL_RETENTION_MS,
-    MAX_MESSAGE_BYTES, MESSAGE_TIMESTAMP_AFTER_MAX_MS, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED,
-    REQUEST_ID_TAG, RETENTION_BYTES, RETENTION_MS, format_fork_offsets, format_partitions,
+    MAX_MESSAGE_BYTES, MESSAGE_TIMESTAMP_AFTER_MAX_MS, NodeConfig, PARTITIONER,
+    PRODUCER_IDEMPOTENCE_REQUIRED, REQUEST_ID_TAG, RETENTION_BYTES, RETENTION_MS,
+    format_fork_offsets, format_partitions,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::fork::ForkDescriptor;
@@ -72,8 +73,10 @@ async fn describe_fork(
     keys: &[StrBytes],
 ) -> Result<Vec<(String, String)>> {
     let (mut configs, partitions) = (fork.configs.clone(), list_inherited_partitions(fork));
-    // The caller reports the limit in effect.
-    configs.retain(|(name, _)| name != MAX_MESSAGE_BYTES && name != FORK_MIN_CREATED_AT_MS);
+    // The caller reports the limit and the partitioner in effect.
+    configs.retain(|(name, _)| {
+        name != MAX_MESSAGE_BYTES && name != PARTITIONER && name != FORK_MIN_CREATED_AT_MS
+    });
     if !configs.iter().any(|(name, _)| name == FORK_PARTITIONS) {
         configs.push((FORK_PARTITIONS.into(), format_partitions(&partitions)));
     }
@@ -129,6 +132,9 @@ async fn describe_topic(
             target.is_fork(),
         ),
     ];
+    let partitioner = target.get_key_placement(&access.cluster.map.load()).partitioner;
+    entries
+        .extend(partitioner.map(|value| create_entry(PARTITIONER, value, false, target.is_fork())));
     entries
         .extend(FIXED_CONFIGS.map(|(name, value)| create_entry(name, value, !is_set(name), true)));
     match &target {

@@ -15,7 +15,6 @@ mod help;
 mod mcp;
 mod membership;
 mod output;
-mod partitioner;
 mod partitions;
 mod process;
 mod produce;

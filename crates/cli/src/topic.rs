@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use forklog_api::{RETENTION_BYTES, RETENTION_MS, execute_admin, parse_fork_offsets};
+use forklog_api::{
+    PARTITIONER, Partitioner, RETENTION_BYTES, RETENTION_MS, execute_admin, parse_fork_offsets,
+};
 use forklog_client::{Client, ResponseError, TopicPartition};
 use futures::future::try_join_all;
 use serde_json::json;
@@ -101,6 +103,9 @@ struct ConfigArguments {
     /// How much each partition keeps, such as 10GiB or unlimited
     #[arg(long, value_name = "SIZE", allow_negative_numbers = true, value_parser = parse_size_limit)]
     retention_size: Option<i64>,
+    /// How its producers map keys: murmur2 (Java, kafka-python), crc32 (librdkafka) or fnv1a (sarama)
+    #[arg(long, value_name = "NAME")]
+    partitioner: Option<Partitioner>,
     /// Any topic config; repeatable
     #[arg(long = "config", value_name = "KEY=VALUE", value_parser = parse_assignment)]
     configs: Vec<(String, String)>,
@@ -112,6 +117,7 @@ impl ConfigArguments {
         {
             self.configs.extend(value.map(|value| (key.into(), value.to_string())));
         }
+        self.configs.extend(self.partitioner.map(|value| (PARTITIONER.into(), value.to_string())));
         self.configs
     }
 }
@@ -163,7 +169,10 @@ pub async fn run_topic(
             let sets = configs.into_configs().into_iter().map(|(key, value)| (key, Some(value)));
             let changes: Vec<_> =
                 sets.chain(reset_keys.into_iter().map(|key| (key, None))).collect();
-            ensure!(!changes.is_empty(), "give --retention, --retention-size, --config or --reset");
+            ensure!(
+                !changes.is_empty(),
+                "give --retention, --retention-size, --partitioner, --config or --reset"
+            );
             client.alter_configs(&name, &changes).await.context(format!("cannot alter {name}"))?;
             let result = json!({"name": name, "changes": BTreeMap::from_iter(changes)});
             output.print_result(&result, || format!("Altered topic {name}."))

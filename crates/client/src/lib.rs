@@ -56,7 +56,6 @@ pub use credentials::{
     CA_FILE_VARIABLE, CredentialArguments, Credentials, TOKEN_FILE_VARIABLE, TOKEN_VARIABLE,
 };
 pub use error::{ClientError, Result, check_error_code};
-pub use forklog_kafka::partitioner::select_crc32_partition;
 pub use forklog_kafka::protocol::{self, ResponseError};
 pub use forklog_kafka::records::{
     BatchBuilder, Compression, ProducerStamp, Record, RecordHeader, StoredBatch,

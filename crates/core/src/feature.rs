@@ -57,6 +57,11 @@ define_features! {
     ForkTrees since 6,
     /// Every node reports the problems of its clients on request.
     NodeHealth since 6,
+    /// A producer's recent batches have the range of their timestamps.
+    BatchTimestamps since 6,
+    /// Topics have the config `partitioner`.
+    PartitionerConfig since 6,
+    /// Values can have tagged fields.
     RetiredNames since 6,
     /// A connection's earlier request never makes its later one late, and nodes exchange catalog
     /// indexes and monotonic times.

@@ -9,11 +9,24 @@ pub fn select_partition(key: &[u8], partition_count: usize) -> i32 {
 }
 
 /// Returns the partition that librdkafka's default partitioner selects for a non-empty `key`.
+/// librdkafka spreads empty keys over all partitions, and this selects partition 0.
 ///
 /// # Panics
 /// If `partition_count` is 0.
 pub fn select_crc32_partition(key: &[u8], partition_count: usize) -> i32 {
     (crc_fast::crc32_iso_hdlc(key) as usize % partition_count) as i32
+}
+
+/// Returns the partition that sarama's default partitioner selects for `key`.
+///
+/// # Panics
+/// If `partition_count` is 0.
+pub fn select_fnv1a_partition(key: &[u8], partition_count: usize) -> i32 {
+    const OFFSET_BASIS: u32 = 0x811c_9dc5;
+    const PRIME: u32 = 0x0100_0193;
+    let hash =
+        key.iter().fold(OFFSET_BASIS, |hash, &byte| (hash ^ u32::from(byte)).wrapping_mul(PRIME));
+    ((hash as i32).unsigned_abs() as usize % partition_count) as i32
 }
 
 /// Stands for `key` between nodes, so its definition is part of the peer protocol.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use forklog_api::{FORK_PARTITIONS, ForkMode, parse_partitions};
 use forklog_cluster::{RequestError, Result};
-use forklog_core::catalog::{NameHistory, Topic};
+use forklog_core::catalog::{ClusterMap, KeyPlacement, NameHistory, Topic};
 use forklog_core::fork::{ForkDescriptor, Prefix};
 use forklog_core::shard::{LogSource, get_allocation_time_ms};
 use forklog_core::{LogId, Placement, TopicId};
@@ -61,6 +61,22 @@ impl Target {
         match self {
             Self::Topic(topic) => topic.config.requires_idempotence,
             Self::Fork { descriptor, .. } => descriptor.requires_idempotence,
+        }
+    }
+
+    /// A fork that was created without a partitioner follows its topic's.
+    pub fn get_key_placement(&self, map: &ClusterMap) -> KeyPlacement {
+        let descriptor = match self {
+            Self::Topic(topic) => return topic.config.key_placement,
+            Self::Fork { descriptor, .. } => descriptor,
+        };
+        match descriptor.configs.iter().find(|(name, _)| name == forklog_api::PARTITIONER) {
+            Some((_, value)) => {
+                KeyPlacement { partitioner: value.parse().ok(), ..KeyPlacement::default() }
+            }
+            None => (map.get_topic_by_id(descriptor.placement.root_id))
+                .map(|topic| topic.config.key_placement)
+                .unwrap_or_default(),
         }
     }
 

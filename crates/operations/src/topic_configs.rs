@@ -2,7 +2,7 @@
 
 use forklog_api::{
     FORK_PROMOTE_ENABLE, LOCAL_RETENTION_MS, MAX_MESSAGE_BYTES, MESSAGE_TIMESTAMP_AFTER_MAX_MS,
-    PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS,
+    PARTITIONER, PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::catalog::{INHERITED_LOCAL_RETENTION, TopicConfig};
@@ -76,6 +76,10 @@ pub(crate) fn set_config(config: &mut TopicConfig, name: &str, value: Option<&st
         MESSAGE_TIMESTAMP_AFTER_MAX_MS => {
             config.max_timestamp_lead_ms =
                 value.map(|value| parse_integer(name, value, 0)).transpose()?
+        }
+        PARTITIONER => {
+            config.key_placement.partitioner =
+                value.map(str::parse).transpose().map_err(RequestError::invalid_config)?
         }
         _ => match FIXED_CONFIGS.iter().find(|(fixed_name, _)| *fixed_name == name) {
             Some((_, fixed)) if value.is_none_or(|value| value.trim() == *fixed) => {

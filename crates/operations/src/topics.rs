@@ -67,6 +67,9 @@ fn omit_unsupported_fields(cluster: &Cluster, config: &mut TopicConfig) {
 }
 
 fn check_config_version(access: &LogAccess, config: &TopicConfig) -> Result<()> {
+    if config.key_placement.partitioner.is_some() {
+        access.cluster.require_feature(Feature::PartitionerConfig, forklog_api::PARTITIONER)?;
+    }
     if config.max_timestamp_lead_ms.is_some() {
         access.cluster.require_feature(Feature::TimestampLimits, MESSAGE_TIMESTAMP_AFTER_MAX_MS)?;
     }
@@ -145,6 +148,9 @@ pub async fn alter_topic(
     };
     let mut config = if is_incremental { topic.config.clone() } else { TopicConfig::default() };
     changes.iter().try_for_each(|(name, value)| set_config(&mut config, name, *value))?;
+    let now_ms = access.cluster.gossip.get_view().clock.get_time_ms();
+    config.key_placement =
+        topic.config.key_placement.with_partitioner(config.key_placement.partitioner, now_ms);
     check_config_version(access, &config)?;
     omit_unsupported_fields(&access.cluster, &mut config);
     if !is_dry_run {

@@ -90,24 +90,13 @@ pub struct RecordPage {
     pub scanned_bytes: u64,
 }
 
-/// How a producer maps keys to partitions.
-#[wire_format(json)]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Partitioner {
-    /// The default of the Java client, kafka-python, aiokafka, kafkajs and forklog.
-    Murmur2 = 0,
-    /// The default of librdkafka, and so of confluent-kafka.
-    Crc32 = 1,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchRequest {
     pub name: String,
     /// Such as `0-9,42`. The default is all.
     pub partitions: Option<String>,
     /// Searches only the partition to which it maps the filter's key.
-    pub partitioner: Option<Partitioner>,
+    pub partitioner: Option<crate::Partitioner>,
     pub filter: RecordFilter,
     pub limits: PageLimits,
     /// The `next_cursor` of the previous page of the same search.
@@ -130,8 +119,10 @@ pub struct SearchPage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AppendRequest {
     pub name: String,
-    /// The default is the partition that Murmur2 selects for the records' keys.
+    /// The default is the partition that the partitioner selects for the records' keys.
     pub partition: Option<u32>,
+    /// The default is the log's config `partitioner`.
+    pub partitioner: Option<crate::Partitioner>,
     #[serde(deserialize_with = "crate::deserialize_new_records")]
     pub records: Vec<NewRecord>,
     pub idempotency_key: Option<String>,

@@ -30,6 +30,8 @@ pub struct TopicDescription {
     /// to the topic, or to the topic of a fork.
     #[serde(default)]
     pub has_initial_partition_count: bool,
+    /// The config `partitioner`, which selects the partition of a key.
+    pub partitioner: Option<crate::Partitioner>,
     /// The readable records of all partitions.
     pub record_count: i64,
     pub partitions: Vec<PartitionOffsets>,

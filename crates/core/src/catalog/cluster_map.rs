@@ -36,14 +36,17 @@ pub struct Topic {
 
 impl Topic {
     /// The entries of `earlier_partition_counts` whose idempotency keys are still valid at `now_ms`.
-    /// An attempt that was in flight can have stored its key shortly after the change.
     pub fn iter_recent_partition_counts(&self, now_ms: i64) -> impl Iterator<Item = (u32, i64)> {
         let counts = self.earlier_partition_counts.iter().copied();
-        counts.filter(move |&(_, time_ms)| {
-            now_ms.saturating_sub(time_ms)
-                < IDEMPOTENCY_KEY_LIFETIME_MS + MIN_IDEMPOTENCY_KEY_LIFETIME_MS
-        })
+        counts.filter(move |&(_, time_ms)| is_routing_change_recent(time_ms, now_ms))
     }
+}
+
+/// Whether an idempotency key from before `change_time_ms` can still be valid at `now_ms`. An attempt
+/// that was in flight can have stored its key shortly after the change.
+pub(super) fn is_routing_change_recent(change_time_ms: i64, now_ms: i64) -> bool {
+    now_ms.saturating_sub(change_time_ms)
+        < IDEMPOTENCY_KEY_LIFETIME_MS + MIN_IDEMPOTENCY_KEY_LIFETIME_MS
 }
 
 /// `remote` makes the derived functions inherent. They cover the fields of release 0.1, and the traits'

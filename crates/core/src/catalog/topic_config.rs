@@ -40,6 +40,8 @@ pub struct TopicConfig {
     /// `message.timestamp.after.max.ms`, for which `i64::MAX` is no limit.
     #[tag(80)]
     pub max_timestamp_lead_ms: Option<i64>,
+    #[tag(90)]
+    pub key_placement: super::KeyPlacement,
     /// The configs that were set, but whose default is their only value or has no `None` here.
     #[tag(110)]
     pub explicit_defaults: BTreeSet<String>,

@@ -47,25 +47,25 @@ impl IdempotencyKey {
     }
 }
 
-/// Why an attempt is sent to this partition. Attempts that see different partition counts can
-/// select different partitions, and only one of them may append.
+/// Why an attempt is sent to this partition. Attempts that see different partition counts or
+/// partitioners can select different partitions, and only one of them may append.
 #[wire_format]
 #[derive(Clone, Copy, Debug)]
 pub enum KeyRouting {
     /// The request names the partition.
     Named = 0,
-    /// The records' keys select it among `partition_count` partitions.
-    Selected { partition_count: u32 } = 1,
-    /// They selected it under a lower count. The attempt appends nothing here, and fences all
-    /// attempts with a count below `partition_count`.
-    Superseded { partition_count: u32 } = 2,
+    /// The records' keys select it under this [version](crate::catalog::KeyPlacement::get_version).
+    Selected { version: u32 } = 1,
+    /// They selected it under a lower version. The attempt appends nothing here, and fences all
+    /// attempts below `version`.
+    Superseded { version: u32 } = 2,
 }
 
 #[wire_format]
 #[derive(Clone, Copy)]
 pub(super) enum KeyState {
     Appended { base_offset: i64 } = 0,
-    Fenced { min_partition_count: u32 } = 1,
+    Fenced { min_version: u32 } = 1,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -156,18 +156,18 @@ impl IdempotencyKeys {
         if entry.is_some_and(|entry| entry.request_digest != key.request_digest) {
             return Err(AppendError::IdempotencyKeyReused);
         }
-        let min_count = match entry.map(|entry| entry.state) {
+        let min_version = match entry.map(|entry| entry.state) {
             Some(KeyState::Appended { base_offset }) => return Ok(Some(base_offset)),
-            Some(KeyState::Fenced { min_partition_count }) => min_partition_count,
+            Some(KeyState::Fenced { min_version }) => min_version,
             None => self.reserve_slot(key, changes).map(|()| 0)?,
         };
         match key.routing {
-            KeyRouting::Superseded { partition_count } => {
-                let min_partition_count = partition_count.max(min_count);
-                self.record_key(key, KeyState::Fenced { min_partition_count }, time_ms, changes);
+            KeyRouting::Superseded { version } => {
+                let min_version = version.max(min_version);
+                self.record_key(key, KeyState::Fenced { min_version }, time_ms, changes);
                 Err(AppendError::KeyFenced)
             }
-            KeyRouting::Selected { partition_count } if partition_count < min_count => {
+            KeyRouting::Selected { version } if version < min_version => {
                 Err(AppendError::KeyFenced)
             }
             KeyRouting::Selected { .. } | KeyRouting::Named => Ok(None),

@@ -126,8 +126,8 @@ fn owner_at_its_limit_neither_blocks_another_nor_evicts_its_keys() {
 fn fence_and_attempt_with_an_earlier_partition_count_exclude_each_other() {
     let mut replica = Replica::new(0);
     let route_key = |index, routing| IdempotencyKey { routing, ..create_key(index, 0) };
-    let fence = KeyRouting::Superseded { partition_count: 3 };
-    let [earlier, later] = [2, 4].map(|partition_count| KeyRouting::Selected { partition_count });
+    let fence = KeyRouting::Superseded { version: 3 };
+    let [earlier, later] = [2, 4].map(|version| KeyRouting::Selected { version });
     assert_eq!(append(&mut replica, route_key(0, earlier), None), Ok(0));
     assert_eq!(append(&mut replica, route_key(0, fence), None), Ok(0));
 

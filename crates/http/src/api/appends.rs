@@ -3,7 +3,7 @@
 use axum::body::Body;
 use axum::http::HeaderMap;
 use axum::{Extension, Json};
-use forklog_api::{AppendReceipt, AppendRequest, NewRecord, execute_admin};
+use forklog_api::{AppendReceipt, AppendRequest, NewRecord, Partitioner, execute_admin};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -24,6 +24,8 @@ struct AppendBody {
     /// Appends only if the partition ends at this offset.
     #[schema(minimum = 0)]
     expected_offset: Option<i64>,
+    /// Selects the partition of the keys. The default is the log's config `partitioner`.
+    partitioner: Option<Partitioner>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -55,7 +57,7 @@ async fn append(
     caller.select_class(&name);
     let receipt = caller.clone().spawn_work(async move {
         let (body, _reservation) = caller.read_body(body, MAX_APPEND_BYTES, Some(&name)).await?;
-        let AppendBody { records, expected_offset } = parse_json(&body)?;
+        let AppendBody { records, expected_offset, partitioner } = parse_json(&body)?;
         drop(body);
         if expected_offset.zip(parameters.expected_offset).is_some_and(|(a, b)| a != b) {
             return Err(create_invalid_argument(
@@ -63,7 +65,14 @@ async fn append(
             ));
         }
         let expected_offset = expected_offset.or(parameters.expected_offset);
-        let request = AppendRequest { name, partition, records, idempotency_key, expected_offset };
+        let request = AppendRequest {
+            name,
+            partition,
+            partitioner,
+            records,
+            idempotency_key,
+            expected_offset,
+        };
         execute_admin!(caller, AppendRecords(request))
     });
     Ok(Json(receipt.await?))
@@ -88,7 +97,7 @@ pub(super) async fn append_records(
 
 /// Append records to the partition of their key
 ///
-/// All keys must map to one partition, by Murmur2 as in the Java client.
+/// All keys must map to one partition, by the log's config `partitioner` or the body's.
 #[utoipa::path(post, path = "/v1/topics/{name}/records", tag = "records",
     params(NamePath, AppendHeaders, AppendParameters), request_body = AppendBody,
     responses((status = OK, body = AppendReceipt, description = "The records are durable")))]

@@ -50,7 +50,7 @@ fn create_check_schema(_: &mut SchemaGenerator) -> Schema {
 }
 
 fn create_partitioner_schema(_: &mut SchemaGenerator) -> Schema {
-    json_schema!({"type": "string", "enum": ["murmur2", "crc32"]})
+    json_schema!({"type": "string", "enum": Partitioner::ALL})
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -181,7 +181,7 @@ pub(super) struct SearchRecords {
     /// The partitions to search, such as "0-9,42". The default is all.
     pub partitions: Option<String>,
     /// Search only the key's partition, if you know how the producers choose it: crc32 for
-    /// librdkafka and confluent-kafka, murmur2 for the Java client and most others.
+    /// librdkafka and confluent-kafka, fnv1a for sarama, murmur2 for most others.
     #[serde(default)]
     #[schemars(schema_with = "create_partitioner_schema")]
     pub partitioner: Option<Partitioner>,
@@ -234,9 +234,13 @@ impl From<RecordArgument> for NewRecord {
 pub(super) struct AppendRecords {
     /// The name of the fork.
     pub name: String,
-    /// Use the partition in which you found the key's earlier records. The default is the one that
-    /// murmur2 selects for the key.
+    /// The default is the one that the topic's partitioner selects for the key. If describe_topic
+    /// shows no partitioner, use the partition in which you found the key's earlier records.
     pub partition: Option<u32>,
+    /// Instead of partition, for a topic without a partitioner: how its producers map keys.
+    #[serde(default)]
+    #[schemars(schema_with = "create_partitioner_schema")]
+    pub partitioner: Option<Partitioner>,
     pub records: Vec<RecordArgument>,
     /// Any text that is new for each append. Repeat it only to retry, which appends nothing twice.
     /// Required unless expected_offset is given.

@@ -158,10 +158,23 @@ impl McpServer {
         &self,
         Parameters(append): Parameters<parameters::AppendRecords>,
     ) -> ToolResult {
-        let parameters::AppendRecords { name, partition, idempotency_key, expected_offset, .. } =
-            append;
+        let parameters::AppendRecords {
+            name,
+            partition,
+            partitioner,
+            idempotency_key,
+            expected_offset,
+            ..
+        } = append;
         let records = append.records.into_iter().map(Into::into).collect();
-        let request = AppendRequest { name, partition, records, idempotency_key, expected_offset };
+        let request = AppendRequest {
+            name,
+            partition,
+            partitioner,
+            records,
+            idempotency_key,
+            expected_offset,
+        };
         create_result(execute_admin!(self, AppendRecords(request))?)
     }
 

@@ -65,6 +65,7 @@ pub(crate) async fn describe_topic(
         is_fork,
         partition_count,
         has_initial_partition_count,
+        partitioner: target.get_key_placement(&map).partitioner,
         record_count,
         partitions,
     })

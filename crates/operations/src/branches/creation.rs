@@ -297,6 +297,10 @@ pub(crate) async fn create_private_topic(
         config
             .max_timestamp_lead_ms
             .map(|lead_ms| (MESSAGE_TIMESTAMP_AFTER_MAX_MS.into(), lead_ms.to_string())),
+        config
+            .key_placement
+            .partitioner
+            .map(|value| (forklog_api::PARTITIONER.into(), value.to_string())),
         config.accepts_promotions.then(|| (FORK_PROMOTE_ENABLE.into(), true.to_string())),
     ];
     let fork = NewFork {

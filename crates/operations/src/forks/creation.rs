@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use forklog_access::{AuditedAction, LogAccess, Permission, Principal};
 use forklog_admission::{MemoryPermit, MemoryUse};
-use forklog_api::{FORK_LEASE_MS, FORK_PARENT, FORK_PARTITIONS, ForkMode, Role, parse_partitions};
+use forklog_api::{
+    FORK_LEASE_MS, FORK_PARENT, FORK_PARTITIONS, ForkMode, PARTITIONER, Role, parse_partitions,
+};
 use forklog_cluster::protocol::PointRequest;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, ForkPointBounds, NameReuse, NewFork};
@@ -228,12 +230,15 @@ pub(crate) async fn prepare_fork(
         );
         return Err(RequestError::new(ResponseError::PolicyViolation, message));
     }
+    let inherited = parent.get_key_placement(&access.cluster.map.load()).partitioner;
+    let partitioner =
+        options.partitioner.or(inherited).map(|value| (PARTITIONER.into(), value.to_string()));
     Ok(NewFork {
         parent_id: parent.get_id(),
         expected_partition_count: Some(parent_partition_count),
         lease_ms: options.lease_ms,
         requires_idempotence: options.requires_idempotence,
-        configs: options.stored_configs,
+        configs: options.stored_configs.into_iter().chain(partitioner).collect(),
         name_reuse: parse_name_reuse(&access.cluster, principal, configs)?,
         request_digest: compute_request_digest(principal, configs),
         ..create_new_fork(&access.cluster, principal, name, prefixes)

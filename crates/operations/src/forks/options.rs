@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use forklog_access::Principal;
 use forklog_api::{
     FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MIN_CREATED_AT_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT,
-    FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP, ForkMode, NAME_REUSE, NodeConfig,
-    PRODUCER_IDEMPOTENCE_REQUIRED, is_relative_time, parse_fork_offsets, parse_partitions,
-    parse_time,
+    FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP, ForkMode, NAME_REUSE, NodeConfig, PARTITIONER,
+    PRODUCER_IDEMPOTENCE_REQUIRED, Partitioner, is_relative_time, parse_fork_offsets,
+    parse_partitions, parse_time,
 };
 use forklog_cluster::{Cluster, RequestError, Result};
 
@@ -24,6 +24,7 @@ pub(crate) struct ForkOptions {
     pub history_ms: Option<i64>,
     pub lease_ms: i64,
     pub requires_idempotence: Option<bool>,
+    pub partitioner: Option<Partitioner>,
     accepts_promotions: bool,
     /// What `DescribeConfigs` cannot derive later.
     pub stored_configs: Vec<(String, String)>,
@@ -76,6 +77,9 @@ impl ForkOptions {
             FORK_LEASE_MS => self.lease_ms = parse_integer(name, value, -1)?,
             FORK_MODE => self.mode = value.parse().map_err(invalid)?,
             FORK_PROMOTE_ENABLE => self.accepts_promotions = parse_boolean(name, value)?,
+            PARTITIONER => {
+                self.partitioner = Some(value.parse().map_err(RequestError::invalid_config)?)
+            }
             PRODUCER_IDEMPOTENCE_REQUIRED => {
                 self.requires_idempotence = Some(parse_boolean(name, value)?)
             }
@@ -102,6 +106,7 @@ impl ForkOptions {
             history_ms: None,
             lease_ms: DEFAULT_LEASE_MS.min(node_config.max_fork_lease_ms),
             requires_idempotence: None,
+            partitioner: None,
             accepts_promotions: false,
             stored_configs: Vec::new(),
         };

@@ -1,6 +1,5 @@
 //! Appends records as one batch, so that a retry cannot append them twice.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,16 +10,15 @@ use forklog_api::{
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::compute_digest;
 use forklog_core::shard::{AppendCondition, AppendError, IdempotencyKey, KeyRouting};
-use forklog_kafka::partitioner::select_partition;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, RecordHeader};
 use forklog_logs::Target;
 use tokio::time::sleep;
 
-use super::key_history::check_key_history;
+use super::key_routing::KeyRouter;
 use crate::forks::retry_on_target;
 
-/// A fenced attempt is repeated until its node has learned the new partition count.
+/// A fenced attempt is repeated until its node has learned the new partition count or partitioner.
 const FENCED_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_FENCED_ATTEMPT_COUNT: usize = 20;
 
@@ -29,9 +27,14 @@ fn describe_invalid_record((index, record): (usize, &NewRecord)) -> Option<Strin
         return Some(format!("records[{index}].timestamp_ms is negative"));
     }
     // Kafka's format defines it as a string, and some consumers cannot read past any other.
-    let header_index =
-        record.headers.iter().position(|header| str::from_utf8(&header.key).is_err())?;
-    Some(format!("records[{index}].headers[{header_index}].key is not valid UTF-8"))
+    // librdkafka's consumers cut it at U+0000.
+    record.headers.iter().enumerate().find_map(|(header_index, header)| {
+        let problem = match str::from_utf8(&header.key) {
+            Ok(key) => key.contains('\0').then_some("contains U+0000")?,
+            Err(_) => "is not valid UTF-8",
+        };
+        Some(format!("records[{index}].headers[{header_index}].key {problem}"))
+    })
 }
 
 fn check_request(request: &AppendRequest) -> Result<()> {
@@ -46,6 +49,9 @@ fn check_request(request: &AppendRequest) -> Result<()> {
             format!("an idempotency key has 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} bytes, not {length}")
         }
         (_, Some(offset @ ..0)) => format!("expected_offset must not be negative, but is {offset}"),
+        _ if request.partition.is_some() && request.partitioner.is_some() => {
+            "give a partition or a partitioner, not both".to_owned()
+        }
         _ if request.records.is_empty() => "records is empty".to_owned(),
         _ => match (0..).zip(&request.records).find_map(describe_invalid_record) {
             Some(message) => message,
@@ -53,21 +59,6 @@ fn check_request(request: &AppendRequest) -> Result<()> {
         },
     };
     Err(RequestError::invalid_request(message))
-}
-
-/// A batch is atomic only within a partition, so all keys must select the same one.
-fn select_partition_by_keys(records: &[NewRecord], partition_count: u32) -> Result<u32> {
-    let select = |record: &NewRecord| match &record.key {
-        Some(key) => Some(select_partition(key, partition_count as usize) as u32),
-        None => (partition_count == 1).then_some(0),
-    };
-    let partition = select(&records[0]);
-    partition.filter(|_| records.iter().all(|record| select(record) == partition)).ok_or_else(|| {
-        RequestError::invalid_request(
-            "the records lack a key, or their keys map to different partitions: name a partition, \
-             or append the records of each key separately",
-        )
-    })
 }
 
 fn build_batch(records: &[NewRecord], now_ms: i64) -> Bytes {
@@ -89,19 +80,6 @@ fn build_placeholder_batch() -> Bytes {
     build_batch(&[record], 0)
 }
 
-/// Without a key, nothing fences an attempt that selected its partition under an earlier count.
-fn check_selection_is_stable(target: &Target, request: &AppendRequest) -> Result<(), AdminError> {
-    let has_grown =
-        matches!(target, Target::Topic(topic) if !topic.earlier_partition_counts.is_empty());
-    if has_grown && request.partition.is_none() && request.idempotency_key.is_none() {
-        let message = "the topic has gained partitions, so an earlier attempt can be stored in another \
-                       partition than the records' keys select now: name the partition that \
-                       expected_offset refers to, or send an idempotency key";
-        return Err(AdminError::new(AdminErrorKind::Conflict, message));
-    }
-    Ok(())
-}
-
 fn convert_refusal(error: AppendError) -> AdminError {
     let kind = match error {
         AppendError::UnexpectedOffset { end_offset, .. } => {
@@ -114,23 +92,15 @@ fn convert_refusal(error: AppendError) -> AdminError {
     AdminError::new(kind, error.to_string())
 }
 
-/// The partitions that the keys of `records` selected under the recent partition counts of `target`.
-fn list_earlier_partitions(records: &[NewRecord], target: &Target, now_ms: i64) -> BTreeSet<u32> {
-    let Target::Topic(topic) = target else { return BTreeSet::new() };
-    let counts = topic.iter_recent_partition_counts(now_ms);
-    counts.filter_map(|(count, _)| select_partition_by_keys(records, count).ok()).collect()
-}
-
-/// Whether the topic has more partitions than `condition` selected among. Fences
-/// cover only recent counts, and a node that was down can have any earlier one.
+/// Whether the topic maps keys otherwise than when `condition` selected its partition. Fences cover
+/// only recent changes, and a node that was down can have missed any earlier one.
 fn is_selection_outdated(
     cluster: &Cluster,
     (target, partition): (&Target, u32),
     condition: AppendCondition,
 ) -> Result<bool> {
     let routing = condition.idempotency_key.map(|key| key.routing);
-    let (Target::Topic(_), Some(KeyRouting::Selected { partition_count })) = (target, routing)
-    else {
+    let (Target::Topic(_), Some(KeyRouting::Selected { version })) = (target, routing) else {
         return Ok(false);
     };
     let (view, map) = (cluster.gossip.get_view(), cluster.map.load());
@@ -142,7 +112,9 @@ fn is_selection_outdated(
         return Err(RequestError::not_leader("this node's cluster map is outdated; retry"));
     }
     let topic = map.get_topic_by_id(target.get_id());
-    Ok(topic.is_some_and(|topic| topic.placement.partition_count > partition_count))
+    Ok(topic.is_some_and(|topic| {
+        topic.config.key_placement.get_version(topic.placement.partition_count) > version
+    }))
 }
 
 /// Returns the batch's offset, or the shard's refusal.
@@ -246,14 +218,21 @@ async fn attempt_append(
 ) -> Result<(u32, Result<i64, AppendError>), AdminError> {
     let AppendRequest { partition, ref records, ref idempotency_key, expected_offset, .. } =
         *request;
-    check_selection_is_stable(target, request)?;
-    let partition_count = target.get_placement().partition_count;
+    let map = access.cluster.map.load_full();
+    // The map's version must be that of the topic's configs.
+    let target =
+        &map.get_topic_by_id(target.get_id()).cloned().map_or(target.clone(), Target::Topic);
+    let router = KeyRouter::new(&map, target, request);
+    let version = router.get_version();
     let (selection, routing) = match partition {
         Some(partition) => (target.check_partition(partition), KeyRouting::Named),
-        None => (
-            select_partition_by_keys(records, partition_count),
-            KeyRouting::Selected { partition_count },
-        ),
+        None => {
+            router.check_selection_is_stable()?;
+            if router.lacks_partitioner() {
+                Box::pin(access.confirmer.confirm_configs(principal, map.version)).await?;
+            }
+            (router.select_partition(), KeyRouting::Selected { version })
+        }
     };
     let view = access.cluster.gossip.get_view().clone();
     let request_digest = u64::from_le_bytes(compute_digest(&(records, expected_offset)));
@@ -272,9 +251,9 @@ async fn attempt_append(
     };
 
     if partition.is_none() {
-        for partition in list_earlier_partitions(records, target, view.clock.get_time_ms()) {
+        for partition in router.list_recent_partitions(view.clock.get_time_ms()) {
             if selection.as_ref().ok() != Some(&partition)
-                && let Some(key) = create_key(partition, KeyRouting::Superseded { partition_count })
+                && let Some(key) = create_key(partition, KeyRouting::Superseded { version })
                 && let Some(offset) = fence_key(access, principal, (target, partition), key).await?
             {
                 return Ok((partition, Ok(offset)));
@@ -287,10 +266,7 @@ async fn attempt_append(
     let is_undated = records.iter().any(|record| record.timestamp_ms.is_none());
     let batch = build_batch(records, access.cluster.read_current_time_ms(is_undated).await?);
     let destination = (target, partition);
-    let mut admission = access.directory.check_append_limits(target, &batch);
-    if admission.is_ok() && request.partition.is_none() {
-        admission = Box::pin(check_key_history(access, principal, destination, records)).await;
-    }
+    let admission = access.directory.check_append_limits(target, &batch);
     let result = match admission {
         Ok(()) => append_with_retries(access, principal, destination, &batch, condition).await?,
         Err(refusal) => {

@@ -3,7 +3,7 @@
 
 mod append;
 mod diff;
-mod key_history;
+mod key_routing;
 mod large_records;
 mod read;
 mod requests;

@@ -30,8 +30,7 @@ impl TargetReader<'_> {
         Ok(page)
     }
 
-    /// For a read whose records the principal does not get. The leader still paces it.
-    pub async fn scan_without_quota(self, partition: u32, scan: Scan) -> Result<RecordPage> {
+    async fn scan_without_quota(self, partition: u32, scan: Scan) -> Result<RecordPage> {
         let can_be_stopped = self.target.get_source(partition).prefix.is_continuous;
         let page: RecordPage = if can_be_stopped {
             let (page, is_stopped) =

@@ -8,9 +8,8 @@ use forklog_access::{LogAccess, Permission, Principal};
 use forklog_api::{PageLimits, Partitioner, SearchPage, SearchRequest, parse_partitions};
 use forklog_cluster::protocol::{Filter, Scan};
 use forklog_cluster::{RequestError, Result, TrafficClass};
-use forklog_core::catalog::ClusterMap;
+use forklog_core::catalog::{ClusterMap, select_key_partition};
 use forklog_core::{TopicId, decode, encode};
-use forklog_kafka::partitioner::{select_crc32_partition, select_partition};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use futures::future::join_all;
@@ -65,24 +64,24 @@ fn select_partitions(
     target: &Target,
 ) -> Result<Vec<u32>> {
     let partition_count = target.get_placement().partition_count;
-    let select = match (&request.partitions, request.partitioner) {
+    let partitioner = match (&request.partitions, request.partitioner) {
         (None, None) => return Ok((0..partition_count).collect()),
         (Some(text), None) => {
             return parse_partitions(text, partition_count)
                 .map_err(|error| RequestError::invalid_request(format!("partitions: {error}")));
         }
-        (None, Some(Partitioner::Murmur2)) => select_partition,
-        (None, Some(Partitioner::Crc32)) => select_crc32_partition,
+        (None, Some(partitioner)) => partitioner,
         (Some(_), Some(_)) => {
             return Err(RequestError::invalid_request("give partitions or partitioner, not both"));
         }
     };
     let key = request.filter.key.as_ref();
     let key = key.ok_or_else(|| RequestError::invalid_request("partitioner needs a key"))?;
-    if may_have_grown(map, target) {
+    // librdkafka spreads empty keys over all partitions.
+    if may_have_grown(map, target) || (partitioner == Partitioner::Crc32 && key.is_empty()) {
         return Ok((0..partition_count).collect());
     }
-    Ok(vec![select(key, partition_count as usize) as u32])
+    Ok(vec![select_key_partition(partitioner, key, partition_count)])
 }
 
 /// Scans `pending` from the front until the page is complete, and removes what it has scanned.

@@ -33,6 +33,7 @@ fn create_append(name: String, partition: i32, batch: &Batch) -> AppendRequest {
         ..NewRecord::default()
     };
     AppendRequest {
+        partitioner: None,
         name,
         partition: Some(partition as u32),
         records: (batch.first_record_id..).zip(&batch.timestamps).map(create_record).collect(),

@@ -1,44 +1,62 @@
 //! `forklog produce`: one record for each line of standard input.
 
+mod input;
+mod routing;
+
 use std::collections::BTreeMap;
-use std::io::{self, BufRead, IsTerminal, Read};
+use std::io::{self, IsTerminal};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use encoding_rs::{Encoding, UTF_8};
 use forklog_api::{MAX_MESSAGE_BYTES, Partitioner};
 use forklog_client::{
-    BatchReport, Client, Compression, Producer, ProducerConfig, ProducerRecord,
-    select_crc32_partition,
+    BatchReport, Client, Compression, Producer, ProducerConfig, ProducerRecord, RecordHeader,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
+use self::input::{LineReader, parse_json_record};
+use self::routing::RecordRouter;
 use crate::output::Output;
-use crate::partitioner::detect_partitioner;
-use crate::partitions::{METADATA_INTERVAL, check_partition_exists};
+use crate::partitions::check_partition_exists;
 use crate::progress::Progress;
 
 /// Bounds the memory that input without line breaks takes. The server has its own limit.
-const MAX_LINE_BYTES: u64 = 32 << 20;
+const MAX_LINE_BYTES: usize = 32 << 20;
+/// JSON escapes a control character with this many bytes.
+const MAX_JSON_EXPANSION: usize = 6;
 const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum InputFormat {
+    /// Each line is a value, or a key and a value
+    Text,
+    /// Each line is a record as `consume --json` prints it
+    Json,
+}
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   echo loaded | forklog produce shipments
   printf 'truck-7=loaded\\ntruck-9=delayed\\n' | forklog produce shipments --key-separator =
-  forklog produce what-if --partition 3 --compression zstd < events.jsonl")]
+  forklog produce what-if --partition 3 --compression zstd < events.jsonl
+  forklog consume shipments --until-end --json | forklog produce copy --input-format json")]
 pub struct ProduceArguments {
     /// The topic or fork
     name: String,
     /// The partition of every record [default: by key, or spread over all]
     #[arg(long, value_name = "INDEX", value_parser = clap::value_parser!(i32).range(0..))]
     partition: Option<i32>,
+    /// How keys select partitions: murmur2, crc32 or fnv1a [default: the config partitioner]
+    #[arg(long, value_name = "NAME", conflicts_with = "partition")]
+    partitioner: Option<Partitioner>,
+    /// The form of the lines
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    input_format: InputFormat,
     /// The key of every record
     #[arg(long, conflicts_with = "key_separator")]
     key: Option<String>,
@@ -77,6 +95,11 @@ pub async fn run_produce(
     output: &mut Output,
 ) -> anyhow::Result<()> {
     let name = &arguments.name;
+    ensure!(
+        arguments.input_format == InputFormat::Text
+            || (arguments.key.is_none() && arguments.key_separator.is_none()),
+        "--input-format json takes neither --key nor --key-separator, since each record has its key"
+    );
     // A wrong name or partition is reported before any input is read.
     check_partition_exists(client, name, arguments.partition.unwrap_or(0)).await?;
 
@@ -122,22 +145,6 @@ async fn select_batch_size(client: &Client, name: &str) -> usize {
     limit.map_or(usize::MAX, |limit| limit / 10 * 9).min(ProducerConfig::default().batch_size)
 }
 
-/// Murmur2 applies if the records cannot be read in time, since appends must not depend on that.
-async fn select_partitioner(client: &Client, arguments: &ProduceArguments) -> Partitioner {
-    let has_keys = arguments.key.is_some() || arguments.key_separator.is_some();
-    if !has_keys || arguments.partition.is_some() {
-        return Partitioner::Murmur2;
-    }
-    let name = &arguments.name;
-    let detection = timeout(DESCRIPTION_TIMEOUT, detect_partitioner(client, name)).await;
-    detection.unwrap_or_else(|error| Err(error.into())).unwrap_or_else(|error| {
-        eprintln!(
-            "warning: keys are placed by Murmur2, since the partitioner of {name} is unknown: {error:#}"
-        );
-        Partitioner::Murmur2
-    })
-}
-
 /// Returns at the end of the input, or after a failed delivery.
 async fn send_lines(
     arguments: &ProduceArguments,
@@ -145,53 +152,60 @@ async fn send_lines(
     producer: &Producer,
     summary: &Mutex<DeliverySummary>,
 ) -> anyhow::Result<()> {
-    let is_crc32 = select_partitioner(client, arguments).await == Partitioner::Crc32;
-    let mut partition_count =
-        if is_crc32 { producer.prepare_topic(&arguments.name).await? } else { 0 };
-    let mut input = io::stdin().lock();
-    let (mut buffer, mut metadata_time) = (Vec::new(), Instant::now());
-    for line_number in 1u64.. {
-        buffer.clear();
-        let length = input.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut buffer);
-        let length = length.context("cannot read standard input")? as u64;
-        if length == 0 || summary.lock().has_failure {
-            break;
-        }
-        ensure!(length <= MAX_LINE_BYTES, "line {line_number} exceeds {MAX_LINE_BYTES} bytes");
-        ensure!(
-            line_number > 1
-                || Encoding::for_bom(&buffer).is_none_or(|(encoding, _)| encoding == UTF_8),
-            "the input starts with a UTF-16 byte order mark: convert it with `iconv -f UTF-16 -t UTF-8`"
-        );
-        if metadata_time.elapsed() >= METADATA_INTERVAL {
-            // Without an answer, the known partitions stay in use.
-            let refresh = client.refresh_topic_metadata(&arguments.name);
-            if let Ok(Ok(_)) = timeout(DESCRIPTION_TIMEOUT, refresh).await {
-                partition_count = producer.prepare_topic(&arguments.name).await?;
-            }
-            metadata_time = Instant::now();
-        }
-        let line = buffer.strip_suffix(b"\r\n").or(buffer.strip_suffix(b"\n")).unwrap_or(&buffer);
-        let line = line.strip_prefix(BYTE_ORDER_MARK).filter(|_| line_number == 1).unwrap_or(line);
-        let (key, value) = match &arguments.key_separator {
-            Some(separator) => {
-                let index = memchr::memmem::find(line, separator.as_bytes());
-                if index.is_none() && line.trim_ascii().is_empty() {
-                    continue;
-                }
-                let index = index.with_context(|| {
-                    format!("line {line_number} has no separator {separator:?}")
-                })?;
-                (Some(&line[..index]), &line[index + separator.len()..])
-            }
-            None => (arguments.key.as_deref().map(str::as_bytes), line),
+    let is_json = arguments.input_format == InputFormat::Json;
+    let max_line_bytes = MAX_LINE_BYTES * if is_json { MAX_JSON_EXPANSION } else { 1 };
+    let mut router = RecordRouter::new(arguments, client, producer).await?;
+    let mut send_record = async |record: ProducerRecord<'_>| {
+        let partition = router.select_partition(record.partition, record.key).await?;
+        producer.send(ProducerRecord { partition, ..record }).await?;
+        anyhow::Ok(())
+    };
+    let mut lines = LineReader::new(io::stdin().lock(), max_line_bytes);
+    while let Some((line_number, line)) = lines.read_line()?
+        && !summary.lock().has_failure
+    {
+        let result = if !is_json {
+            let Some(record) = parse_text_record(arguments, line_number, line)? else { continue };
+            send_record(record).await
+        } else if line.trim_ascii().is_empty() {
+            continue;
+        } else {
+            let record = parse_json_record(line)
+                .with_context(|| format!("line {line_number} is not a record"))?;
+            let headers = record.headers.iter().flatten();
+            let headers = headers
+                .map(|header| RecordHeader { key: &header.key, value: header.value.as_deref() });
+            send_record(ProducerRecord {
+                topic: &arguments.name,
+                partition: record.partition,
+                key: record.key.as_deref(),
+                value: record.value.as_deref(),
+                headers: &Vec::from_iter(headers),
+                timestamp: record.timestamp_ms,
+            })
+            .await
         };
-        let record = ProducerRecord::new(&arguments.name, value);
-        let partition = match key.filter(|_| is_crc32) {
-            Some(key) => Some(select_crc32_partition(key, partition_count)),
-            None => arguments.partition,
-        };
-        producer.send(ProducerRecord { key, partition, ..record }).await?;
+        result.with_context(|| format!("line {line_number}"))?;
     }
     Ok(())
+}
+
+/// Returns `None` for a blank line among lines with keys.
+fn parse_text_record<'a>(
+    arguments: &'a ProduceArguments,
+    line_number: u64,
+    line: &'a [u8],
+) -> anyhow::Result<Option<ProducerRecord<'a>>> {
+    let (key, value) = match &arguments.key_separator {
+        Some(separator) => {
+            let Some(index) = memchr::memmem::find(line, separator.as_bytes()) else {
+                let is_blank = line.trim_ascii().is_empty();
+                ensure!(is_blank, "line {line_number} has no separator {separator:?}");
+                return Ok(None);
+            };
+            (Some(&line[..index]), &line[index + separator.len()..])
+        }
+        None => (arguments.key.as_deref().map(str::as_bytes), line),
+    };
+    Ok(Some(ProducerRecord { key, ..ProducerRecord::new(&arguments.name, value) }))
 }

@@ -1,0 +1,83 @@
+//! Selects the partitions of the records of `forklog produce`.
+
+use anyhow::{Context, anyhow};
+use forklog_api::{PARTITIONER, Partitioner};
+use forklog_client::{Client, Producer};
+use forklog_core::catalog::select_key_partition;
+use tokio::time::{Instant, timeout};
+
+use super::{DESCRIPTION_TIMEOUT, ProduceArguments};
+use crate::partitions::{METADATA_INTERVAL, check_partition_exists};
+
+pub struct RecordRouter<'a> {
+    arguments: &'a ProduceArguments,
+    client: &'a Client,
+    producer: &'a Producer,
+    partition_count: u32,
+    metadata_time: Instant,
+    /// It is resolved for the first key that needs it.
+    partitioner: Option<Partitioner>,
+}
+
+impl<'a> RecordRouter<'a> {
+    pub async fn new(
+        arguments: &'a ProduceArguments,
+        client: &'a Client,
+        producer: &'a Producer,
+    ) -> anyhow::Result<Self> {
+        let partition_count =
+            client.get_topic_metadata(&arguments.name).await?.partitions.len() as u32;
+        let metadata_time = Instant::now();
+        Ok(Self { arguments, client, producer, partition_count, metadata_time, partitioner: None })
+    }
+
+    /// `partition` is the record's own. Returns `None` if any partition will do.
+    pub async fn select_partition(
+        &mut self,
+        partition: Option<i32>,
+        key: Option<&[u8]>,
+    ) -> anyhow::Result<Option<i32>> {
+        let name = &self.arguments.name;
+        if self.metadata_time.elapsed() >= METADATA_INTERVAL {
+            // Without an answer, the known partitions stay in use.
+            let refresh = self.client.refresh_topic_metadata(name);
+            if let Ok(Ok(_)) = timeout(DESCRIPTION_TIMEOUT, refresh).await {
+                self.partition_count = self.producer.prepare_topic(name).await? as u32;
+            }
+            self.metadata_time = Instant::now();
+        }
+        if let Some(index) = self.arguments.partition.or(partition) {
+            if !(0..self.partition_count as i32).contains(&index) {
+                check_partition_exists(self.client, name, index).await?;
+                self.partition_count = self.producer.prepare_topic(name).await? as u32;
+            }
+            return Ok(Some(index));
+        }
+        let Some(key) = key else { return Ok(None) };
+        let partitioner = match self.partitioner {
+            Some(partitioner) => partitioner,
+            None if self.partition_count == 1 => return Ok(Some(0)),
+            None => *self.partitioner.insert(self.resolve_partitioner().await?),
+        };
+        Ok(Some(select_key_partition(partitioner, key, self.partition_count) as i32))
+    }
+
+    /// The config needs the controller, so `--partitioner` is checked only if that answers in time.
+    async fn resolve_partitioner(&self) -> anyhow::Result<Partitioner> {
+        let (name, requested) = (&self.arguments.name, self.arguments.partitioner);
+        let description = self.client.describe_config(name, PARTITIONER);
+        let value = match requested {
+            Some(_) => {
+                timeout(DESCRIPTION_TIMEOUT, description).await.ok().and_then(|value| value.ok()?)
+            }
+            None => description
+                .await
+                .context("cannot read the config partitioner; retry, or pass --partitioner")?,
+        };
+        (value.map(|value| value.parse()).transpose())
+            .and_then(|configured| {
+                Partitioner::resolve(name, self.partition_count, configured, requested)
+            })
+            .map_err(|message| anyhow!(message))
+    }
+}

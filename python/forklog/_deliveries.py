@@ -1,0 +1,116 @@
+"""A Kafka producer whose records have futures."""
+
+import collections
+import contextlib
+import functools
+import threading
+from concurrent.futures import Future
+from typing import Any
+
+from confluent_kafka import KafkaError, Message, Producer
+
+from forklog._failures import HandleFailures
+from forklog._processes import check_process
+from forklog.errors import DeliveryError, ForklogError, convert_kafka_error
+from forklog.models import AppendReceipt
+
+POLL_TIMEOUT_S = 0.01
+# A flush does not notice the reports that the polling thread serves until its timeout.
+_FLUSH_TIMEOUT_S = 0.001
+
+Delivery = Future[AppendReceipt]
+
+
+class TrackedProducer:
+    """While it has queued records, a thread serves their delivery reports."""
+
+    def __init__(self, name: str, config: dict[str, Any]) -> None:
+        check_process()
+        self.client = Producer(config)
+        self._name = name
+        self._lock = threading.Lock()
+        self._poller: threading.Thread | None = None
+        self._is_polling = False
+        self._pending: set[Delivery] = set()
+        # A future's callbacks must not run inside `poll`, which is not reentrant.
+        self._outcomes = collections.deque[tuple[Delivery, AppendReceipt | ForklogError]]()
+
+    def queue_record(
+        self, failures: HandleFailures, value: bytes | str | None, fields: dict[str, Any]
+    ) -> Delivery:
+        """Raises `BufferError` if the queue is full."""
+        future: Delivery = Future()
+        # A queued record cannot be cancelled.
+        future.set_running_or_notify_cancel()
+        on_delivery = functools.partial(self._record_outcome, failures, future)
+        with self._lock:
+            if not self._is_polling:
+                poller = threading.Thread(target=self._poll_until_idle, daemon=True)
+                poller.start()
+                self._poller, self._is_polling = poller, True
+            self.client.produce(self._name, value, on_delivery=on_delivery, **fields)
+            self._pending.add(future)
+        return future
+
+    def has_queued_records(self) -> bool:
+        with self._lock:
+            return not all(future.done() for future in self._pending)
+
+    def wait_for_deliveries(self) -> None:
+        """Waits for the records that were queued before the call, so at most for
+        `message.timeout.ms`. Other threads can keep the producer's queue from ever being empty."""
+        with self._lock:
+            futures = list(self._pending)
+        for future in futures:
+            while not future.done():
+                self.client.flush(_FLUSH_TIMEOUT_S)
+                self._complete_futures()
+
+    def wait_for_reports(self) -> None:
+        """Waits until the queue is empty and its failures are recorded. It completes no future."""
+        # A record leaves the queue only after `_record_outcome` has returned.
+        while self.client.flush(_FLUSH_TIMEOUT_S):
+            pass
+
+    def join_poller(self) -> None:
+        """Call it once no record is queued."""
+        if self._poller and self._poller is not threading.current_thread():
+            self._poller.join()
+
+    def _record_outcome(
+        self, failures: HandleFailures, future: Delivery, error: KafkaError | None, message: Message
+    ) -> None:
+        if error is None:
+            self._outcomes.append((future, _create_receipt(message)))
+        else:
+            cause = convert_kafka_error(error, self._name)
+            failures.record_failure(cause)
+            self._outcomes.append((future, cause))
+
+    def _complete_futures(self) -> None:
+        with contextlib.suppress(IndexError):
+            while True:
+                future, outcome = self._outcomes.popleft()
+                if isinstance(outcome, ForklogError):
+                    error = DeliveryError(f"the record was not acknowledged: {outcome}")
+                    error.__cause__ = outcome
+                    future.set_exception(error)
+                else:
+                    future.set_result(outcome)
+                with self._lock:
+                    self._pending.discard(future)
+
+    def _poll_until_idle(self) -> None:
+        while True:
+            self.client.poll(POLL_TIMEOUT_S)
+            self._complete_futures()
+            with self._lock:
+                if not self._pending:
+                    self._is_polling = False
+                    return
+
+
+def _create_receipt(message: Message) -> AppendReceipt:
+    partition = message.partition()
+    assert partition is not None
+    return AppendReceipt(partition, message.offset())
