@@ -153,6 +153,23 @@ def test_new_epoch_cannot_repeat_deleted_record(
     assert confluent.read_topic(fork) == make_records([b"a"])
 
 
+@pytest.mark.parametrize("deleted_count", [2, 3])
+def test_new_epoch_cannot_repeat_the_middle_of_a_deleted_batch(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str, deleted_count: int
+) -> None:
+    confluent.create_fork(fork, topic, mode="continuous")
+    producer_id, values = raw.allocate_producer_id(), [b"a", b"b", b"c"]
+    stored = build_batch(values, producer_id, timestamps=[20, 10, 30])
+    assert produce_until_final(raw.connect_leader(topic), topic, stored) == (ErrorCode.NONE, 0)
+    confluent.delete_records(topic, deleted_count)
+    resent = build_batch([b"b"], producer_id, epoch=1, timestamps=[10])
+    result = produce_until_final(raw.connect_leader(topic), topic, resent)
+    assert result == (ErrorCode.INVALID_RECORD, -1)
+    later = build_batch([b"later"], producer_id, epoch=2, timestamps=[31])
+    assert produce_until_final(raw.connect_leader(topic), topic, later) == (ErrorCode.NONE, 3)
+    assert confluent.read_topic(fork) == make_records([*values, b"later"])
+
+
 @pytest.mark.parametrize("mode", ["severed", "continuous"])
 def test_new_epoch_cannot_repeat_the_middle_of_a_stored_batch(
     confluent: ConfluentClient, raw: RawClient, topic: str, fork: str, mode: str

@@ -223,7 +223,7 @@ def test_first_batch_of_an_epoch_needs_no_evicted_record(
 
 
 def test_new_epoch_cannot_repeat_the_middle_of_an_evicted_batch(
-    cluster: Cluster, confluent: ConfluentClient, name: str
+    cluster: Cluster, proxy: FaultProxy, confluent: ConfluentClient, name: str
 ) -> None:
     confluent.create_topic(name, configs=EVICTED)
     with contextlib.closing(RawClient(cluster)) as raw:
@@ -233,9 +233,11 @@ def test_new_epoch_cannot_repeat_the_middle_of_an_evicted_batch(
         produce_records(confluent, name, 10)
         wait_until(lambda: sum_metric(cluster.storage_nodes, "object_written_bytes"), "uploads")
         wait_until_evicted(cluster)
-        # This fills the cache, so that the comparison's read does not time out on a busy host.
-        assert confluent.read_topic(name)[4].value == values[4]
         resent = build_batch(values[4:5], producer_id, epoch=1, timestamps=[4])
+        proxy.faults = [Fault.EXPIRED_TOKEN]
+        assert raw.connect_leader(name).produce_batch(name, resent).error_code != ErrorCode.NONE
+        proxy.faults = [None]
+        assert confluent.read_topic(name)[4].value == values[4]
         result = raw.connect_leader(name).produce_batch(name, resent)
         assert result.error_code == ErrorCode.INVALID_RECORD
 

@@ -4,25 +4,21 @@
 //! When librdkafka gives up on a record, it sends the unacknowledged records of all its partitions
 //! again in a new epoch, in new batches. Only their contents show whether they are stored.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use forklog_admission::ForkWork;
 use forklog_cluster::protocol::{ListEarlierBatches, PartitionAddress};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, convert_batch_error};
-use forklog_core::shard::{AppendError, EarlierBatch, Location, SessionId};
+use forklog_core::shard::{AppendError, EarlierBatch, SessionId};
+use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{
     BATCH_HEADER_SIZE, BatchError, BatchHeader, Fingerprint, Record, StoredBatch,
 };
 use forklog_logs::{PartitionReader, ShardAccess};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::client::Client;
 use crate::deadlines::{create_delay_error, finish_fork_work};
-
-/// An evicted batch that is not read within this time is compared only by its fingerprints.
-const MAX_STORE_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct EpochComparison {
@@ -43,7 +39,6 @@ impl Client {
         deadline: Instant,
     ) -> Result<EpochComparison> {
         let cluster = &self.access.cluster;
-        let store_timeout = MAX_STORE_WAIT.min((deadline - Instant::now()) / 2);
         let (access, (sender, receiver)) = (self.access.clone(), oneshot::channel());
         // It goes on after the deadline, so that a retry finds its blocks in the cache.
         cluster.environment.spawn(address.class.get_worker_pool(), async move {
@@ -52,14 +47,7 @@ impl Client {
                 let earlier_batches =
                     list_earlier_batches(&access.cluster, &reader, (header, &batch), session_id);
                 let earlier_batches = earlier_batches.await?;
-                compare_batches(
-                    &access.cluster,
-                    &reader,
-                    (header, batch),
-                    earlier_batches,
-                    store_timeout,
-                )
-                .await
+                compare_batches(&access.cluster, &reader, (header, batch), earlier_batches).await
             };
             let _ = sender.send(comparison.await);
         });
@@ -91,31 +79,35 @@ async fn list_earlier_batches(
     reader.logs.query_shard(&reader.address, list_batches).await
 }
 
-/// Returns those of `batches` that can have a record with `timestamp`, and whether the read of each
-/// can need the object store.
+/// Storing the batch could duplicate records, and a success without storing it could lose them.
+fn create_unchecked_error() -> RequestError {
+    let message = "the batch starts a producer epoch and may repeat records of an earlier batch, which \
+                   are deleted and cannot be compared; send new records through a new producer";
+    RequestError::new(ResponseError::InvalidRecord, message)
+}
+
+/// Returns those of `batches` that can have a record with `timestamp`. Fails if one is deleted.
 async fn select_candidates(
     reader: &PartitionReader<'_>,
     batches: Vec<EarlierBatch>,
     timestamp: i64,
-) -> Result<Vec<(EarlierBatch, bool)>> {
+) -> Result<Vec<EarlierBatch>> {
     let select_batches = move |ShardAccess { shard, .. }: ShardAccess, log: &PartitionAddress| {
         let mut candidates = Vec::new();
         for stored in batches {
-            // Deleted records cannot be read, and older ones need not be.
             let mut prefix = shard.get_contents(&log.source, log.catalog_index)?;
-            if stored.offsets.end > prefix.start {
-                prefix.restrict(stored.offsets.start.max(prefix.start)..stored.offsets.end);
-                let found = shard.find_timestamp_candidate(
-                    &log.source,
-                    &prefix,
-                    prefix.start,
-                    timestamp,
-                )?;
-                candidates.extend(found.map(|(_, location)| {
-                    let is_evicted = matches!(location, Location::Sealed { chunk, .. }
-                        if chunk.object.is_some() && !shard.has_local_copy(&chunk));
-                    (stored, is_evicted)
-                }));
+            if stored.offsets.end <= prefix.start {
+                return Err(create_unchecked_error());
+            }
+            // The search by timestamp would skip a deleted leading part.
+            let is_partly_deleted = stored.offsets.start < prefix.start;
+            prefix.restrict(stored.offsets.start.max(prefix.start)..stored.offsets.end);
+            if is_partly_deleted
+                || shard
+                    .find_timestamp_candidate(&log.source, &prefix, prefix.start, timestamp)?
+                    .is_some()
+            {
+                candidates.push(stored);
             }
         }
         Ok(candidates)
@@ -128,13 +120,17 @@ async fn compare_batches(
     reader: &PartitionReader<'_>,
     (header, batch): (BatchHeader, Bytes),
     mut earlier_batches: Vec<EarlierBatch>,
-    store_timeout: Duration,
 ) -> Result<EpochComparison> {
     let (record_count, batch) = (i64::from(header.record_count), StoredBatch::from_encoded(batch));
     let compared_offset = earlier_batches.last().map(|stored| stored.offsets.end);
-    earlier_batches.retain(|EarlierBatch { offsets, digest, may_be_unanswered }| {
-        digest.is_none() || (*may_be_unanswered && offsets.end - offsets.start > record_count + 1)
-    });
+    earlier_batches.retain(
+        |EarlierBatch { offsets, digest, may_be_unanswered, timestamp_bounds }| {
+            let can_contain_batch = offsets.end - offsets.start > record_count + 1
+                && timestamp_bounds
+                    .is_none_or(|(min, max)| (min..=max).contains(&header.max_timestamp));
+            digest.is_none() || (*may_be_unanswered && can_contain_batch)
+        },
+    );
     if earlier_batches.is_empty() {
         return Ok(EpochComparison { compared_offset, first_fingerprint: None });
     }
@@ -143,17 +139,11 @@ async fn compare_batches(
         reader.logs.confirm_offsets(&reader.address).await?;
     }
     let candidates = select_candidates(reader, earlier_batches, header.base_timestamp).await?;
-    let store_deadline = Instant::now() + store_timeout;
-    for (EarlierBatch { offsets, digest, .. }, is_evicted) in candidates {
-        let read = reader.read_offsets(offsets.end - 1..offsets.end, 0);
-        let mut batches = match is_evicted {
-            // An append must succeed without the object store.
-            true => {
-                timeout_at(store_deadline, read).await.ok().and_then(Result::ok).unwrap_or_default()
-            }
-            false => read.await?,
-        };
-        let Some(stored) = batches.pop() else { continue };
+    for EarlierBatch { offsets, digest, .. } in candidates {
+        let stored = reader.read_offsets(offsets.end - 1..offsets.end, 0).await?.pop();
+        let stored = stored
+            .filter(|stored| stored.base_offset <= offsets.start)
+            .ok_or_else(create_unchecked_error)?;
         let start_time = Instant::now();
         let offset = find_first_record(&batch, &stored).map_err(convert_batch_error)?;
         if reader.address.class == TrafficClass::Fork {

@@ -12,7 +12,7 @@ use forklog_core::shard::{
     AppendError, AppendItem, Appended, BatchEvidence, FirstSequence, SessionId,
     is_foreign_producer_id,
 };
-use forklog_core::{ShardId, TopicId};
+use forklog_core::{Feature, ShardId, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::produce_request::TopicProduceData;
 use forklog_kafka::protocol::messages::{ApiKey, ProduceRequest, RequestHeader, TopicName};
@@ -43,6 +43,7 @@ struct ShardEntry {
 /// What the batches of one request share.
 struct BatchContext<'a> {
     sources: &'a ResolvedSources,
+    has_batch_timestamps: bool,
     session_id: SessionId,
     is_response_expected: bool,
     /// By [`TrafficClass`].
@@ -178,6 +179,7 @@ impl Connection {
         let is_response_expected = request.acks != 0;
         let context = BatchContext {
             sources: &sources,
+            has_batch_timestamps: client.access.cluster.supports(Feature::BatchTimestamps),
             session_id,
             is_response_expected,
             deadlines: [deadline, fork_deadline],
@@ -399,6 +401,9 @@ impl Client {
             }
             result => refusal.or(result.err()),
         };
+        if let Some(content) = content.as_mut().filter(|_| !context.has_batch_timestamps) {
+            content.min_timestamp = None;
+        }
         let shard_id = target.get_placement().get_shard_id(partition);
         let source = context.sources.get_source(target, partition)?;
         if refusal.is_some() {

@@ -5,6 +5,7 @@
 
 use std::num::NonZeroU64;
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -28,11 +29,15 @@ pub struct BatchDigest {
     pub last_fingerprint: Fingerprint,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug)]
 pub struct BatchContent {
     pub digest: BatchDigest,
     /// Those of the leading records, if the batch starts a producer epoch other than the first.
     pub fingerprints: Vec<Fingerprint>,
+    /// The header has the maximum. `None` below protocol version 6.
+    #[tag(90)]
+    pub min_timestamp: Option<i64>,
 }
 
 #[derive(Default)]
@@ -41,6 +46,7 @@ pub(super) struct ContentHasher {
     first_record: Option<(u64, Fingerprint)>,
     last_fingerprint: Fingerprint,
     fingerprints: Vec<Fingerprint>,
+    min_timestamp: Option<i64>,
 }
 
 /// Bijective in each argument, so a change of one record's hash always changes the result.
@@ -63,6 +69,7 @@ impl ContentHasher {
         self.records_hash = combine_hashes(self.records_hash, hash);
         self.last_fingerprint = truncate_hash(combine_hashes(hash, timestamp as u64));
         self.first_record.get_or_insert((hash, self.last_fingerprint));
+        self.min_timestamp = Some(self.min_timestamp.unwrap_or(timestamp).min(timestamp));
         if header.starts_later_epoch() && self.fingerprints.len() < MAX_FINGERPRINT_COUNT {
             self.fingerprints.push(self.last_fingerprint);
         }
@@ -77,6 +84,10 @@ impl ContentHasher {
             first_fingerprint,
             last_fingerprint: self.last_fingerprint,
         };
-        Some(BatchContent { digest, fingerprints: self.fingerprints })
+        Some(BatchContent {
+            digest,
+            fingerprints: self.fingerprints,
+            min_timestamp: self.min_timestamp,
+        })
     }
 }

@@ -9,6 +9,7 @@ mod table;
 
 use std::ops::Range;
 
+use forklog_encoding::wire_format;
 use forklog_kafka::records::{BatchContent, BatchDigest, BatchHeader, Fingerprint};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -43,13 +44,16 @@ pub struct BatchEvidence {
 }
 
 /// A stored batch whose records the first batch of a new epoch can repeat.
-#[derive(Serialize, Deserialize)]
+#[wire_format]
 pub struct EarlierBatch {
     pub offsets: Range<i64>,
     /// `None` if it was appended without [`BatchEvidence`].
     pub digest: Option<BatchDigest>,
     /// The client may have missed its response.
     pub may_be_unanswered: bool,
+    /// The lowest and the highest timestamp of its records, if they are known.
+    #[tag(90)]
+    pub timestamp_bounds: Option<(i64, i64)>,
 }
 
 /// Sequences wrap from 2^31 - 1 to 0.
@@ -61,7 +65,8 @@ pub fn is_sequence_after(sequence: i32, other_sequence: i32) -> bool {
     (1..1 << 30).contains(&add_sequences(sequence, other_sequence.wrapping_neg()))
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy)]
 pub(super) struct RecentBatch {
     epoch: i16,
     base_sequence: i32,
@@ -71,6 +76,9 @@ pub(super) struct RecentBatch {
     pub digest: Option<BatchDigest>,
     /// The session in which the client was last answered for these records.
     session_id: SessionId,
+    /// They show that a record is not inside the batch, also once the batch cannot be read.
+    #[tag(90)]
+    timestamp_bounds: Option<(i64, i64)>,
 }
 
 impl RecentBatch {
@@ -82,6 +90,8 @@ impl RecentBatch {
             base_offset,
             digest: evidence.map(|evidence| evidence.content.digest),
             session_id: evidence.map(|evidence| evidence.session_id).unwrap_or_default(),
+            timestamp_bounds: evidence
+                .and_then(|evidence| Some((evidence.content.min_timestamp?, header.max_timestamp))),
         }
     }
 

@@ -26,7 +26,15 @@ impl From<SequenceOnlyProducer> for Producer {
         let SequenceOnlyProducer { id, epoch, last_append_time_ms, .. } = value;
         let create_batch = |(base_sequence, record_count, base_offset)| {
             let (digest, session_id) = (None, SessionId::default());
-            RecentBatch { epoch, base_sequence, record_count, base_offset, digest, session_id }
+            RecentBatch {
+                epoch,
+                base_sequence,
+                record_count,
+                base_offset,
+                digest,
+                session_id,
+                timestamp_bounds: None,
+            }
         };
         let batches = value.batches.into_iter().map(create_batch).collect();
         let sequence_only_count = Some(value.appended_count);

@@ -88,6 +88,7 @@ impl ProducerTable {
             offsets: batch.base_offset..batch.base_offset + i64::from(batch.record_count),
             digest: batch.digest,
             may_be_unanswered: producer.may_be_unanswered(batch, session_id),
+            timestamp_bounds: batch.timestamp_bounds,
         };
         producer.batches[producer.get_window_start()..].iter().map(describe_batch).collect()
     }
