@@ -1,9 +1,7 @@
 """Produce requests: deduplication, order, and refusal of invalid batches."""
 
 import contextlib
-import select
 import time
-from pathlib import Path
 
 import pytest
 import snappy
@@ -12,7 +10,6 @@ from confluent_kafka import Producer as LibrdkafkaProducer
 from kafka.codec import snappy_encode
 
 from support.clients import ConfluentClient, ConfluentProducer, make_records, make_values
-from support.cluster import run_cluster
 from support.raw import (
     BATCH_HEADER_SIZE,
     LATEST_TIMESTAMP,
@@ -189,47 +186,29 @@ def test_acks_zero_refusal_of_a_fork_drops_no_record_of_a_topic(
         )
     wait_until(lambda: raw.find_offset(topic, LATEST_TIMESTAMP) == 20, "the appends")
 
-    # A connection that a topic has used stays open, until the topic itself refuses a batch.
+    # After a fork's final refusal, a connection that a topic has used stays open.
     connection = raw.connect_leader(topic)
     connection.produce_batch(topic, batch)
     connection.send_requests(build_produce(fork, refused_batch, acks=0))
-    assert connection.list_offset(topic, LATEST_TIMESTAMP).offset == 20
-    connection.send_requests(build_produce(topic, refused_batch, acks=0))
+    if not is_fork_dropped:
+        assert connection.list_offset(topic, LATEST_TIMESTAMP).offset == 20
+        connection.send_requests(build_produce(topic, refused_batch, acks=0))
     assert connection.receive_frame() is None
 
 
-def test_acks_zero_append_to_a_moved_fork_ends_the_connection_once_its_topic_has_moved(
-    tmp_path: Path,
+@pytest.mark.storage_only
+def test_acks_zero_append_to_a_fork_of_another_leader_ends_the_connection_of_a_topic(
+    confluent: ConfluentClient, raw: RawClient, name: str, fork: str
 ) -> None:
-    with (
-        run_cluster(tmp_path, ["initial_shard_count=8"], node_count=4) as cluster,
-        contextlib.closing(RawClient(cluster)) as raw,
-    ):
-        cluster.run_command("topic", "create", "orders", "--partitions=8")
-        cluster.run_command("fork", "create", "what-if", "--parent=orders")
-        batch, node_id = (
-            build_batch([b"value"], raw.allocate_producer_id()),
-            raw.find_leader("orders"),
-        )
-        connection = raw.connect_node(node_id)
-        connection.send_requests(build_produce("orders", batch, acks=0))
-        wait_until(lambda: raw.find_offset("orders", LATEST_TIMESTAMP) == 1, "the topic's append")
-
-        # The node still leads a partition of the topic, so the connection stays open.
-        partition = next(index for index in range(8) if raw.find_leader("orders", index) != node_id)
-        connection.send_requests(build_produce("what-if", batch, partition, acks=0))
-        for _ in range(2):
-            assert connection.call(build_metadata("orders")).topics[0].name == "orders"
-
-        cluster.run_command("cluster", "drain", str(node_id))
-
-        def send_fork_append() -> bool:
-            """Returns whether the node has ended the connection."""
-            connection.send_requests(build_produce("what-if", batch, acks=0))
-            return bool(select.select([connection.socket], [], [], 1)[0])
-
-        wait_until(send_fork_append, "the end of the connection")
-        assert connection.receive_frame() is None
+    confluent.create_topic(name, 8)
+    confluent.create_fork(fork, name)
+    batch, node_id = build_batch([b"value"], raw.allocate_producer_id()), raw.find_leader(name)
+    connection = raw.connect_node(node_id)
+    connection.send_requests(build_produce(name, batch, acks=0))
+    wait_until(lambda: raw.find_offset(name, LATEST_TIMESTAMP) == 1, "the topic's append")
+    partition = next(index for index in range(8) if raw.find_leader(name, index) != node_id)
+    connection.send_requests(build_produce(fork, batch, partition, acks=0))
+    assert connection.receive_frame() is None
 
 
 def test_acks_zero_refusal_of_a_topic_drops_no_later_record(raw: RawClient, topic: str) -> None:

@@ -92,11 +92,6 @@ impl Connection {
             (topic.name.clone(), target)
         });
         let mut targets: Vec<_> = targets.collect();
-        if request.acks == 0 {
-            let topics =
-                targets.iter().flat_map(|(_, target)| target).filter(|target| !target.is_fork());
-            self.produce_state.unanswered_topic_ids.extend(topics.map(Target::get_id));
-        }
         for (name, result) in &mut targets {
             if let (Ok(target), Some(fork_id)) = (&*result, self.produce_state.bound_fork_id)
                 && let Err(error) = check_bound_fork(name, target, fork_id)
@@ -106,8 +101,6 @@ impl Connection {
             if let Ok(target) = &*result
                 && let Err(error) = self.check_name_not_reused(target).await
             {
-                // Without a response, only a new connection makes the next request more recent.
-                self.produce_state.has_late_append |= request.acks == 0;
                 *result = Err(error);
             }
         }

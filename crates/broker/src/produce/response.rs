@@ -28,36 +28,14 @@ fn is_ahead_of_log(header: BatchHeader, shard_error: Option<AppendError>) -> boo
 }
 
 impl Connection {
-    /// The end of its connection is the only signal that a client with `acks=0` gets. A fork's refusal
-    /// must cost no topic a record, so it ends only a connection that no topic has used, or on which a
-    /// topic's next append would fail too. The node reads on, because records for other topics can be
+    /// The end of its connection is the only signal that a client with `acks=0` gets, and makes it
+    /// refresh its metadata. That cannot cure a fork's final refusal, which therefore ends no
+    /// connection that a topic has used. The node reads on, because records for other topics can be
     /// among those already sent.
-    fn signal_refusal(
-        &mut self,
-        error: RequestError,
-        is_of_topic: bool,
-        has_other_leader: bool,
-    ) -> io::Result<()> {
-        let is_closed = (is_of_topic
-            || self.produce_state.has_late_append
-            || !self.client.has_production_traffic
-            || (has_other_leader && self.are_topics_led_elsewhere()))
+    fn signal_refusal(&mut self, error: RequestError, needs_reconnection: bool) -> io::Result<()> {
+        let is_closed = (needs_reconnection || !self.client.has_production_traffic)
             && self.shutdown_time.get_or_insert_with(Instant::now).elapsed() > SHUTDOWN_TIMEOUT;
         if is_closed { Err(io::Error::other(error.message)) } else { Ok(()) }
-    }
-
-    /// Whether other nodes lead all partitions of the topics in `unanswered_topic_ids`.
-    fn are_topics_led_elsewhere(&self) -> bool {
-        let cluster = &self.client.access.cluster;
-        let (map, view) = (cluster.map.load(), cluster.gossip.get_view());
-        (self.produce_state.unanswered_topic_ids.iter())
-            .filter_map(|&topic_id| map.get_topic_by_id(topic_id))
-            .flat_map(|topic| topic.placement.iter_shard_ids())
-            .all(|shard_id| {
-                view.get_shard(shard_id)
-                    .leader
-                    .is_some_and(|leader| leader != cluster.config.node_id)
-            })
     }
 
     /// After the error code 0, librdkafka reports all earlier batches as delivered, without offsets.
@@ -78,7 +56,7 @@ impl Connection {
             |(name, _): &(TopicName, _)| TopicProduceResponse::default().with_name(name.clone());
         let mut response =
             ProduceResponse::default().with_responses(topics.iter().map(create_topic).collect());
-        let (mut first_error, mut has_topic_error, mut has_leader_hint) = (None, false, false);
+        let (mut first_error, mut needs_reconnection, mut has_leader_hint) = (None, false, false);
         let mut last_class = self.client.get_class();
         for mut append in outcome.partitions {
             let (name, target) = &topics[append.topic_index];
@@ -128,7 +106,7 @@ impl Connection {
                         self.produce_state.session_id = None;
                     }
                     if let Ok(target) = target
-                        && (api_version >= 10 || !outcome.is_response_expected)
+                        && api_version >= 10
                         && error.is(ResponseError::NotLeaderOrFollower)
                         && let Ok(index) = target.check_partition(append.partition)
                         && let shard_id = target.get_placement().get_shard_id(index)
@@ -140,7 +118,8 @@ impl Connection {
                             .with_leader_epoch(epoch);
                         has_leader_hint = true;
                     }
-                    has_topic_error |= target.is_ok() && last_class == TrafficClass::Production;
+                    needs_reconnection |= error.is_retriable()
+                        || (target.is_ok() && last_class == TrafficClass::Production);
                     first_error.get_or_insert(error);
                 }
             }
@@ -156,9 +135,8 @@ impl Connection {
             access.admission.pacer.record_production_append(outcome.start_time, latency);
         }
         if !outcome.is_response_expected {
-            return first_error.map_or(Ok(()), |error| {
-                self.signal_refusal(error, has_topic_error, has_leader_hint)
-            });
+            return first_error
+                .map_or(Ok(()), |error| self.signal_refusal(error, needs_reconnection));
         }
         if topics.is_empty() {
             // kafkajs sends such a request after confusing two brokers, and takes a response without

@@ -39,10 +39,6 @@ pub(crate) struct ProduceState {
     pub targets: HashMap<String, Target>,
     /// The targets that have passed the check for a reused name.
     pub checked_ids: HashSet<TopicId>,
-    /// The topics that have received records with `acks=0`, which a reconnection can lose.
-    pub unanswered_topic_ids: HashSet<TopicId>,
-    /// An append with `acks=0` has failed the check for a reused name, which ends the connection.
-    pub has_late_append: bool,
     /// The only log that the client means, whatever has its name by now.
     pub bound_fork_id: Option<TopicId>,
     pub retries: RetryTracker,
