@@ -2,6 +2,7 @@
 
 import atexit
 import ctypes
+import functools
 import os
 import threading
 import weakref
@@ -32,7 +33,7 @@ class AppendQueue:
         self.key = (api.owner or api, f"{prefix}{name}")
         # A branch's credential, like a fork ID, reaches no newer log of the name.
         self.binding = api if api.owner else fork_id
-        self._create_appender = lambda: Appender(settings, name, fork_id)
+        self._create_appender = functools.partial(Appender, settings, api, name, fork_id)
         self._appender = self._create_appender()
         with _registry_lock:
             _queues.add(self)

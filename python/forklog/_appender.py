@@ -9,7 +9,13 @@ from confluent_kafka import KafkaError, KafkaException
 
 from forklog._deliveries import POLL_TIMEOUT_S, Delivery, TrackedProducer
 from forklog._failures import HandleFailures
-from forklog._log_configs import DESCRIPTION_TIMEOUT_S, LogConfigs, fetch_log_configs
+from forklog._http import HttpApi
+from forklog._log_configs import (
+    DESCRIPTION_TIMEOUT_S,
+    LogConfigs,
+    confirm_log_configs,
+    fetch_log_configs,
+)
 from forklog._settings import Settings
 from forklog.errors import (
     InvalidArgumentError,
@@ -18,7 +24,6 @@ from forklog.errors import (
 )
 
 _METADATA_INTERVAL_S = 5
-_RETRY_DELAY_S = 0.1
 # A topic can gain partitions. librdkafka would derive a `metadata.max.age.ms` of 15 s from this
 # interval, and then stop sending while a Metadata request hangs.
 _TOPIC_CONFIG = {
@@ -42,8 +47,9 @@ def _bind_to_fork(fork_id: int | None) -> dict[str, str]:
 class Appender:
     """It lives no longer than its fork, because librdkafka never forgets a topic."""
 
-    def __init__(self, settings: Settings, name: str, fork_id: int | None) -> None:
+    def __init__(self, settings: Settings, api: HttpApi, name: str, fork_id: int | None) -> None:
         self._settings = settings
+        self._api = api
         self._name = name
         # A topic can gain partitions or be created again, unlike the fork `fork_id`.
         self._cached_error_codes = _METADATA_ERROR_CODES if fork_id is None else ()
@@ -176,7 +182,8 @@ class Appender:
             return None
         if not (named or configured) or (named and configured not in (None, named)):
             # A refusal must not rest on an earlier value.
-            configured = self._confirm_log_configs().partitioner
+            self._log_configs = confirm_log_configs(self._settings, self._api, self._name)
+            configured = self._log_configs.partitioner
         if named and configured not in (None, named):
             raise InvalidArgumentError(
                 f"partitioner is {named}, but {self._name} has the config partitioner={configured}"
@@ -196,18 +203,6 @@ class Appender:
                 self._refresh_metadata(producer, DESCRIPTION_TIMEOUT_S)
             self._metadata_time = time.monotonic()
         return self._partition_count == 1
-
-    def _confirm_log_configs(self) -> LogConfigs:
-        deadline = time.monotonic() + self._settings.timeout_s
-        while (configs := fetch_log_configs(self._settings, self._name)) is None:
-            if time.monotonic() >= deadline:
-                raise UnavailableError(
-                    f"cannot read the config partitioner of {self._name}, which needs the "
-                    "controller: retry, or pass partitioner or partition"
-                )
-            time.sleep(_RETRY_DELAY_S)
-        self._log_configs = configs
-        return configs
 
     def _refresh_metadata(self, producer: TrackedProducer, timeout_s: float) -> None:
         """Raises if the log does not exist."""

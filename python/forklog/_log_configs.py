@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from confluent_kafka import KafkaException
 from confluent_kafka.admin import AdminClient, ConfigResource  # type: ignore[attr-defined]
 
+from forklog._http import HttpApi, build_path
 from forklog._processes import check_process
 from forklog._settings import Settings
 
@@ -28,3 +29,11 @@ def fetch_log_configs(settings: Settings, name: str) -> LogConfigs | None:
         return None
     values = {key: entry.value for key, entry in future.result().items()}
     return LogConfigs(int(values["max.message.bytes"]), values.get("partitioner"))
+
+
+def confirm_log_configs(settings: Settings, api: HttpApi, name: str) -> LogConfigs:
+    """The HTTP API answers without the controller, but not every producer can reach it."""
+    if configs := fetch_log_configs(settings, name):
+        return configs
+    response = api.send_request("GET", build_path("topics", name, "/append-configs"))
+    return LogConfigs(response["max_message_bytes"], response["partitioner"])

@@ -1,6 +1,7 @@
 """What a handle of the `forklog` package confirms, and which log it reaches."""
 
 import asyncio
+import contextlib
 import itertools
 import subprocess
 import sys
@@ -57,26 +58,48 @@ def list_values(topic: forklog.Topic) -> list[bytes | None]:
     return [record.value for record in topic.replay_records()]
 
 
-def test_failure_reaches_the_thread_that_queued_the_record_although_another_flushed_first(
-    limited_topic: forklog.Topic, other_thread: ThreadPoolExecutor
+def test_every_flush_of_a_handle_fails_after_a_lost_record(
+    service: forklog.Client, limited_topic: forklog.Topic, other_thread: ThreadPoolExecutor
 ) -> None:
     other_thread.submit(limited_topic.append_record, OVERSIZED_VALUE).result()
-    with pytest.raises(forklog.DeliveryError, match="1 records"):
-        limited_topic.flush()
-    limited_topic.flush()
-    with pytest.raises(forklog.DeliveryError, match="1 records"):
-        other_thread.submit(limited_topic.flush).result()
-    other_thread.submit(limited_topic.flush).result()
-
-
-def test_failure_that_its_own_thread_has_seen_is_not_raised_in_another(
-    limited_topic: forklog.Topic, other_thread: ThreadPoolExecutor
-) -> None:
-    other_thread.submit(limited_topic.append_record, OVERSIZED_VALUE).result()
+    for _ in range(2):
+        with pytest.raises(forklog.DeliveryError, match="1 records"):
+            limited_topic.flush()
+        with pytest.raises(forklog.DeliveryError, match="1 records"):
+            other_thread.submit(limited_topic.flush).result()
     with pytest.raises(forklog.DeliveryError):
-        other_thread.submit(limited_topic.flush).result()
-    limited_topic.append_record("small")
-    assert list_values(limited_topic) == [b"small"]
+        limited_topic.replay_records()
+    with service.get_topic(limited_topic.name) as successor:
+        successor.append_record("small")
+    assert list_values(successor) == [b"small"]
+
+
+def test_future_has_the_outcome_of_its_own_record(limited_topic: forklog.Topic) -> None:
+    async def append_record(value: bytes) -> forklog.AppendReceipt:
+        return await asyncio.wrap_future(limited_topic.append_record(value))
+
+    assert asyncio.run(append_record(b"first")) == (0, 0)
+    future = limited_topic.append_record(OVERSIZED_VALUE)
+    assert not future.cancel()
+    with pytest.raises(forklog.DeliveryError) as failure:
+        future.result(TIMEOUT_S)
+    assert isinstance(failure.value.__cause__, forklog.InvalidArgumentError)
+    assert limited_topic.append_record("second").result(TIMEOUT_S).offset == 1
+    with pytest.raises(forklog.DeliveryError):
+        limited_topic.flush()
+
+
+def test_callback_of_a_future_can_append_and_flush(service: forklog.Client, topic: str) -> None:
+    handle, is_flushed = service.get_topic(topic), threading.Event()
+
+    def append_and_flush(_: object) -> None:
+        handle.append_record("second")
+        handle.flush()
+        is_flushed.set()
+
+    handle.append_record("first").add_done_callback(append_and_flush)
+    assert is_flushed.wait(TIMEOUT_S)
+    assert list_values(handle) == [b"first", b"second"]
 
 
 def test_leaving_a_block_keeps_the_record_that_another_thread_queues_after_its_flush(
@@ -106,7 +129,6 @@ def test_drop_fails_the_flush_of_another_thread_whose_record_it_discarded(
     fork = lingering_service.fork(topic)
     other_thread.submit(fork.append_record, "queued").result()
     fork.drop()
-    fork.flush()
     with pytest.raises(forklog.DeliveryError):
         other_thread.submit(fork.flush).result()
 
@@ -127,20 +149,23 @@ def test_flush_raises_the_failure_of_another_handle(
     service.get_topic(limited_topic.name).append_record(OVERSIZED_VALUE)
     with pytest.raises(forklog.DeliveryError):
         limited_topic.flush()
+    close_after_failure(service, is_reported=False)
 
 
-def test_failure_reaches_the_handle_that_queued_the_record_although_another_flushed_first(
+def test_failure_reaches_every_handle_that_was_open_when_its_own_raised_it(
     service: forklog.Client, limited_topic: forklog.Topic
 ) -> None:
-    other_handle = service.get_topic(limited_topic.name)
-    limited_topic.append_record(OVERSIZED_VALUE)
-    service.get_topic(limited_topic.name).append_record(OVERSIZED_VALUE)
-    with pytest.raises(forklog.DeliveryError, match="2 records"):
-        other_handle.flush()
-    other_handle.flush()
-    with pytest.raises(forklog.DeliveryError, match="1 records"):
-        limited_topic.flush()
-    limited_topic.flush()
+    earlier_handle = service.get_topic(limited_topic.name)
+    assert limited_topic.append_record(OVERSIZED_VALUE).exception(TIMEOUT_S)
+    for handle in [limited_topic, earlier_handle, service.get_topic(limited_topic.name)] * 2:
+        with pytest.raises(forklog.DeliveryError, match="1 records"):
+            handle.flush()
+
+
+def close_after_failure(client: forklog.Client, is_reported: bool) -> None:
+    """A failure that its own handle has not raised also fails `close`."""
+    with contextlib.nullcontext() if is_reported else pytest.raises(forklog.DeliveryError):
+        client.close()
 
 
 @pytest.mark.parametrize("flushes_in_thread", [False, True])
@@ -167,9 +192,9 @@ def test_failure_reaches_the_task_that_queued_the_record_although_another_flushe
             await other_task
         with pytest.raises(forklog.DeliveryError, match="1 records"):
             await flush_handle()
-        get_handle().flush()
 
     asyncio.run(append_and_flush())
+    close_after_failure(service, is_handle_shared)
 
 
 @pytest.mark.parametrize("is_handle_shared", [False, True])
@@ -191,32 +216,11 @@ def test_failure_of_a_child_task_reaches_its_parent_although_another_flushed_fir
             await asyncio.create_task(flush_handle())
         with pytest.raises(forklog.DeliveryError, match="2 records"):
             await flush_handle()
-        await flush_handle()
-        await asyncio.create_task(flush_handle())
 
     asyncio.run(append_and_flush())
+    close_after_failure(service, is_handle_shared)
 
 
-def test_failure_of_a_child_thread_reaches_its_parent_although_another_flushed_first(
-    limited_topic: forklog.Topic, other_thread: ThreadPoolExecutor
-) -> None:
-    def append_in_child_thread() -> None:
-        with ThreadPoolExecutor(1) as executor:
-            executor.submit(limited_topic.append_record, OVERSIZED_VALUE).result()
-
-    other_thread.submit(append_in_child_thread).result()
-    with pytest.raises(forklog.DeliveryError, match="1 records"):
-        limited_topic.flush()
-    with pytest.raises(forklog.DeliveryError, match="1 records"):
-        other_thread.submit(limited_topic.flush).result()
-    other_thread.submit(limited_topic.flush).result()
-
-
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    strict=True,
-    reason="a thread of a pool does not know for which task it runs",
-)
 def test_failure_reaches_a_task_that_uses_the_handle_only_through_a_pool(
     limited_topic: forklog.Topic, other_thread: ThreadPoolExecutor
 ) -> None:
@@ -243,7 +247,10 @@ def test_header_text_is_stored_whole_or_refused(service: forklog.Client, topic: 
 
 
 CHILD_PROCESS_PROGRAM = """
-import os, sys, forklog
+import glob, os, sys, forklog
+thread_names = []
+read_names = lambda: [open(path).read() for path in glob.glob("/proc/self/task/*/comm")]
+os.register_at_fork(after_in_parent=lambda: thread_names.extend(read_names()))
 client = forklog.Client(sys.argv[1], client_id="service", kafka_config={"linger.ms": 20_000})
 topic = client.get_topic(sys.argv[2])
 topic.get_offsets()
@@ -256,6 +263,7 @@ if os.fork() == 0:
     topic.append_record("child", partition=0)
     sys.exit()
 assert os.wait()[1] == 0
+assert not any(name.startswith("rdk:") for name in thread_names), thread_names
 client.list_topics()
 assert get_address() == parent_address
 """
@@ -267,6 +275,30 @@ def test_child_process_has_its_own_connection_and_producer(
     command = [sys.executable, "-c", CHILD_PROCESS_PROGRAM, cluster.bootstrap_servers, topic]
     subprocess.run(command, check=True, timeout=60, cwd=f"{forklog.__path__[0]}/..")
     assert sorted(api.read_values(topic)) == ["child", "parent"]
+
+
+FORK_DURING_REPLAY_PROGRAM = """
+import os, sys, forklog
+topic = forklog.Client(sys.argv[1], client_id="service").get_topic(sys.argv[2])
+for record in topic.replay_records():
+    if os.fork() == 0:
+        for operation in (topic.get_offsets, lambda: topic.append_record("child")):
+            try:
+                operation()
+            except forklog.ForklogError as error:
+                print(error, flush=True)
+        os._exit(0)
+    os.wait()
+"""
+
+
+def test_child_process_refuses_to_connect_if_librdkafka_ran_at_the_fork(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    api.append_values(topic, ["replayed"])
+    command = [sys.executable, "-c", FORK_DURING_REPLAY_PROGRAM, cluster.bootstrap_servers, topic]
+    output = subprocess.check_output(command, timeout=60, cwd=f"{forklog.__path__[0]}/..")
+    assert output.count(b"'spawn'") == 2
 
 
 @pytest.mark.parametrize("is_temporary", [False, True])
@@ -281,7 +313,7 @@ def test_read_leaves_the_failure_of_another_handle_to_the_next_flush(
     assert list_values(reader) == list(reader.search_records()) == []
     with pytest.raises(forklog.DeliveryError, match="1 records"):
         get_writer().flush()
-    reader.flush()
+    close_after_failure(service, not is_temporary)
 
 
 @pytest.mark.parametrize("writer_has_id", [False, True])
@@ -535,7 +567,7 @@ def test_replay_does_not_wait_for_a_renewal(
 
 def grow_appended_topic(cluster: Cluster, service: forklog.Client, name: str) -> forklog.Topic:
     """Returns a handle that has appended before its topic grew from 1 to 8 partitions."""
-    ConfluentClient(cluster.bootstrap_servers).create_topic(name, 1)
+    ConfluentClient(cluster.bootstrap_servers).create_topic(name, 1, {"partitioner": "murmur2"})
     topic = service.get_topic(name)
     topic.append_record("first")
     topic.flush()

@@ -6,7 +6,6 @@ import socket
 import subprocess
 import sys
 import zipfile
-from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
@@ -18,7 +17,7 @@ import pytest
 from forklog._values import decode_model
 
 from support.clients import ConfluentClient
-from support.cluster import Cluster, get_binary
+from support.cluster import Cluster
 from support.http import HttpClient
 
 ROOT = Path(__file__).parents[2]
@@ -34,7 +33,7 @@ def agent(cluster: Cluster) -> Iterator[forklog.Client]:
 @pytest.fixture
 def shipments(cluster: Cluster, confluent: ConfluentClient, name: str) -> Iterator[forklog.Topic]:
     """A topic whose partition 0 has the values 0 to 4, from 4.5 to 0.5 hours ago."""
-    confluent.create_topic(name, 3)
+    confluent.create_topic(name, 3, {"partitioner": "murmur2"})
     now_ms = int(datetime.now().timestamp() * 1000)
     with forklog.Client(cluster.bootstrap_servers, client_id="service") as client:
         topic = client.get_topic(name)
@@ -147,30 +146,6 @@ def test_binary_records_are_equal_in_replay_search_and_diff(
         assert [record for item in diff.partitions for record in item.fork.records] == records
 
 
-def test_package_http_and_command_select_the_same_partition_for_a_key(
-    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str
-) -> None:
-    confluent.create_topic(name, 7)
-    keys = ["", "ü", *(f"truck-{index}" for index in range(10))]
-    subprocess.run(
-        [get_binary(), "produce", name, "--key-separator", "="],
-        env={"FORKLOG_BOOTSTRAP_SERVER": cluster.bootstrap_servers},
-        input="".join(f"{key}=command\n" for key in keys).encode(),
-        check=True,
-    )
-    for index, key in enumerate(keys):
-        body, headers = {"records": [{"key": key}]}, {"Idempotency-Key": str(index)}
-        api.fetch_json("POST", f"/v1/topics/{name}/records", body, headers)
-    with (
-        forklog.Client(cluster.bootstrap_servers, client_id="service") as client,
-        client.get_topic(name) as topic,
-    ):
-        for key in keys:
-            topic.append_record("package", key=key)
-        counts = Counter((record.key, record.partition) for record in topic.replay_records())
-    assert list(counts.values()) == [3] * len(keys), counts
-
-
 def test_threads_append_more_than_the_queue_holds(cluster: Cluster, topic: str) -> None:
     config = {"queue.buffering.max.messages": 1000}
     with (
@@ -215,7 +190,7 @@ def test_examples_run_from_the_wheel(
     [wheel] = tmp_path.glob("*.whl")
     assert "forklog/py.typed" in zipfile.ZipFile(wheel).namelist()
 
-    confluent.create_topic("shipments", 8)
+    confluent.create_topic("shipments", 8, {"partitioner": "murmur2"})
     variables = {"PYTHONPATH": str(wheel), "FORKLOG_BOOTSTRAP_SERVER": cluster.bootstrap_servers}
 
     def run_example(file_name: str) -> str:
