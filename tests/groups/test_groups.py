@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import kafka
@@ -16,7 +17,7 @@ from confluent_kafka import (
     TopicPartition,
 )
 
-from support.clients import ConfluentClient, make_values, resume_pending_join
+from support.clients import ConfluentClient, make_values
 from support.cluster import Cluster, run_cluster
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -187,25 +188,31 @@ def test_commits_continue_after_reset_to_timestamp(confluent: ConfluentClient, t
         assert consumer.consumer.committed(start, TIMEOUT_S)[0].offset == 10
 
 
-def test_classic_member_joins_with_a_missing_topic(cluster: Cluster, topic: str) -> None:
+def test_classic_member_joins_with_a_missing_topic(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
     """Unlike librdkafka, kafka-python sends the missing name to the coordinator."""
     servers = cluster.bootstrap_servers
     first = Consumer({"bootstrap.servers": servers, "group.id": topic})
     second = kafka.KafkaConsumer(
-        topic, f"{topic}-missing", bootstrap_servers=servers, group_id=topic
+        topic,
+        f"{topic}-missing",
+        bootstrap_servers=servers,
+        group_id=topic,
+        auto_offset_reset="earliest",
     )
-    with contextlib.closing(first), contextlib.closing(second):
+    with contextlib.closing(first), contextlib.closing(second), ThreadPoolExecutor() as executor:
         first.subscribe([topic])
         wait_until(lambda: first.poll(0.1) is None and first.assignment(), "the first join")
 
-        def poll_members() -> bool:
-            first.poll(0.1)
-            resume_pending_join(second)
-            second.poll(100)
-            # The range assignor prefers the lower member ID, which is kafka-python's.
-            return bool(second.assignment())
-
-        wait_until(poll_members, "the second join")
+        batches = executor.submit(second.poll, TIMEOUT_S * 1000)
+        # The range assignor prefers the lower member ID, which is kafka-python's.
+        wait_until(lambda: first.poll(0.1) is None and not first.assignment(), "the revocation")
+        confluent.produce_values(topic, {0: [b"value"]})
+        wait_until(lambda: first.poll(0.1) is None and batches.done(), "the second join")
+        assert [record.value for batch in batches.result().values() for record in batch] == [
+            b"value"
+        ]
 
 
 # This is last, since the restarted node takes its shards back some seconds after the test.

@@ -1,6 +1,6 @@
 """Unmodified client libraries produce, consume in groups and fork."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -31,7 +31,7 @@ def test_group_members_share_partitions(client: Client, name: str) -> None:
 
         def wait_for_assignments(consumer: Consumer) -> None:
             def are_both_assigned() -> bool:
-                assert consumer.poll_records() == []
+                assert {record.value for record in consumer.read_records(1)} == {b"probe"}
                 partition_counts[consumer] = len(consumer.get_assignment())
                 return list(partition_counts.values()) == [2, 2]
 
@@ -39,12 +39,19 @@ def test_group_members_share_partitions(client: Client, name: str) -> None:
 
         # A rebalance needs both members, and kafka-python can block in `poll` until it ends. So a
         # member that has its partitions polls on until the other has too.
-        list(executor.map(wait_for_assignments, [first, second]))
+        futures = [executor.submit(wait_for_assignments, item) for item in (first, second)]
+        while wait(futures, 0.1).not_done:
+            client.produce_values(name, {index: [b"probe"] for index in range(4)})
+        for future in futures:
+            future.result()
         assert first.get_assignment() | second.get_assignment() == {0, 1, 2, 3}
 
         values = {index: make_values(str(index), 20) for index in range(4)}
         expected = client.produce_values(name, values)
-        received: list[Record] = first.read_records(40) + second.read_records(40)
+        received: list[Record] = []
+        for consumer, total_count in ((first, 40), (second, 80)):
+            while len(received) < total_count:
+                received += [item for item in consumer.read_records(1) if item.value != b"probe"]
         assert sorted(received) == expected
 
 

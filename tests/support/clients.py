@@ -73,12 +73,16 @@ class Consumer(ABC):
     @abstractmethod
     def close(self) -> None: ...
 
+    def wait_for_records(self) -> list[Record]:
+        """Like `poll_records`, for a caller that expects records."""
+        return self.poll_records()
+
     def read_records(self, count: int) -> list[Record]:
         """Returns at least `count` records, by partition and then in order of arrival."""
         records: list[Record] = []
 
         def has_all_records() -> bool:
-            records.extend(self.poll_records())
+            records.extend(self.wait_for_records() if count else self.poll_records())
             return len(records) >= count
 
         wait_until(has_all_records, f"{count} records", interval_s=0)
@@ -259,17 +263,9 @@ class KafkaPythonProducer(Producer):
             self.producer.close(5)
 
 
-def resume_pending_join(consumer: kafka.KafkaConsumer) -> None:
-    """Call it before `poll`. If that times out during a join that a change of the metadata has
-    started, kafka-python 3.0.13 never applies the assignment that it has received."""
-    if consumer._coordinator.rejoining:
-        consumer._coordinator.request_rejoin()
-
-
 class KafkaPythonConsumer(Consumer):
-    def __init__(self, bootstrap_servers: str, group_id: str | None, **config: int) -> None:
+    def __init__(self, bootstrap_servers: str, group_id: str | None) -> None:
         self.consumer = kafka.KafkaConsumer(
-            **config,
             bootstrap_servers=bootstrap_servers,
             group_id=group_id,
             auto_offset_reset="earliest",
@@ -279,8 +275,14 @@ class KafkaPythonConsumer(Consumer):
         )
 
     def poll_records(self) -> list[Record]:
-        resume_pending_join(self.consumer)
-        batches = self.consumer.poll(POLL_TIMEOUT_MS, max_records=10_000).values()
+        return self.poll_with_timeout(POLL_TIMEOUT_MS)
+
+    def wait_for_records(self) -> list[Record]:
+        """Like iteration, it interrupts no join. See docs/guide/kafka-clients.md."""
+        return self.poll_with_timeout(TIMEOUT_S * 1000)
+
+    def poll_with_timeout(self, timeout_ms: float) -> list[Record]:
+        batches = self.consumer.poll(timeout_ms, max_records=10_000).values()
         return [Record(item.partition, item.offset, item.value) for b in batches for item in b]
 
     def commit_offsets(self) -> None:
@@ -320,18 +322,16 @@ class KafkaPythonClient(Client):
         return contextlib.closing(consumer)
 
     def read_topic(self, topic: str) -> list[Record]:
-        # kafka-python picks a bootstrap server at random, and waits out the backoff of a dead one.
-        config = {"reconnect_backoff_max_ms": 1000}
         # `partitions_for_topic` asks for all-topic metadata, which leaves out forks.
-        with kafka.KafkaAdminClient(bootstrap_servers=self.bootstrap_servers, **config) as admin:
+        with kafka.KafkaAdminClient(bootstrap_servers=self.bootstrap_servers) as admin:
             [metadata] = admin.describe_topics([topic])
         assert metadata["error_code"] == 0
         partitions = [kafka.TopicPartition(topic, i) for i in range(len(metadata["partitions"]))]
-        # It repeats ListOffsets on a former leader until its metadata expires.
-        config["metadata_max_age_ms"] = 2000
-        consumer = KafkaPythonConsumer(self.bootstrap_servers, None, **config)
-        with contextlib.closing(consumer) as reader:
-            reader.consumer.assign(partitions)
-            start_sum = sum(reader.consumer.beginning_offsets(partitions).values())
-            end_sum = sum(reader.consumer.end_offsets(partitions).values())
-            return reader.read_records(end_sum - start_sum)
+        with contextlib.closing(KafkaPythonConsumer(self.bootstrap_servers, None)) as reader:
+            consumer, sums = reader.consumer, []
+            consumer.assign(partitions)
+            # Unlike a seek, `end_offsets` does not follow a change of leader.
+            for seek in (consumer.seek_to_end, consumer.seek_to_beginning):
+                seek()
+                sums.append(sum(consumer.position(item, TIMEOUT_S * 1000) for item in partitions))
+            return reader.read_records(sums[0] - sums[1])

@@ -9,4 +9,4 @@ went on in the background, and computed the assignment. That made `need_rejoin` 
 
 To repeat it, add a partition under a group's only member, wait for its metadata, and call `poll(1)`. It then read nothing from that partition in 3 of 3 runs, and read it in 3 of 3 with the workaround.
 
-**Fix.** None in the server. The tests' consumers with short polls call `request_rejoin` while a join is pending (`resume_pending_join`). No assertion, timeout or workload has changed.
+**Fix.** None in the server. The tests first called the client's private `request_rejoin`. They now iterate, or poll with a long timeout while a join can be pending, as an application must.

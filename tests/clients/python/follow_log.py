@@ -4,8 +4,11 @@ The first argument is the library.
 """
 
 import asyncio
+import contextlib
 import select
+import signal
 import sys
+import threading
 
 LIBRARY, BOOTSTRAP_SERVERS, NAME, MODE, RESET_POLICY = sys.argv[1:]
 PARTITIONS = range(3)
@@ -42,13 +45,16 @@ def follow_with_kafka_python() -> None:
         consumer.assign([TopicPartition(NAME, index) for index in PARTITIONS])
     else:
         consumer.subscribe([NAME])
-    while is_running():
-        # See `resume_pending_join` in support/clients.py.
-        if consumer._coordinator.rejoining:
-            consumer._coordinator.request_rejoin()
-        for messages in consumer.poll(100).values():
-            for message in messages:
-                print(message.value.decode(), flush=True)
+
+    def interrupt_at_end_of_input() -> None:
+        sys.stdin.read()
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with contextlib.suppress(KeyboardInterrupt):
+        threading.Thread(target=interrupt_at_end_of_input, daemon=True).start()
+        for message in consumer:
+            print(message.value.decode(), flush=True)
     consumer.close()
 
 
