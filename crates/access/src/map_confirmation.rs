@@ -46,7 +46,7 @@ impl MapDependence {
             | ConfirmDisks
             | MoveStore { .. }
             | RecoverCluster { .. } => Self::None,
-            AppendRecords(_) => Self::AppendRefusal,
+            AppendRecords(_) | DescribeAppendConfigs { .. } => Self::AppendRefusal,
             ReadRecords(_)
             | WaitForRecords { .. }
             | GetGroupLag { .. }

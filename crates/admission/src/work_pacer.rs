@@ -89,6 +89,7 @@ impl ForkWork {
             | ListAuditEvents { .. } => Self::CatalogChange,
             ClusterStatus
             | ListTopics { .. }
+            | DescribeAppendConfigs { .. }
             | GetTraffic { .. }
             | ReadRecords(_)
             | WaitForRecords { .. }

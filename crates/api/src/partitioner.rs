@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Partitioner {
-    /// The default of the Java client, kafka-python, aiokafka, kafkajs and franz-go.
+    /// The default of the Java client, kafka-python, aiokafka and kafkajs.
     Murmur2 = 0,
     /// The default of librdkafka, and so of confluent-kafka.
     Crc32 = 1,

@@ -53,7 +53,22 @@ fn hash_murmur2(key: &[u8]) -> u32 {
 
 #[cfg(test)]
 mod tests {
-    use super::hash_murmur2;
+    use super::{hash_murmur2, select_fnv1a_partition};
+
+    /// What sarama's default partitioner returns for 7 and for 2,000 partitions.
+    #[test]
+    fn matches_sarama() {
+        for (key, expected) in [
+            (&b""[..], [2, 1035]),
+            (&b"abc"[..], [5, 331]),
+            (&b"truck-7"[..], [3, 1112]),
+            (&b"truck-49"[..], [3, 1080]),
+            (&b"\xff\x00\x80"[..], [2, 802]),
+            (&b"a-little-bit-longer-string"[..], [4, 313]),
+        ] {
+            assert_eq!([7, 2000].map(|count| select_fnv1a_partition(key, count)), expected);
+        }
+    }
 
     /// The vectors of Kafka's `UtilsTest.testMurmur2`.
     #[test]

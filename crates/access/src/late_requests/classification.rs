@@ -54,6 +54,7 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
         | ClusterStatus
         | ListTopics { .. }
         | DescribeTopic { .. }
+        | DescribeAppendConfigs { .. }
         | GetTraffic { .. }
         | ReadRecords(_)
         | WaitForRecords { .. }

@@ -79,6 +79,10 @@ pub enum AdminRequest {
     DescribeTopic {
         name: String,
     },
+    /// Returns the configs that a producer must follow. Like an append, it needs no controller.
+    DescribeAppendConfigs {
+        name: String,
+    },
     /// Returns the samples after `after_ms`.
     GetTraffic {
         after_ms: i64,
@@ -192,6 +196,7 @@ pub enum AdminResponse {
     ClaimObjects(()),
     ListTopics(TopicPage),
     DescribeTopic(TopicDescription),
+    DescribeAppendConfigs(AppendConfigs),
     GetTraffic(TrafficHistory),
     ReadRecords(RecordPage),
     WaitForRecords(()),

@@ -1,6 +1,5 @@
 //! Requests that read, search, append and compare records.
 
-use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

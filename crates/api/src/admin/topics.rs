@@ -37,6 +37,14 @@ pub struct TopicDescription {
     pub partitions: Vec<PartitionOffsets>,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AppendConfigs {
+    /// The config `partitioner`, which selects the partition of a key.
+    pub partitioner: Option<crate::Partitioner>,
+    /// The size limit of a batch.
+    pub max_message_bytes: u32,
+}
+
 /// A partition's readable records are `start_offset..end_offset`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PartitionOffsets {

@@ -1,7 +1,7 @@
 //! Selects the partitions of the records of `forklog produce`.
 
 use anyhow::{Context, anyhow};
-use forklog_api::{PARTITIONER, Partitioner};
+use forklog_api::{Partitioner, execute_admin};
 use forklog_client::{Client, Producer};
 use forklog_core::catalog::select_key_partition;
 use tokio::time::{Instant, timeout};
@@ -62,22 +62,24 @@ impl<'a> RecordRouter<'a> {
         Ok(Some(select_key_partition(partitioner, key, self.partition_count) as i32))
     }
 
-    /// The config needs the controller, so `--partitioner` is checked only if that answers in time.
+    /// `--partitioner` is compared with the config only if a node returns that in time.
     async fn resolve_partitioner(&self) -> anyhow::Result<Partitioner> {
         let (name, requested) = (&self.arguments.name, self.arguments.partitioner);
-        let description = self.client.describe_config(name, PARTITIONER);
-        let value = match requested {
-            Some(_) => {
-                timeout(DESCRIPTION_TIMEOUT, description).await.ok().and_then(|value| value.ok()?)
-            }
-            None => description
+        let configs =
+            async { execute_admin!(self.client, DescribeAppendConfigs { name: name.clone() }) };
+        let configured = match requested {
+            Some(_) => timeout(DESCRIPTION_TIMEOUT, configs)
                 .await
-                .context("cannot read the config partitioner; retry, or pass --partitioner")?,
+                .ok()
+                .and_then(|configs| configs.ok()?.partitioner),
+            None => {
+                configs
+                    .await
+                    .context("cannot read the config partitioner; retry, or pass --partitioner")?
+                    .partitioner
+            }
         };
-        (value.map(|value| value.parse()).transpose())
-            .and_then(|configured| {
-                Partitioner::resolve(name, self.partition_count, configured, requested)
-            })
+        Partitioner::resolve(name, self.partition_count, configured, requested)
             .map_err(|message| anyhow!(message))
     }
 }

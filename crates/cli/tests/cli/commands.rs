@@ -101,7 +101,7 @@ fn administers_forks() {
 fn produces_and_consumes_lines() {
     let cluster = TestCluster::start(&[]);
     let runner = &cluster.runner;
-    runner.run_text("topic create orders --partitions 2");
+    runner.run_text("topic create orders --partitions 2 --partitioner murmur2");
     let arguments = "orders --partition 1 --key-separator = --json";
     let summary = runner.produce_lines(arguments, b"\xef\xbb\xbfk=a=b\r\n\r\n  \n=\nk=\xff");
     assert_eq!(summary, "{\"record_count\":3,\"last_offsets\":{\"1\":2}}\n");

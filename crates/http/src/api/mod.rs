@@ -46,6 +46,7 @@ pub(crate) fn create_routes() -> (Router, RouteInputs, impl IntoResponse + Clone
         .routes(routes!(cluster::get_principal))
         .routes(routes!(topics::list_topics))
         .routes(routes!(topics::describe_topic))
+        .routes(routes!(topics::describe_append_configs))
         .routes(routes!(topics::search_records))
         .routes(routes!(forks::create_fork, forks::list_forks))
         .routes(routes!(forks::describe_fork, forks::drop_fork))

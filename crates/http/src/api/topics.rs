@@ -3,7 +3,8 @@
 use axum::response::Response;
 use axum::{Extension, Json};
 use forklog_api::{
-    Partitioner, SearchPage, SearchRequest, TopicDescription, TopicPage, execute_admin,
+    AppendConfigs, Partitioner, SearchPage, SearchRequest, TopicDescription, TopicPage,
+    execute_admin,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -88,6 +89,16 @@ pub(super) async fn describe_topic(
     Path(NamePath { name }): Path<NamePath>,
 ) -> ApiResult<Json<TopicDescription>> {
     Ok(Json(execute_admin!(caller, DescribeTopic { name })?))
+}
+
+/// Get the configs that a producer must follow, also while the cluster has no controller
+#[utoipa::path(get, path = "/v1/topics/{name}/append-configs", tag = "topics", params(NamePath),
+    responses((status = OK, body = AppendConfigs, description = "The configs in effect")))]
+pub(super) async fn describe_append_configs(
+    Extension(caller): Extension<Caller>,
+    Path(NamePath { name }): Path<NamePath>,
+) -> ApiResult<Json<AppendConfigs>> {
+    Ok(Json(execute_admin!(caller, DescribeAppendConfigs { name })?))
 }
 
 /// Search a topic or fork by key, header and time

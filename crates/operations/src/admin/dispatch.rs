@@ -10,7 +10,7 @@ use super::cluster::get_cluster_status;
 use super::fork_lifecycle::{create_or_find_fork, drop_fork, drop_fork_tree};
 use super::membership::{confirm_disks, recover_cluster, set_node_state};
 use super::object_store::{claim_objects, move_store};
-use super::topics::{describe_topic, list_topics};
+use super::topics::{describe_append_configs, describe_topic, list_topics};
 use super::users::{
     accept_fork, alter_user, create_user, describe_user, drop_user, list_users, reset_password,
     share_fork,
@@ -31,6 +31,7 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
         AdminRequest::ClusterStatus
             | AdminRequest::ListTopics { .. }
             | AdminRequest::DescribeTopic { .. }
+            | AdminRequest::DescribeAppendConfigs { .. }
             | AdminRequest::GetTraffic { .. }
             | AdminRequest::ReadRecords(_)
             | AdminRequest::WaitForRecords { .. }
@@ -121,6 +122,9 @@ async fn dispatch_request(
         AdminRequest::ListTopics { after_name, limit } => {
             AdminResponse::ListTopics(list_topics(access, principal, after_name, limit).await?)
         }
+        AdminRequest::DescribeAppendConfigs { name } => AdminResponse::DescribeAppendConfigs(
+            describe_append_configs(access, principal, &name).await?,
+        ),
         AdminRequest::DescribeTopic { name } => {
             AdminResponse::DescribeTopic(describe_topic(access, principal, name).await?)
         }

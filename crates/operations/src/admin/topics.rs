@@ -1,7 +1,7 @@
 //! Lists and describes topics.
 
 use forklog_access::{LogAccess, Permission, Principal};
-use forklog_api::{PartitionOffsets, TopicDescription, TopicPage, TopicSummary};
+use forklog_api::{AppendConfigs, PartitionOffsets, TopicDescription, TopicPage, TopicSummary};
 use forklog_cluster::Result;
 use forklog_logs::Target;
 
@@ -36,6 +36,20 @@ pub(crate) async fn list_topics(
     let next_cursor = (topics.len() > limit).then(|| topics[limit - 1].name.clone());
     topics.truncate(limit);
     Ok(TopicPage { topics, next_cursor })
+}
+
+pub(crate) async fn describe_append_configs(
+    access: &LogAccess,
+    principal: &Principal,
+    name: &str,
+) -> Result<AppendConfigs> {
+    let map = access.cluster.map.load_full();
+    let target = access.names.resolve_request_target(principal, name, Permission::Inspect).await?;
+    access.confirmer.confirm_configs(principal, map.version).await?;
+    Ok(AppendConfigs {
+        partitioner: target.get_key_placement(&map).partitioner,
+        max_message_bytes: target.get_max_batch_size() as u32,
+    })
 }
 
 pub(crate) async fn describe_topic(

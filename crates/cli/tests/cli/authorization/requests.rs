@@ -130,10 +130,16 @@ pub fn build_admin_request(variant: &str, operands: &Operands) -> Option<Value> 
         "list_topics" | "list_forks" | "list_branches" | "get_fork_usage" => json!({"limit": 1000}),
         "get_traffic" => json!({"after_ms": 0}),
         "list_audit_events" => json!({"after_sequence": 0, "limit": 10}),
-        "describe_topic" | "describe_fork" | "describe_branch" | "describe_user" | "drop_fork"
-        | "drop_fork_tree" | "drop_branch" | "drop_user" | "reset_password" => {
-            json!({"name": name})
-        }
+        "describe_topic"
+        | "describe_append_configs"
+        | "describe_fork"
+        | "describe_branch"
+        | "describe_user"
+        | "drop_fork"
+        | "drop_fork_tree"
+        | "drop_branch"
+        | "drop_user"
+        | "reset_password" => json!({"name": name}),
         "renew_fork" | "renew_branch" => json!({"name": name, "lease_ms": 600_000}),
         "promote_fork" => json!({"name": name, "check": "none"}),
         "read_records" => {

@@ -98,6 +98,7 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Operation::Admin("get_fork_usage"), Authenticated),
     (Operation::Admin("list_branches"), Authenticated),
     (Operation::Admin("describe_topic"), Target(Inspect)),
+    (Operation::Admin("describe_append_configs"), Target(Inspect)),
     (Operation::Admin("describe_fork"), Target(Inspect)),
     (Operation::Admin("read_records"), Target(Consume)),
     (Operation::Admin("wait_for_records"), Target(Read)),
@@ -143,6 +144,7 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Http("get", "/v1/topics/{name}/partitions/{index}/records/stream", None), Target(Consume)),
     (Http("get", "/v1/forks/{name}/diff", None), Target(Read)),
     (Http("post", "/v1/forks", Some("create_fork")), Target(Read)),
+    (Http("get", "/v1/topics/{name}/append-configs", None), Target(Inspect)),
     (Http("post", "/v1/topics/{name}/records", Some("append_records")), Target(Write)),
     (
         Http("post", "/v1/topics/{name}/partitions/{index}/records", Some("append_records")),

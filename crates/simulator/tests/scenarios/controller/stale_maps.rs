@@ -187,6 +187,9 @@ fn side_without_the_controller_serves_production_but_denies_no_added_partition()
         execute_on(&connection, &create_read(0)).await?;
         check_error_kind(&connection, &create_append(0, "value", 0), AdminErrorKind::Conflict)
             .await;
+        let configs =
+            execute_on(&connection, &json!({"describe_append_configs": {"name": TOPIC}})).await?;
+        assert_eq!(configs["describe_append_configs"]["max_message_bytes"], 5000);
         let oversized_append = create_append(0, &"x".repeat(9000), 1);
         check_error_kind(&connection, &oversized_append, AdminErrorKind::TooLarge).await;
 
