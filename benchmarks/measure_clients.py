@@ -92,7 +92,7 @@ class Workloads:
         def produce_with_command(name: str) -> None:
             self.run_command("produce", name, "--key-separator", "=", lines=lines)
 
-        self.confluent.create_topic(size, PARTITION_COUNTS[size])
+        self.confluent.create_topic(size, PARTITION_COUNTS[size], {"partitioner": "murmur2"})
         produce_with_command(size)
         consume = partial(self.consume_with_confluent, size)
         works: dict[str, Callable[[str], object]] = {

@@ -1,6 +1,6 @@
 """Fills the topic `shipments` with six hours of synthetic freight events.
 
-forklog topic create shipments --partitions 8 --if-not-exists
+forklog topic create shipments --partitions 8 --partitioner murmur2 --if-not-exists
 python examples/generate_shipments.py
 """
 

@@ -4,7 +4,8 @@ Each proposal is written on a continuous branch, where an unchanged copy of the 
 validates it against the bookings that keep arriving. The bad one is dropped and the good one is
 promoted.
 
-forklog topic create bookings --partitions 4 --config fork.promote.enable=true --if-not-exists
+forklog topic create bookings --partitions 4 --partitioner crc32 --if-not-exists
+forklog topic alter bookings --config fork.promote.enable=true
 python examples/validate_and_promote.py
 """
 

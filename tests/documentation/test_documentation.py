@@ -78,7 +78,7 @@ class Terminal:
 
     def create_shipments(self) -> None:
         if self.run_count == 1:
-            self.run_shell("forklog topic create shipments --partitions 12")
+            self.run_shell("forklog topic create shipments --partitions 12 --partitioner murmur2")
             self.append_shipments()
 
 
@@ -137,7 +137,7 @@ def test_readme(terminal: Terminal) -> None:
 
 @run_twice
 def test_topic_commands(terminal: Terminal) -> None:
-    creation, others = find_block("docs/reference/cli.md", "topic create").split("\n", 1)
+    creation, others = find_block("docs/reference/cli.md", "topic list").split("\n", 1)
     terminal.run_shell(creation)
     terminal.append_shipments()
     output = terminal.run_shell(others)
@@ -164,6 +164,17 @@ def test_record_and_group_commands(terminal: Terminal) -> None:
     for line in find_block("docs/reference/cli.md", "cluster status").splitlines():
         assert "cluster status" not in line or "healthy" in terminal.run_shell(line)
     assert "24" in terminal.run_shell(find_block("docs/operations/operations.md", "add-partitions"))
+
+
+@run_twice
+def test_copy(terminal: Terminal) -> None:
+    terminal.create_shipments()
+    assert "2600" in terminal.run_shell(find_block("docs/reference/cli.md", "--input-format"))
+
+
+@run_twice
+def test_keys(terminal: Terminal) -> None:
+    assert "Appended 1" in terminal.run_shell(find_block("docs/guide/keys.md", "--partitioner"))
 
 
 @run_twice

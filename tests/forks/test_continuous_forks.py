@@ -5,14 +5,11 @@ import json
 import os
 import subprocess
 import sys
-import zlib
 from pathlib import Path
 from typing import Any
 
 import confluent_kafka
 import pytest
-from confluent_kafka.admin import AdminClient, NewPartitions
-from kafka.partitioner.default import murmur2
 
 from support.clients import Client, ConfluentClient, make_records, make_values
 from support.cluster import Cluster
@@ -129,7 +126,7 @@ def test_command_line_names_conflicts_and_promotes_once(
 def test_example_drops_the_bad_proposal_and_promotes_the_good_one(
     cluster: Cluster, confluent: ConfluentClient
 ) -> None:
-    confluent.create_topic("bookings", 4, {"fork.promote.enable": "true"})
+    confluent.create_topic("bookings", 4, {"partitioner": "crc32", "fork.promote.enable": "true"})
     variables = {
         "PYTHONPATH": str(ROOT / "python"),
         "FORKLOG_BOOTSTRAP_SERVER": cluster.bootstrap_servers,
@@ -159,66 +156,3 @@ def test_conflict_between_default_partitioners_is_refused(
     assert report["pending_record_count"] + report["promoted_record_count"] == 1
     assert (report["status"], report["conflict_count"]) == ("refused", 1)
     assert len(confluent.read_topic(name)) == 1
-
-
-@pytest.mark.parametrize("partitioner", ["consistent_random", "murmur2_random"])
-def test_command_appends_each_key_to_the_partition_of_its_history(
-    cluster: Cluster, confluent: ConfluentClient, name: str, fork: str, partitioner: str
-) -> None:
-    confluent.create_topic(name, 6)
-    keys = [f"truck-{index}" for index in range(20)]
-    config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
-    producer = confluent_kafka.Producer({**config, "partitioner": partitioner})
-    for key in keys:
-        producer.produce(name, key.encode(), key.encode())
-    assert producer.flush(TIMEOUT_S) == 0
-    confluent.create_fork(fork, name)
-    command = [cluster.get_node().command[0], "produce", fork, "--key-separator", "="]
-    command += ["--bootstrap-server", cluster.bootstrap_servers]
-    lines = "".join(f"{key}={key}\n" for key in keys)
-    subprocess.run(command, input=lines, text=True, timeout=TIMEOUT_S, check=True)
-    records = confluent.read_topic(fork)
-    assert len(records) == 2 * len(keys)
-    assert len({(record.value, record.partition) for record in records}) == len(keys)
-
-
-def test_command_follows_crc32_with_one_key_in_a_topic_that_never_grew(
-    cluster: Cluster, confluent: ConfluentClient, name: str
-) -> None:
-    # With an earlier count of 1, Murmur2 would explain any key in partition 0.
-    keys = (f"truck-{index}".encode() for index in range(100))
-    key = next(key for key in keys if zlib.crc32(key) % 6 == 0 != (murmur2(key) & 0x7FFFFFFF) % 6)
-    confluent.create_topic(name, 6)
-    config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
-    producer = confluent_kafka.Producer(config)
-    producer.produce(name, b"loaded", key)
-    assert producer.flush(TIMEOUT_S) == 0
-    command = [cluster.get_node().command[0], "produce", name, "--key-separator", "="]
-    command += ["--bootstrap-server", cluster.bootstrap_servers]
-    subprocess.run(command, input=key + b"=delayed\n", timeout=TIMEOUT_S, check=True)
-    partitions = {record.value: record.partition for record in confluent.read_topic(name)}
-    assert partitions == {b"loaded": 0, b"delayed": 0}
-
-
-@pytest.mark.parametrize(("earlier_count", "partition_count"), [(1, 4), (3, 8)])
-def test_command_keeps_murmur2_after_a_topic_gains_partitions(
-    cluster: Cluster,
-    confluent: ConfluentClient,
-    name: str,
-    earlier_count: int,
-    partition_count: int,
-) -> None:
-    confluent.create_topic(name, earlier_count)
-    command = [cluster.get_node().command[0], "produce", name, "--key-separator", "="]
-    command += ["--bootstrap-server", cluster.bootstrap_servers]
-    keys = [f"truck-{index}" for index in range(40)]
-    lines = "".join(f"{key}=history\n" for key in keys)
-    subprocess.run(command, input=lines, text=True, timeout=TIMEOUT_S, check=True)
-    admin = AdminClient({"bootstrap.servers": cluster.bootstrap_servers})
-    admin.create_partitions([NewPartitions(name, partition_count)])[name].result(TIMEOUT_S)
-    lines = "".join(f"{key}={key}\n" for key in keys)
-    subprocess.run(command, input=lines, text=True, timeout=TIMEOUT_S, check=True)
-    records = [record for record in confluent.read_topic(name) if record.value != b"history"]
-    assert {record.value: record.partition for record in records} == {
-        key.encode(): (murmur2(key.encode()) & 0x7FFFFFFF) % partition_count for key in keys
-    }

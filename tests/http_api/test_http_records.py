@@ -5,7 +5,6 @@ import http.client
 import json
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 import confluent_kafka
 import pytest
@@ -145,7 +144,7 @@ def test_expected_offset_needs_a_partition_after_the_topic_has_grown(
 
 
 def test_appends_by_key(confluent: ConfluentClient, api: HttpClient, name: str) -> None:
-    confluent.create_topic(name, 7)
+    confluent.create_topic(name, 7, {"partitioner": "murmur2"})
     path, headers = f"/v1/topics/{name}/records", {"Idempotency-Key": "1"}
     # Kafka's Murmur2 maps "abc" to 479470107.
     receipt = api.fetch_json("POST", path, {"records": [{"key": "abc"}]}, headers)
@@ -236,50 +235,7 @@ def test_refuses_bad_requests(api: HttpClient, topic: str, fork: str) -> None:
     assert api.read_values(topic) == []
 
 
-@pytest.mark.parametrize("key_count", [20, 400])
-@pytest.mark.parametrize("partitioner", ["consistent_random", "murmur2_random"])
-def test_keyed_append_never_separates_a_key_from_its_history(
-    api: HttpClient,
-    cluster: Cluster,
-    confluent: ConfluentClient,
-    name: str,
-    partitioner: str,
-    key_count: int,
-) -> None:
-    confluent.create_topic(name, 4)
-    config = {"bootstrap.servers": cluster.bootstrap_servers, "partitioner": partitioner}
-    producer = confluent_kafka.Producer({**config, "enable.idempotence": True})
-    partitions: dict[str, int] = {}
-
-    def record_partition(_error: Any, message: Any) -> None:
-        partitions[message.key().decode()] = message.partition()
-
-    for index in range(key_count):
-        producer.produce(name, b"loaded", f"shipment-{index}", on_delivery=record_partition)
-    assert producer.flush(60) == 0
-    for key in (f"shipment-{index}" for index in range(20)):
-        response = api.send_request(
-            "POST",
-            f"/v1/topics/{name}/records",
-            {"records": [{"key": key, "value": "rerouted"}]},
-            headers={"Idempotency-Key": key},
-        )
-        if response.status == 400 and partitioner == "consistent_random":
-            assert f"name partition {partitions[key]} " in str(response.body)
-        else:
-            assert response.parse_json()["partition"] == partitions[key]
-
-
-def test_keyed_append_is_accepted_beside_other_keys_of_crc32(
-    api: HttpClient, cluster: Cluster, confluent: ConfluentClient, name: str
-) -> None:
-    confluent.create_topic(name, 4)
-    config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
-    producer = confluent_kafka.Producer(config)
-    for index in range(400):
-        producer.produce(name, b"loaded", f"shipment-{index}")
-    assert producer.flush(60) == 0
-    for key in (f"route-{index}" for index in range(8)):
-        body = {"records": [{"key": key, "value": "planned"}]}
-        path, headers = f"/v1/topics/{name}/records", {"Idempotency-Key": key}
-        assert "partition" in api.fetch_json("POST", path, body, headers=headers)
+def test_http_refuses_a_header_name_that_librdkafka_would_cut(api: HttpClient, topic: str) -> None:
+    body = {"records": [{"headers": [{"key": "approved\0draft"}]}], "expected_offset": 0}
+    response = api.send_request("POST", get_records_path(topic), body)
+    assert response.status == 400 and b"U+0000" in response.body

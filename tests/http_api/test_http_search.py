@@ -182,7 +182,7 @@ def test_first_search_of_compressed_records_skips_blocks(
 def test_search_by_partitioner_finds_a_key_from_before_partitions_were_added(
     cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
 ) -> None:
-    confluent.create_topic(name, 3)
+    confluent.create_topic(name, 3, {"partitioner": "murmur2"})
     keys = [f"shipment-{index}" for index in range(10)]
     for key in keys:
         body, headers = {"records": [{"key": key}]}, {"Idempotency-Key": key}

@@ -197,7 +197,7 @@ class Scenarios:
         topic, keys = self.create_topic(), []
 
         def append_record(key: str) -> None:
-            body = {"records": [{"key": key}]}
+            body = {"records": [{"key": key}], "partitioner": "murmur2"}
             reply = self.request_change(self.admin, f"/v1/topics/{topic}/records", body, key)
             self.write_event("keyed_append", log=topic, key=key, reply=reply)
 

@@ -112,7 +112,7 @@ def test_produce_uses_added_partitions(
     cluster: Cluster, api: HttpClient, start: StartCommand, topic: str
 ) -> None:
     key = next(key for key in "abcdefgh" if (murmur2(key.encode()) & 0x7FFFFFFF) % 2 == 1)
-    process = start(f"produce {topic} --key {key}", bufsize=0)
+    process = start(f"produce {topic} --key {key} --partitioner murmur2", bufsize=0)
 
     def append_line(partition: int) -> list[Any]:
         assert process.stdin

@@ -30,7 +30,7 @@ from support.object_store import (
     find_minio,
     run_minio,
 )
-from support.raw import ErrorCode, RawClient, build_batch
+from support.raw import ErrorCode, RawClient, build_batch, is_retriable
 from support.waiting import TIMEOUT_S, wait_until
 
 PREFIX = "clusters/first"
@@ -235,7 +235,11 @@ def test_new_epoch_cannot_repeat_the_middle_of_an_evicted_batch(
         wait_until_evicted(cluster)
         resent = build_batch(values[4:5], producer_id, epoch=1, timestamps=[4])
         proxy.faults = [Fault.EXPIRED_TOKEN]
-        assert raw.connect_leader(name).produce_batch(name, resent).error_code != ErrorCode.NONE
+        with (
+            mock.patch.object(cluster, "nodes", cluster.storage_nodes),
+            contextlib.closing(RawClient(cluster)) as storage,
+        ):
+            assert is_retriable(storage.connect_leader(name).produce_batch(name, resent).error_code)
         proxy.faults = [None]
         assert confluent.read_topic(name)[4].value == values[4]
         result = raw.connect_leader(name).produce_batch(name, resent)

@@ -61,7 +61,6 @@ define_features! {
     BatchTimestamps since 6,
     /// Topics have the config `partitioner`.
     PartitionerConfig since 6,
-    /// Values can have tagged fields.
     RetiredNames since 6,
     /// A connection's earlier request never makes its later one late, and nodes exchange catalog
     /// indexes and monotonic times.

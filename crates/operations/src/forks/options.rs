@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use forklog_access::Principal;
 use forklog_api::{
     FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MIN_CREATED_AT_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT,
-    FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP, ForkMode, NAME_REUSE, NodeConfig, PARTITIONER,
-    PRODUCER_IDEMPOTENCE_REQUIRED, Partitioner, is_relative_time, parse_fork_offsets,
+    FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP, ForkMode, NAME_REUSE, NodeConfig,
+    PARTITIONER, PRODUCER_IDEMPOTENCE_REQUIRED, Partitioner, is_relative_time, parse_fork_offsets,
     parse_partitions, parse_time,
 };
 use forklog_cluster::{Cluster, RequestError, Result};

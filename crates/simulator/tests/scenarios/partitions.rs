@@ -127,8 +127,12 @@ fn keyed_retry_after_added_partitions_returns_the_first_receipt() {
     run_scenario(async |scenario| {
         let append_keys = async |idempotency_key: &str, keys: &[&str]| {
             let records = Vec::from_iter(keys.iter().map(|key| json!({"key": key})));
-            let request =
-                json!({"name": TOPIC, "records": records, "idempotency_key": idempotency_key});
+            let request = json!({
+                "name": TOPIC,
+                "partitioner": "murmur2",
+                "records": records,
+                "idempotency_key": idempotency_key,
+            });
             scenario.execute_json(json!({"append_records": request})).await
         };
         let keys = ["a", "b", "c", "d", "e", "f"];
@@ -169,6 +173,7 @@ fn keyed_attempts_that_race_added_partitions_append_once() {
                 sleep(Duration::from_millis(wave)).await;
                 let request = serde_json::from_value(json!({"append_records": {
                     "name": TOPIC,
+                    "partitioner": "murmur2",
                     "records": [{"key": KEYS[wave as usize % KEYS.len()]}],
                     "idempotency_key": format!("{count}-{wave}"),
                 }}))?;
