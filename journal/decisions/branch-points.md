@@ -47,6 +47,9 @@ that is outside its parent's own records: production cannot read those either, a
 If the last topic was deleted during a round, the round stored a point without topics, which nothing removed. The simulator's check
 that the catalog's memory returns to zero found it.
 
+The pipeline scenario at first passed with the two steps swapped, because no stage finished a step between them. It fails for that
+mutation now that it has three shards and delays 3% of the messages by up to 200 ms.
+
 ## Later additions
 
 Transactions need a query of the decided ones between the two steps, and a tagged field in `BranchPoint` and in its stored form. A rerun

@@ -114,12 +114,13 @@ fn idle_cluster_records_no_point() {
 #[test]
 fn points_continue_while_any_node_is_paused() {
     run_scenario(async |production| {
-        for (index, node) in (0..).zip(&production.cluster.nodes) {
+        for (index, node) in (0..).step_by(2).zip(&production.cluster.nodes) {
             production.append_records(TOPIC, index..index + 1).await?;
             node.host.set_paused(true);
             let time_ms = wait_for_point(production).await;
             node.host.set_paused(false);
             production.cluster.wait_until_healthy().await?;
+            production.append_records(TOPIC, index + 1..index + 2).await?;
             let options = create_options(&format!("rewind-{index}"), &[TOPIC], time_ms);
             create_branch(production, options).await?.check_records(TOPIC, 0..=index).await?;
         }

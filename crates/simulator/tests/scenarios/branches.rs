@@ -335,7 +335,9 @@ fn branches_are_atomic_and_private_under_faults() {
             }
         }
         // The injected membership changes are audited too.
-        events.retain(|(action, _)| !action.starts_with("node."));
+        events.retain(|(action, _)| {
+            !action.starts_with("node.") && action != "cluster.confirm_disks"
+        });
         events.sort();
         let names = (0..life_count.get())
             .flat_map(|index| [format!("b{index}"), format!("b{index}-child")]);

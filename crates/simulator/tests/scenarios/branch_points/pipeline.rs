@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use forklog_client::{BatchBuilder, Compression, FetchOptions, OffsetQuery, TopicPartition};
-use forklog_simulator::{Fault, FaultSettings, Nemesis, RECOVERY_TIMEOUT, wait_until};
+use forklog_simulator::{
+    ClusterSettings, Fault, FaultSettings, Nemesis, RECOVERY_TIMEOUT, wait_until,
+};
 use futures::future::{try_join, try_join_all};
 use serde_json::json;
 use tokio::time::sleep;
@@ -111,7 +113,12 @@ fn branches_of_a_running_pipeline_skip_no_input_under_faults() {
         max_fault_duration_ms: 3000,
         node_lane_count: 1,
     };
-    run_scenario(async |production| {
+    let mut settings = ClusterSettings::default();
+    settings.node_config.initial_shard_count = Some(3);
+    // A stage can finish a step while one request of a branch point is delayed.
+    let latency = &mut settings.network_profile.latency;
+    (latency.spike_probability, latency.max_spike_ms) = (0.03, 200);
+    run_scenario_with(&settings, async |production| {
         for topic in TOPICS {
             production.client.create_topic(topic, PARTITION_COUNT, &[]).await?;
         }
