@@ -48,9 +48,11 @@ class Namespace:
         configs: dict[str, str],
         pattern: str = "retired.*new name.*name.reuse=true",
     ) -> None:
-        with pytest.raises(KafkaException, match=pattern) as refusal:
-            self.create_topic(name, -1, configs)
-        assert refusal.value.args[0].code() == KafkaError.POLICY_VIOLATION
+        for is_dry_run in [True, False]:
+            topic = NewTopic(name, -1, config=configs)
+            with pytest.raises(KafkaException, match=pattern) as refusal:
+                self.admin.create_topics([topic], validate_only=is_dry_run)[name].result(TIMEOUT_S)
+            assert refusal.value.args[0].code() == KafkaError.POLICY_VIOLATION
 
 
 def connect_client(cluster: Cluster, api: HttpClient, client_id: str) -> Namespace:

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode};
 use forklog_cluster::protocol::{
-    CatalogQuery, CheckAdminLogin, CheckNameNotReused, DescribeBranch, FindBranch, FindBranchPoint,
-    FindDroppedBranches, GetCopiedOffsets, GetMapVersion, GetQuotaUsage, GetStartOffsets,
-    GetStartedPromotion, GetUserVersion, GroupOffsets, HasOtherName, HasUnfinishedStop,
-    ListAuditEvents, ListBranches, ListInexactSources, ListRevokedPromotions,
-    ListStartedPromotions, respond_now,
+    CatalogQuery, CheckAdminLogin, CheckNameHistory, CheckNameNotReused, DescribeBranch,
+    FindBranch, FindBranchPoint, FindDroppedBranches, GetCopiedOffsets, GetMapVersion,
+    GetQuotaUsage, GetStartOffsets, GetStartedPromotion, GetUserVersion, GroupOffsets,
+    HasOtherName, HasUnfinishedStop, ListAuditEvents, ListBranches, ListInexactSources,
+    ListRevokedPromotions, ListStartedPromotions, respond_now,
 };
-use forklog_core::catalog::{BranchEntry, Catalog, ForkScope};
+use forklog_core::catalog::{BranchEntry, Catalog, ForkScope, NameRequest};
 use forklog_core::{TopicId, decode};
 use forklog_groups::PartitionId;
 use forklog_logs::get_mode;
@@ -88,6 +88,11 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
                 Ok(catalog.get_start_offsets(topic_id).to_vec())
             })
         }
+        CatalogQuery::CheckNameHistory(request) => respond_now(request, |request| {
+            let CheckNameHistory { ref name, branch_id, ref owner, reuse, is_topic } = request;
+            let request = NameRequest { name, branch_id, owner: owner.as_deref(), reuse, is_topic };
+            Ok(catalog.check_name_history(request).map(drop)?)
+        }),
         CatalogQuery::HasOtherName(request) => {
             respond_now(request, |HasOtherName { log_id, name }| {
                 Ok(catalog.has_other_name(log_id, &name))

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::branches::create_private_topic;
 use crate::forks::confirm_topic_starts;
-use crate::name_reuse::parse_name_reuse;
+use crate::name_reuse::{check_name_history, parse_name_reuse};
 use crate::topic_configs::set_config;
 
 const MAX_PARTITION_COUNT: u32 = 100_000;
@@ -96,6 +96,7 @@ pub async fn create_topic(
     check_config_version(access, &config)?;
     omit_unsupported_fields(&access.cluster, &mut config);
     if is_dry_run {
+        check_name_history(&access.cluster, principal, name, name_reuse, true).await?;
         return Ok(0);
     }
     if principal.get_branch().is_some() {

@@ -107,6 +107,14 @@ define_requests! {
         ListStartedPromotions { fork_name: String } -> Vec<StartedPromotion> = 12;
         /// Whether the live or dropped log `log_id` is known to have another name than `name`.
         HasOtherName { log_id: TopicId, name: String } -> bool = 13;
+        /// Fails as `Catalog::check_name_history` does.
+        CheckNameHistory {
+            name: String,
+            branch_id: Option<TopicId>,
+            owner: Option<String>,
+            reuse: forklog_core::catalog::NameReuse,
+            is_topic: bool,
+        } -> () = 50;
         /// See `Catalog::list_revoked_promotions`.
         ListRevokedPromotions {
             sender_name: String,

@@ -45,7 +45,7 @@ pub enum NameHistory {
 }
 
 /// The name that a creation requests.
-pub(super) struct NameRequest<'a> {
+pub struct NameRequest<'a> {
     pub name: &'a str,
     pub branch_id: Option<TopicId>,
     /// A topic has none.
@@ -56,7 +56,7 @@ pub(super) struct NameRequest<'a> {
 }
 
 /// A name that a creation may take.
-pub(super) struct NameGrant {
+pub struct NameGrant {
     digest: Digest,
     pub history: NameHistory,
     pub first_offset: i64,
@@ -109,10 +109,7 @@ impl Catalog {
     }
 
     /// Call it for a name that no topic or fork has.
-    pub(super) fn check_name_history(
-        &self,
-        request: NameRequest,
-    ) -> Result<NameGrant, CatalogError> {
+    pub fn check_name_history(&self, request: NameRequest) -> Result<NameGrant, CatalogError> {
         let NameRequest { name, branch_id, owner, reuse, is_topic } = request;
         let digest = compute_log_digest(name, branch_id);
         let grant_name = |history, first_offset| Ok(NameGrant { digest, history, first_offset });

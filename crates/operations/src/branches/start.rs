@@ -115,15 +115,18 @@ impl BranchStart {
         parents: &[(&String, Target)],
         forks: &[NewFork],
     ) -> Result<()> {
-        let forks =
-            parents.iter().zip(forks).map(|((topic, _), fork)| (fork.parent_id, (topic, fork)));
+        let forks = parents
+            .iter()
+            .zip(forks)
+            .map(|((topic, parent), fork)| (fork.parent_id, (topic, parent, fork)));
         let forks = BTreeMap::from_iter(
-            forks.filter(|(_, (topic, _))| self.can_exclude_offsets(options, topic)),
+            forks.filter(|(_, (topic, ..))| self.can_exclude_offsets(options, topic)),
         );
         for (group_id, offsets) in &self.groups {
             for &(PartitionId { topic_id, index }, offset) in offsets {
-                let Some((topic, fork)) = forks.get(&topic_id) else { continue };
+                let Some((topic, parent, fork)) = forks.get(&topic_id) else { continue };
                 let prefix = fork.prefixes.get(index);
+                let offset = parent.get_source(index).find_read_offset(offset, prefix.start);
                 let remedy = match (options.history_ms, self.point_time_ms) {
                     _ if (prefix.start..=prefix.end).contains(&offset) => continue,
                     (Some(_), _) if offset < prefix.start => "inherit more history",

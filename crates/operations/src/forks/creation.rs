@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use super::options::ForkOptions;
 use super::parent_starts::confirm_fork_starts;
 use super::points::{query_points, query_prefixes};
-use crate::name_reuse::parse_name_reuse;
+use crate::name_reuse::{check_name_history, parse_name_reuse};
 use crate::operations::Operations;
 
 /// A descriptor grows with the partitions in which ancestors have records that the fork reads.
@@ -93,7 +93,11 @@ pub async fn create_fork(
         }
         Err(error) => Err(error),
         Ok(created) => {
-            if !is_dry_run {
+            if is_dry_run {
+                let reuse = parse_name_reuse(&access.cluster, principal, configs)?;
+                Box::pin(check_name_history(&access.cluster, principal, name, reuse, false))
+                    .await?;
+            } else {
                 operations.created_forks.inc();
                 access.directory.prefetch_descriptor(created.0);
             }

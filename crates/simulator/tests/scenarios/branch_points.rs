@@ -172,6 +172,21 @@ fn recreated_topic_has_only_its_own_points() {
 }
 
 #[test]
+fn group_with_an_offset_of_a_deleted_topic_starts_at_the_first_record() {
+    run_scenario(async |production| {
+        production.append_records(TOPIC, 0..10).await?;
+        production.client.delete_topic(TOPIC).await?;
+        production.client.create_topic(TOPIC, 1, &[]).await?;
+        production.append_records(TOPIC, 100..120).await?;
+        commit_offset(production, GROUP, 5).await?;
+        let options = create_options("new", &[TOPIC], wait_for_point(production).await);
+        let offsets = fetch_offsets(&create_branch(production, options).await?, GROUP).await?;
+        assert_eq!(offsets, [10]);
+        Ok(())
+    });
+}
+
+#[test]
 fn trimmed_offset_or_fork_point_is_refused() {
     run_scenario(async |production| {
         production.append_records(TOPIC, 0..50).await?;

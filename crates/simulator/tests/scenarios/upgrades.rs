@@ -59,6 +59,33 @@ fn version_rises_with_the_last_node_and_then_excludes_older_nodes() {
 }
 
 #[test]
+fn name_that_is_dropped_during_an_upgrade_is_refused_before_and_after_the_version_rises() {
+    let result = forklog_simenv::run_test(0, async |simulation| {
+        let mut settings = ClusterSettings::default();
+        settings.node_config.max_protocol_version = Some(5);
+        let mut scenario = Scenario::new(Cluster::start(simulation, &settings)?);
+        scenario.cluster.wait_until_healthy().await?;
+        scenario.client.create_topic(TOPIC, 1, &[]).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        for name in [FORK, TOPIC] {
+            scenario.client.delete_topic(name).await?;
+        }
+        for (index, expected_version) in [5, 5, 6].into_iter().enumerate() {
+            restart_node(&mut scenario, index, 6).await?;
+            assert_eq!(get_cluster_version(&scenario).await?, expected_version);
+            for name in [FORK, TOPIC] {
+                let error = scenario.client.create_topic(name, 1, &[]).await.unwrap_err();
+                assert!(error.to_string().contains("the name is retired"), "{error}");
+            }
+        }
+        let configs = [(forklog_api::NAME_REUSE.into(), true.to_string())];
+        scenario.client.create_topic(TOPIC, 1, &configs).await?;
+        anyhow::Ok(())
+    });
+    result.unwrap();
+}
+
+#[test]
 fn version_waits_for_running_replay_nodes_and_not_for_failed_ones() {
     let result = forklog_simenv::run_test(0, async |simulation| {
         let mut settings = ClusterSettings { replay_node_count: 2, ..ClusterSettings::default() };
