@@ -44,6 +44,8 @@ A stalled replica now discards the answers of recovering members. The same code 
 A recovery of an emptied controller once reused the IDs from after a restore, probably because no shard had applied a lost fork's append yet.
 The map now holds the last ID that the restore skipped.
 
+A confirmation was first kept only in memory. A simulated power loss just after it stopped a shard again, so it is now stored with the disk's incarnation.
+
 ## What stayed
 
 The claims, the owner's disks and the announcements of a suspended copy still limit the damage of a start on raw volume snapshots. So does the

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A one-node cluster grows to three nodes. Node 1 is rolled back to a block snapshot from before,
-while the others are paused. It acknowledges a record, which the cluster lacks.
+while the others are paused. It acknowledges a record at an offset that they have used.
 
 --control: the other nodes are not paused.
 """
@@ -63,8 +63,8 @@ def grow_and_roll_back(directory, first_node, image):
         node.process.send_signal(signal.SIGCONT)
     time.sleep(5)
     values = run_cli(peers, "consume", "orders", "--until-end").stdout.split()
-    is_lost = bool(acknowledged) and "restored" not in values
-    return is_lost, f"node 1 acknowledged {acknowledged}; the cluster has {values}"
+    is_reused = (0, 1) in acknowledged
+    return is_reused, f"node 1 acknowledged {acknowledged}; the cluster has {values}"
 
 
 run_test(check_restored_node)

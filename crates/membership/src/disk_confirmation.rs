@@ -3,14 +3,15 @@
 use forklog_cluster::protocol::ConfirmDisk;
 use forklog_cluster::{Cluster, Result, TrafficClass};
 use forklog_core::{Feature, NodeId};
+use forklog_storage::SegmentError;
 use futures::future::try_join_all;
 
 use crate::membership::Membership;
 
 pub(crate) async fn confirm_local_disk(membership: &Membership) -> Result<()> {
-    membership.shards.host.confirm_disk().await;
+    membership.shards.host.confirm_disk().await.map_err(SegmentError::Io)?;
     if let Some(controller) = membership.controller.get_replica() {
-        controller.host.confirm_disk().await;
+        controller.host.confirm_disk().await.map_err(SegmentError::Io)?;
     }
     Ok(())
 }

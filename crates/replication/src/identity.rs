@@ -14,6 +14,7 @@ use forklog_storage::{read_checked_file, retry_while_full, write_checked_file};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::replica::recovery::RecoveryCause;
 use crate::wal_record::SUSPECT_INCARNATION;
 
 /// A peer that remembers an older boot causes a needless, but safe, recovery.
@@ -25,6 +26,8 @@ const STOP_FILE_NAME: &str = "stop";
 const STOP_MARKER_NAME: &str = "stopped";
 /// Holds the incarnation of the first start after `forklog restore`, or `None` before that start.
 const RESTORE_FILE_NAME: &str = "restored";
+/// Holds the incarnation that `cluster confirm-disks` has confirmed.
+const CONFIRMATION_FILE_NAME: &str = "confirmed";
 
 /// Birth times that last exactly from a clean stop to the next start, which no restore brings back.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +72,15 @@ async fn write_restore_file(
 /// Lets the replicas in the host's `directory` continue from the most recent of their groups' logs.
 pub async fn mark_as_restored(environment: &Environment, directory: &Path) -> io::Result<()> {
     write_restore_file(environment, directory, None).await
+}
+
+pub(crate) async fn write_confirmation_file(
+    environment: &Environment,
+    directory: &Path,
+    incarnation: u64,
+) -> io::Result<()> {
+    let payload = forklog_core::encode(&incarnation);
+    write_checked_file(environment, &directory.join(CONFIRMATION_FILE_NAME), &payload).await
 }
 
 /// Returns `None` if the file is missing or corrupt.
@@ -177,6 +189,7 @@ pub(crate) struct DiskIdentity {
     path: PathBuf,
     history: BootHistory,
     restored_incarnation: Option<u64>,
+    confirmed_incarnation: Option<u64>,
 }
 
 impl DiskIdentity {
@@ -194,6 +207,8 @@ impl DiskIdentity {
         let stored = BootHistory::read(environment, directory).await?;
         let restore: Option<Option<u64>> =
             read_state_file(environment, &directory.join(RESTORE_FILE_NAME)).await?;
+        let confirmed_incarnation =
+            read_state_file(environment, &directory.join(CONFIRMATION_FILE_NAME)).await?;
         let is_new_restore = restore == Some(None);
         let last_boot_id = stored.as_ref().and_then(|history| Some(history.boots.last()?.id));
         let stop: Option<(DiskPosition, Option<StopMarker>)> =
@@ -234,6 +249,7 @@ impl DiskIdentity {
             path,
             history: stored.unwrap_or_default(),
             restored_incarnation: restore.flatten(),
+            confirmed_incarnation,
         };
         let history = &mut identity.history;
         (history.directory_identity, history.boot_time_ms) =
@@ -268,9 +284,14 @@ impl DiskIdentity {
         self.history.incarnation
     }
 
-    /// Whether `forklog restore` has written the disk, and nothing has made it suspect since.
-    pub fn is_restored(&self) -> bool {
-        self.restored_incarnation == Some(self.history.incarnation)
+    /// Returns the cause for a replica of an earlier incarnation. A restore or a confirmation counts
+    /// until the disk becomes suspect again.
+    pub fn get_recovery_cause(&self) -> RecoveryCause {
+        match Some(self.history.incarnation) {
+            current if current == self.restored_incarnation => RecoveryCause::Restore,
+            current if current == self.confirmed_incarnation => RecoveryCause::ConfirmedDisk,
+            _ => RecoveryCause::SuspectDisk,
+        }
     }
 
     pub fn get_position(&self, wal_sequence: u64) -> DiskPosition {

@@ -11,6 +11,7 @@ use forklog_storage::CheckpointFile;
 use futures::future::{AbortHandle, RemoteHandle, abortable};
 
 use super::{Host, Priority, Replicas};
+use crate::identity::write_confirmation_file;
 use crate::replica::SuffixReplacement;
 use crate::wal_record::{StoredGroup, encode_removal_record};
 use crate::{GroupId, NodeId, Replica, ReplicaError, StateMachine};
@@ -108,11 +109,14 @@ impl<M: StateMachine> Host<M> {
 
     /// The operator states that the disk is current. Its replicas then recover from all other members,
     /// also if those are recovering too.
-    pub async fn confirm_disk(&self) {
-        self.call(Priority::High, |Replicas { replicas, context, .. }| {
-            replicas.values_mut().for_each(|replica| replica.confirm_disk(context))
-        })
-        .await
+    pub async fn confirm_disk(&self) -> io::Result<()> {
+        let confirm = self.call(Priority::High, |Replicas { replicas, context, .. }| {
+            replicas.values_mut().for_each(|replica| replica.confirm_disk(context));
+            context.incarnation
+        });
+        let options = &self.0.options;
+        write_confirmation_file(&options.dialer.environment, &options.directory, confirm.await)
+            .await
     }
 
     /// Deletes this node's replica and its files, given an `assignment` that excludes this node.

@@ -92,7 +92,7 @@ impl<M: StateMachine> Replicas<M> {
         let mut context = Context {
             blob_store: options.blob_store.clone(),
             last_appended_sequence: last_sequence,
-            is_disk_restored: identity.is_restored(),
+            startup_recovery_cause: identity.get_recovery_cause(),
             ..Context::new(dialer.environment.clone(), wal, outbox, identity.get_incarnation())
         };
         host.0.statistics.incarnation.store(context.incarnation, Ordering::Relaxed);

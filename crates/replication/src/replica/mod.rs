@@ -64,8 +64,8 @@ pub(crate) struct Context {
     /// one peer share a frame.
     pub heartbeat_phase: u32,
     pub incarnation: u64,
-    /// [`crate::identity::DiskIdentity::is_restored`] at the start.
-    pub is_disk_restored: bool,
+    /// [`crate::identity::DiskIdentity::get_recovery_cause`] at the start.
+    pub startup_recovery_cause: RecoveryCause,
     pub last_appended_sequence: u64,
     /// A WAL write has been pending for too long, or the node is shutting down.
     pub is_leadership_disabled: bool,
@@ -98,7 +98,7 @@ impl Context {
             now: Instant::now(),
             heartbeat_phase: 0,
             incarnation,
-            is_disk_restored: false,
+            startup_recovery_cause: RecoveryCause::SuspectDisk,
             last_appended_sequence: 0,
             is_leadership_disabled: false,
             is_disk_stalled: false,
@@ -271,11 +271,7 @@ impl<M: StateMachine> Replica<M> {
         if has_gap || state.trusted_incarnation == LOST_INCARNATION {
             replica.start_recovery(context, RecoveryCause::DataLoss);
         } else if state.trusted_incarnation != context.incarnation {
-            let cause = match context.is_disk_restored {
-                true => RecoveryCause::Restore,
-                false => RecoveryCause::SuspectDisk,
-            };
-            replica.start_recovery(context, cause);
+            replica.start_recovery(context, context.startup_recovery_cause);
         }
         replica
     }

@@ -1,6 +1,6 @@
 //! Copies of data directories on which nodes start without `forklog restore`.
 
-use forklog_api::UNCONFIRMED_DISK_MESSAGE;
+use forklog_api::{AdminRequest, UNCONFIRMED_DISK_MESSAGE};
 
 use super::*;
 
@@ -58,4 +58,23 @@ fn two_old_copies_and_a_lagging_replica_wait_for_the_current_disks() {
             scenario.restart_client().check_records(TOPIC, 0..30).await
         });
     }
+}
+
+#[test]
+fn confirmation_survives_a_power_loss() {
+    run_scenario(async |scenario| {
+        scenario.append_records(TOPIC, 0..10).await?;
+        let nodes = &scenario.cluster.nodes;
+        nodes.iter().for_each(|node| node.host.kill_process());
+        for node in nodes {
+            node.host.restore_disk(&node.host.get_disk().copy_files().await);
+            node.start_server()?;
+            sleep(Duration::from_secs(3)).await;
+            // Only its audit event fails, since the controller has no majority.
+            assert!(node.execute_admin(AdminRequest::ConfirmDisks).await.is_err());
+            node.host.cut_power();
+        }
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 0..10).await
+    });
 }
