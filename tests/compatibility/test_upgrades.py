@@ -159,6 +159,13 @@ def upgrade_under_load(cluster: Cluster, node_ids: list[int], latest_version: in
             cluster.kill_nodes([node_id], signal.SIGTERM)
             nodes[node_id].command[0] = str(get_binary())
             cluster.restart_nodes([node_id])
+            old_ids = cluster.storage_nodes.keys() & node_ids[node_ids.index(node_id) + 1 :]
+            if len(old_ids) == 1:
+                # The controller then gets a new leader, whose entries the old node must apply.
+                cluster.kill_nodes(old_ids, signal.SIGTERM)
+                check_operations(nodes[node_id], "new-leaders")
+                check_topic_lifecycle(nodes[node_id], "new-leaders")
+                cluster.restart_nodes(old_ids)
             wait_for_appends()
             # The first is new, and the last is old until the final step.
             for contact_id in {node_ids[0], node_ids[-1]}:
