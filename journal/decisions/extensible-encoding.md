@@ -10,7 +10,8 @@ bytes of 0.3 until the cluster is upgraded.
 | prost | Every type would exist twice, with conversions, since the postcard types must stay. Not built. |
 | Fields after the end of a message | No use for nested values, such as a topic in the map, and a shard command is followed by its batches. Not built. |
 | A table of fields by byte position, before the message | It needs a stateful serializer as well as a deserializer. Not built. |
-| A marker that postcard never writes (chosen) | `80 00` is an overlong varint. A default value takes no bytes, so old data is valid new data, and digests of values stay the same. postcard still serializes. serde cannot look ahead, so decoding needs a deserializer of about 250 lines. |
+| The marker `80 00`, an overlong varint | Built first. postcard reads it as 0, so with a planted missing gate, a node of 0.3 reported no error and the upgrade test passed. |
+| A marker that postcard refuses (chosen) | Ten bytes `ff`, for each field that is present. A default value takes no bytes, so old data is valid new data, and digests of values stay the same. postcard still serializes. serde cannot look ahead, so decoding needs a deserializer of about 250 lines. |
 
 The marker is ambiguous before raw bytes, and between a struct and its first field if both use one tag. Both depend only on the
 types, so a debug build panics at the first decode. An unknown tag is an error: a replica that skipped a field would diverge.
@@ -20,7 +21,7 @@ Nothing in the types ties a field to its feature gate. Only the rolling upgrade 
 ## Cost
 
 A standalone release build timed a type with the shape of a produce command of one item, on a busy host. Each figure is the fastest of
-300 rounds of 5,000 calls, in nanoseconds, for three alternating runs. The CPU time of a whole node was not measured.
+300 rounds of 5,000 calls, in nanoseconds, for three alternating runs. The CPU time of a whole node was not measured, and the marker had two bytes.
 
 | | serde's derive and postcard | `wire_format` |
 | --- | --- | --- |

@@ -32,7 +32,7 @@ impl<'de> Decoder<'de> {
     fn assert_raw_bytes_are_unambiguous(&self) {
         debug_assert!(
             self.input.is_empty() || self.absent_tags.iter().all(|tag| tag.0 != self.input.len()),
-            "a u8, a byte array or a float directly follows a tagged field, and could be taken for it"
+            "a byte, a float or a 128-bit integer directly follows a tagged field"
         );
     }
 
@@ -97,6 +97,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     deserialize_scalars!(read_raw:
         deserialize_u8 visit_u8, deserialize_i8 visit_i8,
+        deserialize_u128 visit_u128, deserialize_i128 visit_i128,
         deserialize_f32 visit_f32, deserialize_f64 visit_f64
     );
     deserialize_scalars!(read_untagged:
@@ -104,7 +105,6 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         deserialize_u16 visit_u16, deserialize_i16 visit_i16,
         deserialize_u32 visit_u32, deserialize_i32 visit_i32,
         deserialize_u64 visit_u64, deserialize_i64 visit_i64,
-        deserialize_u128 visit_u128, deserialize_i128 visit_i128,
         deserialize_str visit_borrowed_str, deserialize_string visit_borrowed_str,
         deserialize_bytes visit_borrowed_bytes, deserialize_byte_buf visit_borrowed_bytes
     );

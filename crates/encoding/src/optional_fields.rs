@@ -9,8 +9,9 @@ use std::marker::PhantomData;
 use serde::de::Visitor;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// Precedes a tag. It is an overlong varint, so only raw bytes and floats can otherwise start with it.
-pub(crate) const TAG_MARKER: [u8; 2] = [0x80, 0];
+/// Precedes a tag. It is no valid varint of up to 64 bits, so release 0.3 fails on it instead of reading
+/// other values. Only raw bytes, floats and 128-bit integers can otherwise start with it.
+pub(crate) const TAG_MARKER: [u8; 10] = [0xff; 10];
 /// The tuple struct's length is the tag.
 pub(crate) const TAGGED_FIELD_NAME: &str = "$forklog::tagged";
 pub(crate) const TRAILING_FIELD_NAME: &str = "$forklog::trailing";

@@ -4,6 +4,8 @@ use forklog_encoding::{decode, decode_prefix, deserialize_trailing, encode, wire
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
+const MARKER: &[u8] = &[0xff; 10];
+
 #[wire_format]
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Topic {
@@ -52,12 +54,20 @@ fn default_tagged_fields_take_no_bytes() {
 #[test]
 fn tagged_fields_come_first_in_the_order_of_their_tags() {
     let topic = Topic { id: 5, owner: Some("a".into()), start_offset: 3 };
-    assert_eq!(encode(&topic), [0x80, 0, 1, 6, 0x80, 0, 2, 1, 1, b'a', 5]);
+    assert_eq!(encode(&topic), [MARKER, &[1, 6], MARKER, &[2, 1, 1, b'a', 5]].concat());
+}
+
+#[test]
+fn decoder_of_release_0_3_refuses_a_tagged_field() {
+    let bytes = encode(&Topic { id: 5, start_offset: 3, owner: None });
+    assert!(postcard::from_bytes::<u64>(&bytes).is_err());
+    assert!(postcard::from_bytes::<String>(&bytes).is_err());
+    assert!(postcard::from_bytes::<Option<u16>>(&bytes).is_err());
 }
 
 #[test]
 fn unknown_tag_is_an_error() {
-    let error = decode::<Topic>(&[0x80, 0, 3, 1, 5]).unwrap_err();
+    let error = decode::<Topic>(&[MARKER, &[3, 1, 5]].concat()).unwrap_err();
     assert_eq!(error.to_string(), "a field has an unknown tag");
 }
 
@@ -128,7 +138,7 @@ proptest! {
     ) {
         let creation = Command::Create { topic: topics[0].clone(), is_forced };
         let commands = [Command::Drop(topics), creation];
-        let (bytes, suffix) = (encode(&commands), &[0x80, 0, 1, 6][..]);
+        let (bytes, suffix) = (encode(&commands), &[MARKER, &[1, 6]].concat()[..]);
         for length in 0..bytes.len() {
             prop_assert!(decode::<[Command; 2]>(&bytes[..length]).is_err());
         }
