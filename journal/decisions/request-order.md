@@ -29,6 +29,9 @@ The wall time was there only to avoid refusals, since a node's index lags by up 
 | On a conflict, compare the change's age with the response's | No broadcast, but the error is one message's latency, so a busy host still refuses. Not measured. |
 | Send the index to all nodes before acknowledging | Chosen, for reuses, creations with `name.reuse=true` and changes of settings. Any other fork sends nothing. It costs those changes a round trip, and up to 1 s while a node has just stopped answering. |
 
+A wrong first guess was that only reuses need the broadcast. A name's first creation also superseded its second, so a new connection was refused if it recreated a young fork through a third node.
+Broadcasting every drop would slow the default path. Instead, a creation without `name.reuse` supersedes no other creation: its own late attempts find the name retired.
+
 ## A shared admin client
 
 Agents that reused their names on one librdkafka client were refused for two reasons, both found by reading. A connection took a new identity after each response, so that

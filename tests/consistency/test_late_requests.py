@@ -256,7 +256,7 @@ def test_request_after_a_response_counts_as_recent(
     batch = build_batch([b"new"], raw.allocate_producer_id())
     idle_connection.call(build_metadata(fork))
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
-    api.create_fork(fork, topic)
+    api.create_fork(fork, topic, reuse_name=True)
     assert is_retriable(idle_connection.produce_batch(fork, batch).error_code)
     answered_connection.call(build_metadata(fork))
     assert answered_connection.produce_batch(fork, batch).error_code == 0

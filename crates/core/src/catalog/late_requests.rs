@@ -54,6 +54,18 @@ fn find_principal_name(command: &CatalogCommand) -> Option<&str> {
     }
 }
 
+/// Whether `command` creates a fork or branch without `name.reuse`. Its drop retires the name, which
+/// refuses the creation's other attempts, so it need not supersede any request.
+fn creates_single_use_name(command: &CatalogCommand) -> bool {
+    match command {
+        CatalogCommand::Audited { command, .. }
+        | CatalogCommand::WithForkPointBounds { command, .. } => creates_single_use_name(command),
+        CatalogCommand::CreateFork(fork) => fork.name_reuse == NameReuse::Refused,
+        CatalogCommand::CreateBranch(branch) => branch.name_reuse == NameReuse::Refused,
+        _ => false,
+    }
+}
+
 impl Catalog {
     fn find_history(&self, subject: &Subject) -> Option<&HistoryEntry> {
         self.request_history.get_entry(subject.compute_key())
@@ -290,9 +302,10 @@ impl Catalog {
                 self.check_creation_not_refused(origin, &command, &effects)?;
             }
         }
-        // The next creation of such a name can follow at once, through any node.
-        let expects_reuse =
-            command.list_new_forks().iter().any(|fork| fork.name_reuse != NameReuse::Refused);
+        let is_name_single_use =
+            self.map.supports(Feature::RequestOrder) && creates_single_use_name(&command);
+        // The next creation can follow at once, through any node. Topics and users are in the map.
+        let expects_reuse = !is_name_single_use && !command.list_new_forks().is_empty();
         let result = self.apply(raft_index, command);
         for (effect, subject) in effects {
             match effect {
@@ -306,7 +319,8 @@ impl Catalog {
                     let is_late = (entry.zip(guard.origin))
                         .is_some_and(|(entry, origin)| entry.change.supersedes(&origin, &self.map));
                     self.update_history(&guard, &subject, |entry, event| {
-                        entry.change = if is_late { entry.change } else { event };
+                        entry.change =
+                            if is_late || is_name_single_use { entry.change } else { event };
                         entry.reuse = if is_reuse { event } else { entry.reuse };
                     });
                     if is_reuse || expects_reuse {

@@ -92,13 +92,15 @@ fn new_connection_is_not_refused_straight_after_a_change_through_another_node() 
 #[test]
 fn first_reuse_of_a_name_is_not_refused_by_a_node_that_took_no_part_in_its_first_use() {
     run_with_offsets(async |scenario| {
-        for node in scenario.cluster.iter_all_nodes() {
-            let name = format!("{FORK}-{}", node.get_id());
-            let creation = json!({"create_fork": {"name": name, "parent": TOPIC}});
-            let other = scenario.connect(scenario.cluster.list_other_nodes(node)[0]).await?;
-            send_json(&other, &creation).await?;
-            send_json(&other, &json!({"drop_fork": {"name": name}})).await?;
-            send_json(&scenario.connect(node).await?, &creation).await?;
+        for is_first_reusable in [false, true] {
+            for node in scenario.cluster.iter_all_nodes() {
+                let name = format!("{FORK}-{is_first_reusable}-{}", node.get_id());
+                let describe_creation = |reuse_name| json!({"create_fork": {"name": name, "parent": TOPIC, "reuse_name": reuse_name}});
+                let other = scenario.connect(scenario.cluster.list_other_nodes(node)[0]).await?;
+                send_json(&other, &describe_creation(is_first_reusable)).await?;
+                send_json(&other, &json!({"drop_fork": {"name": name}})).await?;
+                send_json(&scenario.connect(node).await?, &describe_creation(true)).await?;
+            }
         }
         Ok(())
     });
