@@ -23,7 +23,7 @@ from pathlib import Path
 
 from fault_matrix.clients import SOURCE_DIRECTORY, find_clients
 from support.clients import ConfluentClient
-from support.cluster import Cluster
+from support.cluster import Cluster, load_dev_cluster
 from support.java import build_java_command
 from support.waiting import wait_until
 
@@ -129,7 +129,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=5, help="producers and consumers of a client")
     parser.add_argument("clients", nargs="+", metavar="'CLIENT [SETTING...]'")
     arguments = parser.parse_args()
-    cluster = arguments.data_dir and Cluster(arguments.data_dir)
+    cluster = arguments.data_dir and load_dev_cluster(arguments.data_dir)
     servers = arguments.bootstrap_server or cluster.bootstrap_servers
     drivers = start_drivers(servers, arguments.clients, arguments.count)
     with contextlib.ExitStack() as cleanup:
@@ -148,7 +148,7 @@ def main() -> None:
             windows.append((fault, range(get_index(), get_index(arguments.window_s))))
             end_time = time.monotonic() + arguments.window_s
             if cluster:
-                cleanup.callback(cluster.kill_restarted_nodes)
+                cleanup.callback(cluster.close)
                 # The previous window's last records are delivered first.
                 time.sleep(1)
                 node_id = cluster.get_node(window_index % len(cluster.nodes)).node_id

@@ -20,10 +20,10 @@ from typing import Any
 
 import confluent_kafka
 
-from operations.test_object_store import get_status, sum_metric, wait_until_evicted
 from support.clients import ConfluentClient
 from support.cluster import Cluster, get_binary, run_cluster
 from support.object_store import BUCKET, FaultProxy, find_minio, run_minio
+from support.usage import sum_metric, wait_until_evicted
 from support.waiting import wait_until
 
 PREFIX = "measured"
@@ -70,7 +70,7 @@ def replace_node(cluster: Cluster, node_id: int) -> float:
     time.sleep(3)
     start_time = time.monotonic()
     cluster.restart_nodes([node_id])
-    wait_until(lambda: not get_status(cluster)["problems"], "a healthy cluster", 600)
+    wait_until(lambda: not cluster.get_status()["problems"], "a healthy cluster", 600)
     return round(time.monotonic() - start_time, 1)
 
 
@@ -136,7 +136,7 @@ def summarize_report(report: Any) -> str:
 
 
 def print_sample(cluster: Cluster, proxy: FaultProxy, label: str) -> None:
-    nodes, status = cluster.storage_nodes, get_status(cluster)
+    nodes, status = cluster.storage_nodes, cluster.get_status()
     sizes = proxy.store.list_objects(PREFIX).values()
     page_counts = [
         Path(f"/proc/{node.pid}/statm").read_text().split()[1] for node in nodes.values()

@@ -1,8 +1,6 @@
 """The faults. Each method returns when its fault has ended."""
 
-import os
 import random
-import signal
 import time
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -88,11 +86,11 @@ class Faults:
         nodes = self.random.sample(list(self.cluster.nodes.values()), node_count)
         try:
             for node in nodes:
-                os.kill(node.pid, signal.SIGSTOP)
+                node.pause()
             time.sleep(OUTAGE_S)
         finally:
             for node in nodes:
-                os.kill(node.pid, signal.SIGCONT)
+                node.resume()
 
     def pause_majority(self) -> None:
         self.pause_node(node_count=2)
@@ -108,7 +106,7 @@ class Faults:
         self.restart_node(node.node_id)
 
     def restart_node(self, node_id: int) -> None:
-        self.cluster.kill_nodes([node_id], signal.SIGTERM)
+        self.cluster.stop_nodes([node_id])
         self.cluster.restart_nodes([node_id])
 
     def queue_oversized_record(self) -> None:

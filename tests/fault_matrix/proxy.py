@@ -1,8 +1,5 @@
 """A proxy in front of each node that keeps pipelining, and can lose Produce responses."""
 
-import contextlib
-import socket
-import socketserver
 import threading
 import time
 from collections.abc import Iterator
@@ -11,8 +8,9 @@ from dataclasses import dataclass
 from kafka.protocol.producer import ProduceRequest
 
 from support.cluster import Cluster
-from support.proxy import HOST, add_length, encode_endpoint
+from support.proxy import KafkaProxy, is_produce
 from support.raw import split_batches
+from support.tcp_proxy import Link
 
 
 @dataclass
@@ -46,79 +44,40 @@ class Exchange:
                 )
 
 
-def read_frames(connection: socket.socket) -> Iterator[bytes]:
-    with connection.makefile("rb") as reader:
-        while size := int.from_bytes(reader.read(4), "big"):
-            if len(frame := reader.read(size)) == size:
-                yield frame
-
-
-@contextlib.contextmanager
-def shut_down_on_exit(connection: socket.socket) -> Iterator[None]:
-    with contextlib.suppress(OSError):
-        try:
-            yield
-        finally:
-            connection.shutdown(socket.SHUT_RDWR)
-
-
-class LossyProxy:
-    def __init__(self, cluster: Cluster, stack: contextlib.ExitStack) -> None:
-        """The listeners close with `stack`."""
+class LossyProxy(KafkaProxy):
+    def __init__(self, cluster: Cluster) -> None:
         self.exchanges: list[Exchange] = []
         # Until this time, a connection loses a Produce response and all later ones. Then it closes.
         self.loss_end_time = 0.0
-        # The node's Kafka port, by the proxy's port.
-        self.node_ports: dict[int, int] = {}
-        for node in cluster.nodes.values():
-            server = socketserver.ThreadingTCPServer((HOST, 0), self.serve_connection)
-            stack.enter_context(server)
-            server.daemon_threads = True
-            server.socket.listen(socket.SOMAXCONN)
-            self.node_ports[server.server_address[1]] = int(node.kafka_address.rsplit(":", 1)[1])
-            threading.Thread(target=server.serve_forever, args=[0.05]).start()
-            stack.callback(server.shutdown)
-        self.bootstrap_servers = ",".join(f"{HOST}:{port}" for port in self.node_ports)
+        super().__init__(cluster)
 
-    def serve_connection(self, client: socket.socket, address: tuple[str, int], _: object) -> None:
-        node_address = (HOST, self.node_ports[client.getsockname()[1]])
+    def serve_link(self, link: Link) -> None:
+        client_port = link.client.getpeername()[1]
         # By correlation ID.
         pending: dict[bytes, Exchange] = {}
-        with socket.socket() as node, shut_down_on_exit(node):
-            node.connect(node_address)
-            for connection in (client, node):
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            arguments = (node, client, pending)
-            threading.Thread(target=self.forward_responses, args=arguments, daemon=True).start()
-            for request in read_frames(client):
-                if int.from_bytes(request[:2], "big") == ProduceRequest.API_KEY:
-                    pending[request[4:8]] = Exchange(address[1], time.monotonic(), request)
-                    self.exchanges.append(pending[request[4:8]])
-                node.sendall(add_length(request))
-
-    def forward_responses(
-        self, node: socket.socket, client: socket.socket, pending: dict[bytes, Exchange]
-    ) -> None:
-        def close_after_loss() -> None:
-            with shut_down_on_exit(client):
-                time.sleep(max(0, self.loss_end_time - time.monotonic()))
-
         is_lost = False
-        with shut_down_on_exit(client):
-            for response in read_frames(node):
-                if exchange := pending.pop(response[:4], None):
-                    exchange.response_time, exchange.response = time.monotonic(), response
-                    if not is_lost and exchange.response_time < self.loss_end_time:
-                        is_lost = True
-                        threading.Thread(target=close_after_loss, daemon=True).start()
-                    exchange.is_lost = is_lost
-                if not is_lost:
-                    client.sendall(add_length(self.replace_endpoints(response)))
 
-    def replace_endpoints(self, response: bytes) -> bytes:
-        for port, node_port in self.node_ports.items():
-            response = response.replace(encode_endpoint(node_port), encode_endpoint(port))
-        return response
+        def record_request(request: bytes) -> bytes:
+            if is_produce(request):
+                pending[request[4:8]] = Exchange(client_port, time.monotonic(), request)
+                self.exchanges.append(pending[request[4:8]])
+            return request
+
+        def close_after_loss() -> None:
+            time.sleep(max(0, self.loss_end_time - time.monotonic()))
+            link.close()
+
+        def filter_response(response: bytes) -> bytes | None:
+            nonlocal is_lost
+            if exchange := pending.pop(response[:4], None):
+                exchange.response_time, exchange.response = time.monotonic(), response
+                if not is_lost and exchange.response_time < self.loss_end_time:
+                    is_lost = True
+                    threading.Thread(target=close_after_loss, daemon=True).start()
+                exchange.is_lost = is_lost
+            return None if is_lost else response
+
+        self.forward_messages(link, record_request, filter_response)
 
     def describe_batches(self, topic: str) -> Iterator[str]:
         """Yields one line for each batch that was sent to `topic`, with the node's answer."""

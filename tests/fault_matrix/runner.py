@@ -43,7 +43,7 @@ def run_scenario(
 ) -> list[Result]:
     """Writes the drivers' logs, and traces of producers with anomalies, to `cluster.directory`."""
     with contextlib.ExitStack() as stack:
-        proxy = LossyProxy(cluster, stack)
+        proxy = stack.enter_context(contextlib.closing(LossyProxy(cluster)))
         faults = Faults(cluster, proxy, [], random.Random(seed))
         servers = (proxy if scenario.uses_proxy else cluster).bootstrap_servers
         for name, client in clients.items():

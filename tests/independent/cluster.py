@@ -9,7 +9,8 @@ from pathlib import Path
 
 from independent.history import Recorder
 from independent.proxy import PeerProxy
-from independent.target import Target, build_environment
+from independent.target import Target
+from support.cluster import Cluster
 
 NODE_IDS = [1, 2, 3]
 READY_TIMEOUT_S = 60
@@ -22,6 +23,8 @@ REPLAY_PORT_SHIFT = 15 - 100
 
 
 class LocalCluster:
+    """Gives the nodes of a `Cluster` fixed ports, and records each unexpected exit as a failure."""
+
     def __init__(
         self,
         binary: Path,
@@ -35,6 +38,7 @@ class LocalCluster:
         self.recorder = recorder
         # A build can replace `binary` during the run.
         self.binary = shutil.copy(binary, directory / "forklog")
+        self.cluster = Cluster(directory, {}, self.binary)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.mount_points: list[Path] = []
         self.proxy = PeerProxy(lambda: {key: p.pid for key, p in list(self.processes.items())})
@@ -49,8 +53,8 @@ class LocalCluster:
         self.target = Target(self.binary, servers, http_addresses, None, None, replay_servers)
         for node_id in self.all_node_ids:
             self.get_data_directory(node_id).parent.mkdir()
-            ports = self.get_port(PROXY_PORT, node_id), self.get_port(PEER_PORT, node_id)
-            self.proxy.add_listener(node_id, *ports)
+            proxy_port = self.get_port(PROXY_PORT, node_id)
+            self.proxy.add_node(node_id, self.get_address(PEER_PORT, node_id), proxy_port)
 
     def get_port(self, port_offset: int, node_id: int) -> int:
         shift = REPLAY_PORT_SHIFT if node_id in REPLAY_NODE_IDS else 0
@@ -63,19 +67,9 @@ class LocalCluster:
         return self.directory / f"node-{node_id}" / "data"
 
     def enable_security(self) -> None:
-        """All nodes share one certificate."""
-        directory = self.directory / "tls"
-        command = [self.binary, "security", "init", "--output-dir", directory, "127.0.0.1"]
-        subprocess.run(command, check=True, capture_output=True)
-        self.settings = [
-            f"tls_certificate_file={directory / 'node-127.0.0.1.pem'}",
-            f"tls_key_file={directory / 'node-127.0.0.1.key'}",
-            f"tls_ca_file={directory / 'ca.pem'}",
-            f"admin_password_hash={(directory / 'admin.hash').read_text().strip()}",
-            *self.settings,
-        ]
-        token = (directory / "admin.token").read_text().strip()
-        self.target = replace(self.target, ca_file=directory / "ca.pem", token=token)
+        self.cluster.enable_security()
+        token = Path(self.cluster.admin_token_file).read_text().strip()
+        self.target = replace(self.target, ca_file=Path(self.cluster.ca_file), token=token)
 
     def enable_object_store(self) -> None:
         """Uploads and evicts each chunk at once, and folds, sweeps and deletes within seconds."""
@@ -108,7 +102,6 @@ class LocalCluster:
 
     def start_node(self, node_id: int, *extra_settings: str) -> None:
         settings = [
-            f"node_id={node_id}",
             f"data_dir={self.get_data_directory(node_id)}",
             f"kafka_address={self.get_address(KAFKA_PORT, node_id)}",
             f"http_address={self.get_address(HTTP_PORT, node_id)}",
@@ -117,12 +110,9 @@ class LocalCluster:
             *self.settings,
             *extra_settings,
         ]
-        command = [str(self.binary), "server", *(f"--set={item}" for item in settings)]
-        variables = build_environment()
-        with (self.directory / f"node-{node_id}.log").open("ab") as log:
-            self.processes[node_id] = subprocess.Popen(
-                command, env=variables, stdin=subprocess.DEVNULL, stdout=log, stderr=log
-            )
+        node = self.cluster.create_node(node_id, **dict(item.split("=", 1) for item in settings))
+        self.cluster.start_nodes([node_id])
+        self.processes[node_id] = node.process
 
     def stop_nodes(self, node_ids: list[int], signal_number: int = signal.SIGKILL) -> None:
         for node_id in node_ids:
@@ -138,7 +128,7 @@ class LocalCluster:
     def report_exit(self, node_id: int) -> bool:
         exit_code = self.processes[node_id].poll()
         if exit_code is not None:
-            lines = (self.directory / f"node-{node_id}.log").read_text().splitlines()
+            lines = self.cluster.get_log_path(node_id).read_text().splitlines()
             message = f"node {node_id} exited by itself with the code {exit_code}: {lines[-4:]}"
             self.recorder.write_event("failure", message=message)
         return exit_code is not None

@@ -1,12 +1,13 @@
 """A TCP proxy on the peer ports that can block each direction between two nodes."""
 
-import contextlib
 import socket
 import struct
 import subprocess
-import threading
 import time
 from collections.abc import Callable
+from functools import partial
+
+from support.tcp_proxy import Link, Proxy
 
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
 # The position of `inet_diag_msg.idiag_inode` in a reply.
@@ -39,50 +40,31 @@ def find_socket_owner(local_port: int, remote_port: int, pids: dict[int, int]) -
     return node_ids.get(subprocess.run(command, capture_output=True, text=True).stdout)
 
 
-class PeerProxy:
+class PeerProxy(Proxy):
     def __init__(self, get_pids: Callable[[], dict[int, int]]) -> None:
+        super().__init__()
         self.get_pids = get_pids
         # (source node ID, destination node ID). Blocked bytes are delivered late, as by TCP.
         self.blocked_links: set[tuple[int, int]] = set()
-        self.sockets: set[socket.socket] = set()
+        # By peer address.
+        self.node_ids: dict[str, int] = {}
 
-    def add_listener(self, node_id: int, proxy_port: int, peer_port: int) -> None:
-        listener = socket.create_server(("127.0.0.1", proxy_port))
+    def add_node(self, node_id: int, peer_address: str, proxy_port: int) -> None:
+        self.node_ids[peer_address] = node_id
+        self.add_listener(peer_address, proxy_port)
 
-        def accept_connections() -> None:
-            while True:
-                arguments = (listener.accept()[0], node_id, peer_port)
-                threading.Thread(target=self.serve_connection, args=arguments, daemon=True).start()
+    def serve_link(self, link: Link) -> None:
+        ports = link.client.getpeername()[1], link.client.getsockname()[1]
+        source_id = find_socket_owner(*ports, self.get_pids())
+        target_id = self.node_ids[link.target_address]
+        if source_id is not None:
+            self.forward_messages(
+                link,
+                partial(self.delay_while_blocked, source_id, target_id),
+                partial(self.delay_while_blocked, target_id, source_id),
+            )
 
-        threading.Thread(target=accept_connections, daemon=True).start()
-
-    def serve_connection(self, inbound: socket.socket, node_id: int, peer_port: int) -> None:
-        with inbound, contextlib.suppress(OSError):
-            ports = inbound.getpeername()[1], inbound.getsockname()[1]
-            source_id = find_socket_owner(*ports, self.get_pids())
-            if source_id is None:
-                return
-            with socket.create_connection(("127.0.0.1", peer_port)) as outbound:
-                self.sockets |= {inbound, outbound}
-                arguments = (outbound, inbound, (node_id, source_id))
-                reverse = threading.Thread(target=self.copy_bytes, args=arguments, daemon=True)
-                reverse.start()
-                self.copy_bytes(inbound, outbound, (source_id, node_id))
-                reverse.join()
-                self.sockets -= {inbound, outbound}
-
-    def copy_bytes(self, source: socket.socket, sink: socket.socket, link: tuple[int, int]) -> None:
-        with contextlib.suppress(OSError):
-            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(1 << 18):
-                while link in self.blocked_links:
-                    time.sleep(0.01)
-                sink.sendall(data)
-        for endpoint in (source, sink):
-            with contextlib.suppress(OSError):
-                endpoint.shutdown(socket.SHUT_RDWR)
-
-    def close_connections(self) -> None:
-        for endpoint in list(self.sockets):
-            with contextlib.suppress(OSError):
-                endpoint.shutdown(socket.SHUT_RDWR)
+    def delay_while_blocked(self, source_id: int, destination_id: int, data: bytes) -> bytes:
+        while (source_id, destination_id) in self.blocked_links:
+            time.sleep(0.01)
+        return data

@@ -4,6 +4,8 @@ import contextlib
 import json
 import struct
 import uuid
+from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -11,17 +13,28 @@ from confluent_kafka.admin import AdminClient, ConfigResource
 from kafka.protocol.admin import DescribeConfigsRequest
 from kafka.record.default_records import DefaultRecordBatchBuilder
 
-from isolation.test_memory_limit import cluster, encode_frame, encode_string, run_concurrently
 from support.clients import CODECS, ConfluentClient
 from support.cluster import Cluster
 from support.http import HttpClient, get_records_path
-from support.raw import Connection, RawClient, build_batch, retry_request
-
-__all__ = ["cluster"]
+from support.memory import run_concurrently, run_memory_checked_cluster
+from support.raw import (
+    Connection,
+    RawClient,
+    build_batch,
+    encode_frame,
+    encode_string,
+    retry_request,
+)
 
 AGENT_ID = "agent-planner"
 THROTTLED = 429
 INVALID_REQUEST = 42
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with run_memory_checked_cluster(tmp_path) as cluster:
+        yield cluster
 
 
 @pytest.fixture

@@ -13,9 +13,9 @@ from typing import Any
 
 import pytest
 
-from operations.test_recovery import run_loads, wait_for_progress
 from support.clients import ConfluentClient, Record
 from support.cluster import Cluster, Node, find_free_base_port, run_cluster
+from support.loads import run_loads, wait_for_progress
 from support.raw import Connection, build_metadata
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -36,8 +36,8 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 @pytest.fixture(autouse=True)
 def scale_load_to_cores(monkeypatch: pytest.MonkeyPatch) -> None:
     if not HAS_SPARE_CORES:
-        monkeypatch.setattr("test_recovery.SEND_INTERVAL_S", 0.05)
-        monkeypatch.setattr("test_recovery.MAX_PENDING_RECORDS", 120)
+        monkeypatch.setattr("support.loads.SEND_INTERVAL_S", 0.05)
+        monkeypatch.setattr("support.loads.MAX_PENDING_RECORDS", 120)
 
 
 def create_command(cluster: Cluster, arguments: str) -> list[str]:

@@ -7,7 +7,7 @@ import random
 import shutil
 import subprocess
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -18,7 +18,7 @@ import pytest
 
 from support.backups import back_up_cluster, restore_cluster
 from support.clients import ConfluentClient, KafkaPythonClient, Record
-from support.cluster import Cluster, Node, get_binary, run_cluster
+from support.cluster import Cluster, get_binary, run_cluster
 from support.http import HttpClient, get_records_path
 from support.object_store import (
     BUCKET,
@@ -31,6 +31,7 @@ from support.object_store import (
     run_minio,
 )
 from support.raw import ErrorCode, RawClient, build_batch, is_retriable
+from support.usage import sum_metric, wait_until_evicted
 from support.waiting import TIMEOUT_S, wait_until
 
 PREFIX = "clusters/first"
@@ -59,7 +60,7 @@ def remove_faults(proxy: FaultProxy) -> None:
 def cluster(proxy: FaultProxy, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     settings = [*SETTINGS, f"object_store_url={URL}", "object_manifest_chunks=2"]
     with run_cluster(tmp_path_factory.mktemp("objects"), settings, replay_node_count=1) as cluster:
-        wait_until(lambda: not get_status(cluster)["problems"], "the store to be usable")
+        wait_until(lambda: not cluster.get_status()["problems"], "the store to be usable")
         yield cluster
 
 
@@ -68,20 +69,8 @@ def confluent(cluster: Cluster) -> ConfluentClient:
     return ConfluentClient(cluster.storage_bootstrap_servers)
 
 
-def get_status(cluster: Cluster) -> Any:
-    return cluster.run_command("cluster", "status")
-
-
 def wait_for_problem(cluster: Cluster, expected: str) -> None:
-    wait_until(lambda: expected in str(get_status(cluster)["problems"]), expected, interval_s=0.2)
-
-
-def sum_metric(nodes: Mapping[int, Node], name: str) -> float:
-    texts = (
-        HttpClient(n.http_address).send_request("GET", "/metrics").body for n in nodes.values()
-    )
-    lines = (line for text in texts for line in text.decode().splitlines())
-    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"forklog_{name}"))
+    wait_until(lambda: expected in str(cluster.get_status()["problems"]), expected, interval_s=0.2)
 
 
 def produce_records(client: ConfluentClient, topic: str, batch_count: int) -> list[Record]:
@@ -100,16 +89,6 @@ def produce_records(client: ConfluentClient, topic: str, batch_count: int) -> li
             producer.produce(topic, value, value[:16], 0, on_delivery=record_outcome)
         assert producer.flush(TIMEOUT_S) == 0
     return records
-
-
-def count_segments(cluster: Cluster) -> int:
-    directories = (os.walk(node.data_dir) for node in cluster.storage_nodes.values())
-    names = (name for entries in directories for _, _, names in entries for name in names)
-    return sum(name.endswith(".segment") for name in names)
-
-
-def wait_until_evicted(cluster: Cluster) -> None:
-    wait_until(lambda: count_segments(cluster) == 0, "all segments to be evicted")
 
 
 def create_evicted_topic(cluster: Cluster, client: ConfluentClient, name: str) -> None:
@@ -144,7 +123,7 @@ def test_evicted_history_is_read_pinned_and_deleted(
     cluster.kill_nodes([replay_node.node_id])
     shutil.rmtree(replay_node.data_dir)
     cluster.restart_nodes([replay_node.node_id])
-    wait_until(lambda: not get_status(cluster)["problems"], "clients to be routed to it")
+    wait_until(lambda: not cluster.get_status()["problems"], "clients to be routed to it")
     sent_bytes = sum_metric(cluster.storage_nodes, "replay_sent_bytes")
     assert ConfluentClient(cluster.bootstrap_servers).read_topic(fork) == expected[:1050]
     assert sum_metric(cluster.replay_nodes, "object_read_bytes") > 1_050_000
@@ -195,12 +174,12 @@ def test_production_continues_during_an_outage_that_the_status_names(
     cluster.kill_nodes(cluster.storage_nodes)
     cluster.restart_nodes(cluster.storage_nodes)
     wait_for_problem(cluster, "ExpiredToken")
-    wait_until(lambda: get_status(cluster)["object_store"]["upload_lag_ms"] >= 1000, "upload lag")
+    wait_until(lambda: cluster.get_status()["object_store"]["upload_lag_ms"] >= 1000, "upload lag")
     assert sum_metric(cluster.storage_nodes, "object_pending_bytes") > 3 * 1_500_000
     assert confluent.read_topic(name) == expected
     proxy.faults = [None]
     wait_until_evicted(cluster)
-    wait_until(lambda: not get_status(cluster)["problems"], "the problems to end")
+    wait_until(lambda: not cluster.get_status()["problems"], "the problems to end")
 
 
 def test_first_batch_of_an_epoch_needs_no_evicted_record(
@@ -334,7 +313,7 @@ def test_rotated_credentials_take_effect_without_a_restart(
         ) as cluster:
             wait_for_problem(cluster, "<Code>Invalid")
             credentials.update(proxy.store.create_temporary_credentials())
-            wait_until(lambda: not get_status(cluster)["problems"], "the store to be usable")
+            wait_until(lambda: not cluster.get_status()["problems"], "the store to be usable")
 
 
 def test_restored_cluster_deletes_nothing_until_it_claims_the_directory(

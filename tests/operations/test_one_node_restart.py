@@ -10,7 +10,13 @@ from pathlib import Path
 import pytest
 
 from support.backups import run_tool
-from support.cluster import Cluster, find_free_base_port, get_binary, start_process
+from support.cluster import (
+    Cluster,
+    find_free_base_port,
+    get_binary,
+    load_dev_cluster,
+    start_process,
+)
 from support.waiting import wait_until
 
 
@@ -23,7 +29,7 @@ def run_node(directory: Path, *arguments: str) -> Iterator[Cluster]:
     with start_process(command, directory.with_suffix(".log")) as process:
         try:
             wait_until(description_path.exists, "cluster.json")
-            yield Cluster(directory)
+            yield load_dev_cluster(directory)
         finally:
             process.terminate()
 

@@ -1,15 +1,13 @@
 """SIGKILL of nodes under load loses and duplicates nothing. Each test has its own cluster."""
 
-import contextlib
-import threading
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from support.clients import Client, ConfluentClient, Producer, Record, make_records, make_values
+from support.clients import Client, ConfluentClient, Record, make_values
 from support.cluster import Cluster, run_cluster
+from support.loads import run_loads, wait_for_progress
 from support.raw import (
     LATEST_TIMESTAMP,
     ErrorCode,
@@ -19,90 +17,12 @@ from support.raw import (
     is_retriable,
     retry_request,
 )
-from support.waiting import wait_until
-
-PARTITION_COUNT = 6
-MAX_PENDING_RECORDS = 2000
-SEND_INTERVAL_S = 0.001
 
 
 @pytest.fixture
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     with run_cluster(tmp_path) as cluster:
         yield cluster
-
-
-class Load:
-    """Sends numbered values to the partitions of one topic in turn."""
-
-    def __init__(self, producer: Producer, topic: str) -> None:
-        self.producer = producer
-        self.topic = topic
-        self.sent_values: list[bytes] = []
-        self.stop_event = threading.Event()
-
-    def send_until_stopped(self) -> None:
-        with contextlib.closing(self.producer):
-            while not self.stop_event.wait(SEND_INTERVAL_S):
-                self.producer.poll_outcomes()
-                pending_count = len(self.sent_values) - len(self.producer.acknowledged)
-                for partition in range(PARTITION_COUNT):
-                    if pending_count < MAX_PENDING_RECORDS:
-                        value = f"{self.topic}-{len(self.sent_values)}".encode()
-                        self.sent_values.append(value)
-                        self.producer.send_value(self.topic, partition, value)
-
-    def wait_for_progress(self) -> None:
-        """Waits until every partition has acknowledged a value that was sent after this call."""
-        target_count = len(self.sent_values) + MAX_PENDING_RECORDS
-        target_offset = len(self.sent_values) // PARTITION_COUNT + 1
-
-        def has_progressed() -> bool:
-            assert self.producer.errors == []
-            records = list(self.producer.acknowledged)
-            partitions = {item.partition for item in records if item.offset >= target_offset}
-            return len(records) >= target_count and len(partitions) == PARTITION_COUNT
-
-        wait_until(has_progressed, f"acknowledgements on {self.topic}", interval_s=0.2)
-
-    def check_records(self, records: list[Record]) -> None:
-        """Checks that each sent value is in `records` once, at its acknowledged offset."""
-        expected = [
-            record
-            for partition in range(PARTITION_COUNT)
-            for record in make_records(self.sent_values[partition::PARTITION_COUNT], partition)
-        ]
-        assert self.producer.errors == []
-        assert sorted(self.producer.acknowledged) == expected
-        assert records == expected
-
-
-@contextlib.contextmanager
-def run_loads(
-    client: Client, topic: str, fork: str, second_fork: str | None = None
-) -> Iterator[list[Load]]:
-    """Creates a topic and an empty fork of it, and loads both, or the fork and `second_fork`."""
-    client.create_topic(topic, PARTITION_COUNT)
-    client.create_fork(fork, topic)
-    if second_fork:
-        client.create_fork(second_fork, topic)
-    loads = [Load(client.open_producer(), log) for log in [second_fork or topic, fork]]
-    with ThreadPoolExecutor() as executor:
-        futures = [executor.submit(load.send_until_stopped) for load in loads]
-        try:
-            wait_for_progress(loads)
-            yield loads
-            wait_for_progress(loads)
-        finally:
-            for load in loads:
-                load.stop_event.set()
-    for future in futures:
-        future.result()
-
-
-def wait_for_progress(loads: list[Load]) -> None:
-    for load in loads:
-        load.wait_for_progress()
 
 
 def test_leader_kill_under_load(

@@ -19,7 +19,6 @@ import confluent_kafka
 import pytest
 from kafka.protocol.metadata import FindCoordinatorRequest
 
-from operations.test_recovery import run_loads, wait_for_progress
 from support.backups import back_up_cluster, restore_cluster
 from support.clients import ConfluentClient, ConfluentProducer, Producer, Record, make_values
 from support.cluster import (
@@ -32,6 +31,7 @@ from support.cluster import (
     start_process,
 )
 from support.http import HttpClient, get_records_path
+from support.loads import run_loads, wait_for_progress
 from support.raw import Connection, ErrorCode, RawClient, build_batch, build_metadata, is_retriable
 from support.waiting import TIMEOUT_S, wait_until
 

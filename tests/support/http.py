@@ -3,6 +3,8 @@
 import contextlib
 import http.client
 import json
+import ssl
+import time
 import uuid
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
@@ -10,6 +12,9 @@ from typing import Any
 from urllib.parse import urlencode
 
 from support.waiting import TIMEOUT_S
+
+ATTEMPT_TIMEOUT_S = 10
+RETRIABLE_STATUSES = (429, 503)
 
 
 @dataclass
@@ -36,6 +41,14 @@ def get_records_path(name: str, partition: int = 0) -> str:
 class HttpClient:
     address: str
     headers: Mapping[str, str] = field(default_factory=dict)
+    ca_file: str | None = None
+    timeout_s: float = TIMEOUT_S
+
+    def open_connection(self) -> http.client.HTTPConnection:
+        if not self.ca_file:
+            return http.client.HTTPConnection(self.address, timeout=self.timeout_s)
+        context = ssl.create_default_context(cafile=self.ca_file)
+        return http.client.HTTPSConnection(self.address, timeout=self.timeout_s, context=context)
 
     @contextlib.contextmanager
     def open_response(
@@ -50,8 +63,7 @@ class HttpClient:
         pairs = {name: value for name, value in query.items() if value is not None}
         target = f"{path}?{urlencode(pairs, doseq=True)}" if pairs else path
         content = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
-        connection = http.client.HTTPConnection(self.address, timeout=TIMEOUT_S)
-        with contextlib.closing(connection):
+        with contextlib.closing(self.open_connection()) as connection:
             connection.request(method, target, content, {**self.headers, **(headers or {})})
             yield connection.getresponse()
 
@@ -94,3 +106,26 @@ class HttpClient:
 
     def search_records(self, name: str, **query: object) -> list[Any]:
         return [record for page in self.search_pages(name, **query) for record in page["records"]]
+
+
+class FailoverHttpClient(HttpClient):
+    """`address` is a comma-separated list, and `timeout_s` covers all attempts of a request."""
+
+    def send_request(self, method: str, path: str, *arguments: Any, **query: Any) -> Response:
+        """Repeats the request on each node in turn, until its status is not retriable."""
+        headers = {"Forklog-Request-Id": uuid.uuid4().hex, **self.headers}
+        deadline = time.monotonic() + self.timeout_s
+        outcome: object = None
+        while time.monotonic() < deadline:
+            for address in self.address.split(","):
+                client = HttpClient(address, headers, self.ca_file, ATTEMPT_TIMEOUT_S)
+                try:
+                    response = client.send_request(method, path, *arguments, **query)
+                except (OSError, http.client.HTTPException) as error:
+                    outcome = error
+                    continue
+                if response.status not in RETRIABLE_STATUSES:
+                    return response
+                outcome = response.status, response.body
+            time.sleep(0.1)
+        raise TimeoutError(f"{method} {path}: no final status in {self.timeout_s} s: {outcome!r}")

@@ -1,18 +1,18 @@
-"""A proxy in front of each node, through which a test changes Produce requests and responses."""
+"""A proxy in front of each node, through which a test changes Kafka requests and responses."""
 
 import contextlib
 import queue
 import socket
-import socketserver
 import threading
 from collections.abc import Callable, Iterator
 
 from kafka.protocol.producer import ProduceRequest
 
 from support.cluster import Cluster
-from support.raw import Connection
+from support.ports import HOST, parse_address
+from support.tcp_proxy import Hook, Link, Proxy
+from support.waiting import TIMEOUT_S
 
-HOST = "127.0.0.1"
 # Sends a request frame to the node, and returns the response frame.
 Forward = Callable[[bytes], bytes]
 
@@ -21,14 +21,50 @@ def add_length(frame: bytes) -> bytes:
     return len(frame).to_bytes(4, "big") + frame
 
 
-def encode_endpoint(port: int) -> bytes:
-    return HOST.encode() + port.to_bytes(4, "big")
+def encode_endpoint(address: str) -> bytes:
+    return HOST.encode() + parse_address(address)[1].to_bytes(4, "big")
+
+
+def is_produce(request: bytes) -> bool:
+    return int.from_bytes(request[:2], "big") == ProduceRequest.API_KEY
 
 
 def set_error_code(response: bytes, topic: str, error_code: int) -> bytes:
     """`response` is a Produce response of version 9 to 11, for one partition."""
     index = response.index(topic.encode()) + len(topic) + 5
     return response[:index] + error_code.to_bytes(2, "big") + response[index + 2 :]
+
+
+class KafkaProxy(Proxy):
+    """Its messages are frames without their length. Responses name the proxy as the brokers."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__()
+        targets = [node.kafka_address for node in cluster.nodes.values()]
+        # The proxy's address, by the node's.
+        self.addresses = {target: self.add_listener(target) for target in targets}
+        self.bootstrap_servers = ",".join(self.addresses.values())
+
+    def read_messages(self, source: socket.socket) -> Iterator[bytes]:
+        with source.makefile("rb") as reader, contextlib.suppress(ConnectionResetError):
+            while size := int.from_bytes(reader.read(4), "big"):
+                if len(frame := reader.read(size)) == size:
+                    yield frame
+
+    def write_message(self, sink: socket.socket, message: bytes) -> None:
+        sink.sendall(add_length(message))
+
+    def forward_messages(
+        self, link: Link, on_request: Hook = bytes, on_response: Hook = bytes
+    ) -> None:
+        super().forward_messages(
+            link, on_request, lambda response: on_response(self.replace_endpoints(response))
+        )
+
+    def replace_endpoints(self, response: bytes) -> bytes:
+        for target, address in self.addresses.items():
+            response = response.replace(encode_endpoint(target), encode_endpoint(address))
+        return response
 
 
 @contextlib.contextmanager
@@ -43,52 +79,40 @@ def run_proxy(
 
     With `is_pipelined`, no request waits for a response, and `handle_produce` is unused.
     """
-    node_ports: dict[int, int] = {}
 
-    class Handler(socketserver.StreamRequestHandler):
-        def read_requests(self, deliver_request: Callable[[bytes], None]) -> None:
-            with contextlib.suppress(OSError, ValueError):
-                while request := self.rfile.read(int.from_bytes(self.rfile.read(4), "big")):
-                    on_request(request)
-                    deliver_request(request)
-            with contextlib.suppress(OSError):
-                deliver_request(b"")
+    def observe_request(request: bytes) -> bytes:
+        on_request(request)
+        return request
 
-        def handle(self) -> None:
-            node = Connection(f"{HOST}:{node_ports[self.request.getsockname()[1]]}")
+    class PipelinedProxy(KafkaProxy):
+        def serve_link(self, link: Link) -> None:
+            self.forward_messages(link, observe_request, change_response)
+
+    class SequentialProxy(KafkaProxy):
+        def serve_link(self, link: Link) -> None:
+            requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+            responses = self.read_messages(link.server)
+
+            def queue_requests() -> None:
+                with contextlib.suppress(OSError):
+                    for request in self.read_messages(link.client):
+                        requests.put(observe_request(request))
+                requests.put(b"")
 
             def forward_request(request: bytes) -> bytes:
-                node.socket.sendall(add_length(request))
-                return rewrite_response(node.receive_frame() or b"")
+                self.write_message(link.server, request)
+                return change_response(self.replace_endpoints(next(responses, b"")))
 
-            def send_request(request: bytes) -> None:
-                if request:
-                    node.socket.sendall(add_length(request))
-                else:
-                    node.socket.shutdown(socket.SHUT_WR)
-
-            def rewrite_response(response: bytes) -> bytes:
-                for port, node_port in node_ports.items():
-                    response = response.replace(encode_endpoint(node_port), encode_endpoint(port))
-                return change_response(response)
-
-            requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
-            deliver_request = send_request if is_pipelined else requests.put
-            threading.Thread(target=self.read_requests, args=[deliver_request], daemon=True).start()
-            with contextlib.closing(node), contextlib.suppress(OSError):
-                while is_pipelined and (response := node.receive_frame()):
-                    self.wfile.write(add_length(rewrite_response(response)))
-                while not is_pipelined and (request := requests.get()):
-                    if int.from_bytes(request[:2], "big") == ProduceRequest.API_KEY:
-                        self.wfile.write(add_length(handle_produce(request, forward_request)))
+            link.server.settimeout(TIMEOUT_S)
+            link.connect_server()
+            threading.Thread(target=queue_requests, daemon=True).start()
+            with contextlib.closing(responses):
+                while request := requests.get():
+                    if is_produce(request):
+                        self.write_message(link.client, handle_produce(request, forward_request))
                     else:
-                        self.wfile.write(add_length(forward_request(request)))
+                        self.write_message(link.client, forward_request(request))
 
-    with contextlib.ExitStack() as stack:
-        for node in cluster.nodes.values():
-            server = stack.enter_context(socketserver.ThreadingTCPServer((HOST, 0), Handler))
-            server.daemon_threads = True
-            node_ports[server.server_address[1]] = int(node.kafka_address.rsplit(":", 1)[1])
-            threading.Thread(target=server.serve_forever, args=[0.05]).start()
-            stack.callback(server.shutdown)
-        yield f"{HOST}:{next(iter(node_ports))}"
+    proxy_type = PipelinedProxy if is_pipelined else SequentialProxy
+    with contextlib.closing(proxy_type(cluster)) as proxy:
+        yield next(iter(proxy.addresses.values()))

@@ -1,32 +1,43 @@
 """Single Kafka requests on a socket, for input and replies that client libraries hide.
 
-kafka-python supplies only the message and batch codecs.
+kafka-python supplies only the codecs and SCRAM.
 """
 
 import contextlib
 import enum
 import itertools
 import socket
+import ssl
 import struct
 from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any
 
 from kafka.errors import RetriableError, for_code
-from kafka.protocol.consumer import FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest
+from kafka.net.sasl.scram import ScramClient
+from kafka.protocol.admin import DeleteRecordsRequest
+from kafka.protocol.consumer import (
+    FetchRequest,
+    ListOffsetsRequest,
+    OffsetCommitRequest,
+    OffsetForLeaderEpochRequest,
+)
 from kafka.protocol.metadata import FindCoordinatorRequest, MetadataRequest
 from kafka.protocol.producer import InitProducerIdRequest, ProduceRequest
+from kafka.protocol.sasl import SaslAuthenticateRequest, SaslHandshakeRequest
 from kafka.record import MemoryRecords
 from kafka.record.default_records import DefaultRecordBatchBuilder
 from kafka.record.util import calc_crc32c
 
 from support.clients import CODECS, Record, make_records
 from support.cluster import Cluster
+from support.ports import parse_address
 from support.waiting import TIMEOUT_S, wait_until
 
 LATEST_TIMESTAMP = -1
 EARLIEST_TIMESTAMP = -2
 BATCH_HEADER_SIZE = 61
+SASL_MECHANISM = "SCRAM-SHA-256"
 
 
 class ErrorCode(enum.IntEnum):
@@ -56,6 +67,15 @@ def is_retriable(error_code: int) -> bool:
     return issubclass(for_code(error_code), RetriableError)
 
 
+def encode_string(text: bytes) -> bytes:
+    return struct.pack(">h", len(text)) + text
+
+
+def encode_frame(api_key: int, version: int, client_id: bytes, body: bytes) -> bytes:
+    request = struct.pack(">hhi", api_key, version, 1) + encode_string(client_id) + body
+    return struct.pack(">i", len(request)) + request
+
+
 def build_batch(
     values: Iterable[bytes],
     producer_id: int = -1,
@@ -65,12 +85,13 @@ def build_batch(
     codec: str = "none",
     timestamps: Iterable[int] | None = None,
     is_transactional: bool = False,
+    key: bytes | None = None,
 ) -> bytes:
     stamp = (producer_id, epoch, sequence) if producer_id >= 0 else (-1, -1, -1)
     builder = DefaultRecordBatchBuilder(2, CODECS.index(codec), is_transactional, *stamp, 1 << 30)
     pairs = zip(timestamps or itertools.repeat(None), values, strict=False)
     for offset, (timestamp, value) in enumerate(pairs):
-        builder.append(offset, timestamp, None, value, [])
+        builder.append(offset, timestamp, key, value, [])
     return bytes(builder.build())
 
 
@@ -92,12 +113,17 @@ def decode_records(records: bytes, partition: int = 0) -> list[Record]:
 
 
 def build_produce(
-    topic: str, batch: bytes, partition: int = 0, acks: int = -1, version: int = 9
+    topic: str,
+    batch: bytes,
+    partition: int = 0,
+    acks: int = -1,
+    version: int = 9,
+    timeout_ms: int = 5000,
 ) -> Any:
     partition_data = ProduceRequest.TopicProduceData.PartitionProduceData
     data = [partition_data(index=partition, records=batch)]
     topics = [ProduceRequest.TopicProduceData(name=topic, partition_data=data)]
-    return ProduceRequest(version=version, acks=acks, timeout_ms=5000, topic_data=topics)
+    return ProduceRequest(version=version, acks=acks, timeout_ms=timeout_ms, topic_data=topics)
 
 
 def build_fetch(
@@ -120,10 +146,19 @@ def build_metadata(topic: str) -> Any:
 
 
 class Connection:
-    def __init__(self, address: str, client_id: str = "raw") -> None:
+    def __init__(
+        self,
+        address: str,
+        client_id: str = "raw",
+        timeout_s: float = TIMEOUT_S,
+        ca_file: str | None = None,
+    ) -> None:
         self.client_id = client_id
-        host, port = address.rsplit(":", 1)
-        self.socket = socket.create_connection((host, int(port)), TIMEOUT_S)
+        host, port = parse_address(address)
+        self.socket = socket.create_connection((host, port), timeout_s)
+        if ca_file:
+            context = ssl.create_default_context(cafile=ca_file)
+            self.socket = context.wrap_socket(self.socket, server_hostname=host)
         self.reader = self.socket.makefile("rb")
         self.correlation_ids = itertools.count(1)
         self.pending_headers: deque[Any] = deque()
@@ -158,8 +193,38 @@ class Connection:
         self.send_requests(request)
         return self.receive_response()
 
-    def produce_batch(self, topic: str, batch: bytes, partition: int = 0) -> Any:
-        return self.call(build_produce(topic, batch, partition)).responses[0].partition_responses[0]
+    def authenticate(self, user: str, password: str) -> None:
+        def exchange_messages(message: bytes) -> bytes:
+            response = self.call(SaslAuthenticateRequest(version=0, auth_bytes=message))
+            assert response.error_code == ErrorCode.NONE, response
+            return response.auth_bytes
+
+        self.call(SaslHandshakeRequest(version=1, mechanism=SASL_MECHANISM))
+        scram = ScramClient(user, password, SASL_MECHANISM)
+        scram.process_server_first_message(exchange_messages(scram.first_message()))
+        scram.process_server_final_message(exchange_messages(scram.final_message()))
+
+    def produce_batch(self, topic: str, batch: bytes, partition: int = 0, **options: int) -> Any:
+        """`options` are for `build_produce`."""
+        request = build_produce(topic, batch, partition, **options)
+        return self.call(request).responses[0].partition_responses[0]
+
+    def delete_records(self, topic: str, offset: int, partition: int = 0) -> Any:
+        topic_type = DeleteRecordsRequest.DeleteRecordsTopic
+        item = topic_type.DeleteRecordsPartition(partition_index=partition, offset=offset)
+        topics = [topic_type(name=topic, partitions=[item])]
+        response = self.call(DeleteRecordsRequest(version=1, topics=topics, timeout_ms=5000))
+        return response.topics[0].partitions[0]
+
+    def commit_offset(self, group_id: str, topic: str, offset: int, metadata: str = "") -> Any:
+        """Commits for partition 0, without membership in the group."""
+        topic_type = OffsetCommitRequest.OffsetCommitRequestTopic
+        item = topic_type.OffsetCommitRequestPartition(
+            committed_offset=offset, committed_metadata=metadata
+        )
+        topics = [topic_type(name=topic, partitions=[item])]
+        response = self.call(OffsetCommitRequest(version=7, group_id=group_id, topics=topics))
+        return response.topics[0].partitions[0]
 
     def fetch_partition(self, topic: str, offset: int, **options: int) -> Any:
         return self.call(build_fetch(topic, offset, **options)).responses[0].partitions[0]
@@ -202,11 +267,11 @@ class RawClient:
         for connection in self.connections:
             connection.close()
 
-    def connect_node(self, node_id: int | None = None) -> Connection:
-        """The default is the first running node."""
+    def connect_node(self, node_id: int | None = None, **options: Any) -> Connection:
+        """The default is the first running node. `options` are for `Connection`."""
         nodes = self.cluster.nodes
         node_id = node_id or next(key for key, node in nodes.items() if node.is_running())
-        self.connections.append(Connection(nodes[node_id].kafka_address))
+        self.connections.append(Connection(nodes[node_id].kafka_address, **options))
         return self.connections[-1]
 
     def describe_topic(self, topic: str) -> Any:
@@ -236,8 +301,8 @@ class RawClient:
 
         return wait_until(get_confirmed_leader, f"a leader of {topic} partition {partition}")
 
-    def connect_leader(self, topic: str, partition: int = 0) -> Connection:
-        return self.connect_node(self.find_leader(topic, partition))
+    def connect_leader(self, topic: str, partition: int = 0, **options: Any) -> Connection:
+        return self.connect_node(self.find_leader(topic, partition), **options)
 
     def connect_coordinator(self, group_id: str) -> Connection:
         connection = self.connect_node()
