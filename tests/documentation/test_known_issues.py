@@ -22,6 +22,11 @@ def test_known_issues_and_limits_name_exactly_the_rows() -> None:
     assert names == {bug.script_name for bug in list_known_bugs()}
 
 
-def test_each_harness_module_is_imported() -> None:
-    imported_names = set(re.findall(r"^from (\w+) import", "".join(SOURCES.values()), re.MULTILINE))
-    assert SOURCES.keys() - SCRIPT_NAMES - imported_names == {"test_known_bugs"}
+def test_scripts_have_no_harness_of_their_own() -> None:
+    assert SOURCES.keys() - SCRIPT_NAMES == {"test_known_bugs"}
+
+
+def test_each_support_module_is_imported() -> None:
+    sources = "".join(path.read_text() for path in ROOT.glob("tests/*/*.py"))
+    imported_names = set(re.findall(r"^from support\.(\w+) import", sources, re.MULTILINE))
+    assert {path.stem for path in ROOT.glob("tests/support/*.py")} - imported_names == {"__init__"}

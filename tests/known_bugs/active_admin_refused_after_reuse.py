@@ -10,17 +10,18 @@ import time
 from confluent_kafka import KafkaError
 from confluent_kafka.admin import AdminClient, ConfigResource
 
-from known_support import run_scenario
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
 
 ROUND_COUNT = 6
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     cluster.create_topic("orders", 1)
-    admin, refusal_count = AdminClient(cluster.get_librdkafka_config()), 0
+    admin, refusal_count = AdminClient({"bootstrap.servers": cluster.bootstrap_servers}), 0
     for index in range(ROUND_COUNT):
         name = f"what-if-{index}" if is_control else "what-if"
-        cluster.run_json("fork", "create", name, "--parent=orders")
+        cluster.run_command("fork", "create", name, "--parent=orders", "--reuse-name")
         resource = ConfigResource("topic", name)
         for _ in range(2):
             time.sleep(0.5)
@@ -32,4 +33,4 @@ def run_test(cluster, is_control):
     return refusal_count, f"{ROUND_COUNT} deletions got NOT_CONTROLLER {refusal_count} times"
 
 
-run_scenario(run_test, storage_count=1)
+run_scenario(run_test, node_count=1)

@@ -10,14 +10,18 @@ import time
 from confluent_kafka import KafkaError, KafkaException
 from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
 
-from known_support import run_scenario
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
 
 CHANGE_COUNT = 8
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     cluster.create_topic("orders", 1)
-    clients = [AdminClient(cluster.get_librdkafka_config()) for _ in range(1 if is_control else 2)]
+    clients = [
+        AdminClient({"bootstrap.servers": cluster.bootstrap_servers})
+        for _ in range(1 if is_control else 2)
+    ]
     refusal_count = 0
     for index in range(CHANGE_COUNT):
         value, operation = str(3_600_000 + index), AlterConfigOpType.SET
@@ -33,4 +37,4 @@ def run_test(cluster, is_control):
     return refusal_count, f"{refusal_count} of {CHANGE_COUNT} changes got NOT_CONTROLLER"
 
 
-run_scenario(run_test, storage_count=1)
+run_scenario(run_test, node_count=1)

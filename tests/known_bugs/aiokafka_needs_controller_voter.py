@@ -14,13 +14,20 @@ import time
 
 from aiokafka import AIOKafkaProducer
 
-from known_support import run_scenario
+from support.cluster import Cluster
+from support.raw import (
+    RawClient,
+)
+from support.scenario import Verdict, run_scenario
+from support.waiting import wait_until
 
 PRODUCER_COUNT, OBSERVATION_S = 4, 20
 logging.disable(logging.CRITICAL)
 
 
-async def produce_records(servers, partition, is_control, times):
+async def produce_records(
+    servers: str, partition: int, is_control: bool, times: list[float]
+) -> None:
     producer = AIOKafkaProducer(
         bootstrap_servers=servers, client_id="billing", enable_idempotence=True
     )
@@ -34,31 +41,32 @@ async def produce_records(servers, partition, is_control, times):
         await asyncio.sleep(0.05)
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    raw = RawClient(cluster)
     cluster.wait_until_healthy()
     time.sleep(4)
     cluster.create_topic("orders", 14)
     cluster.create_topic("other", 1)
     voter_ids = set(cluster.get_status()["controller_replicas"])
-    replicas = cluster.get_metadata("orders")["replicas"]
+    partitions = wait_until(lambda: raw.list_known_partitions("orders"), "the partitions")
+    replicas = {item.partition_index: item.replica_nodes for item in partitions}
     partition = next(p for p, node_ids in replicas.items() if voter_ids.isdisjoint(node_ids))
     all_times = [[] for _ in range(PRODUCER_COUNT)]
     for times in all_times:
-        task = produce_records(cluster.get_bootstrap_servers(), partition, is_control, times)
+        task = produce_records(cluster.bootstrap_servers, partition, is_control, times)
         threading.Thread(target=asyncio.run, args=[task], daemon=True).start()
     time.sleep(4)
-    cluster.run_json("topic", "drop", "other")
-    leader_id = cluster.get_metadata("orders")["leaders"][partition]
-    for node_id in voter_ids:
-        cluster.stop_node(node_id)
+    cluster.run_command("topic", "drop", "other")
+    leader_id = raw.find_leader("orders", partition)
+    cluster.kill_nodes(voter_ids)
     time.sleep(8)
     kill_time = time.monotonic()
     assert all(times[-1] > kill_time - 2 for times in all_times), "appends stopped before the kill"
-    cluster.stop_node(leader_id)
+    cluster.kill_nodes([leader_id])
     time.sleep(OBSERVATION_S)
-    cluster.append_records("orders", partition, ["x"], node_ids=replicas[partition])
+    cluster.open_failover_http(replicas[partition]).append_values("orders", ["x"], partition)
     count = sum(times[-1] < kill_time + 1 for times in all_times)
     return count, f"{count} of {PRODUCER_COUNT} producers appended nothing in {OBSERVATION_S} s"
 
 
-run_scenario(run_test, storage_count=7, settings=["initial_shard_count=14"])
+run_scenario(run_test, node_count=7, initial_shard_count=14)

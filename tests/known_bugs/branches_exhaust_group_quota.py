@@ -7,29 +7,36 @@ commit is then refused too.
 
 import itertools
 
-from known_support import run_scenario, wait_until
+from support.cluster import Cluster
+from support.raw import (
+    Connection,
+)
+from support.scenario import Verdict, run_scenario
+from support.waiting import wait_until
 
 RETRIABLE_ERRORS = {3, 14, 15, 16}
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     cluster.create_topic("orders", 1)
     first_token, second_token = [
-        cluster.run_json("user", "create", name, "--role=agent", "--read=orders")["token"]
+        cluster.run_command("user", "create", name, "--role=agent", "--read=orders")["token"]
         for name in ("first", "second")
     ]
 
-    def open_branch(name, token):
-        cluster.token = token
-        config = cluster.run_json("branch", "create", name, "--topics=orders")["kafka_config"]
-        return cluster.open_kafka(1, f"{config['sasl.username']}:{config['sasl.password']}")
+    def open_branch(name: str, token: str) -> Connection:
+        branch = cluster.run_command("branch", "create", name, "--topics=orders", token=token)
+        config = branch["kafka_config"]
+        connection = Connection(cluster.get_node().kafka_address, ca_file=cluster.ca_file)
+        connection.authenticate(config["sasl.username"], config["sasl.password"])
+        return connection
 
-    def commit_offset(connection, index):
-        def try_commit():
-            reply = connection.commit_offset(f"group-{index}", "orders", 0, 0, "m" * 4000)
-            return reply["error"] not in RETRIABLE_ERRORS and reply
+    def commit_offset(connection: Connection, index: int) -> int:
+        def try_commit() -> list[int]:
+            result = connection.commit_offset(f"group-{index}", "orders", 0, "m" * 4000)
+            return [] if result.error_code in RETRIABLE_ERRORS else [result.error_code]
 
-        return wait_until(try_commit, 30, "a final response to the commit")["error"]
+        return wait_until(try_commit, "a final response to the commit", 30)[0]
 
     for branch_index in range(1 if is_control else 10):
         connection = open_branch(f"branch-{branch_index}", first_token)
@@ -41,4 +48,4 @@ def run_test(cluster, is_control):
     return error, f"the second agent's first commit got the error code {error}"
 
 
-run_scenario(run_test, storage_count=1, is_secure=True, settings=["initial_shard_count=1"])
+run_scenario(run_test, node_count=1, is_secure=True, initial_shard_count=1)

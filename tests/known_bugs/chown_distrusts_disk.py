@@ -9,29 +9,33 @@ import os
 import subprocess
 import time
 
-from known_support import run_scenario
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
 
 OBSERVATION_S = 20
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    api = cluster.open_failover_http()
     cluster.create_topic("orders", 1)
-    cluster.append_records("orders", 0, ["first"])
+    api.append_values("orders", ["first"])
     cluster.wait_until_healthy()
-    cluster.stop_node(3)
-    cluster.stop_node(2)
+    cluster.kill_nodes([3])
+    cluster.kill_nodes([2])
     time.sleep(3)
     if not is_control:
-        subprocess.run(["chown", "-R", str(os.getuid()), cluster.get_data_directory(2)], check=True)
-    cluster.start_node(2)
+        subprocess.run(["chown", "-R", str(os.getuid()), cluster.nodes[2].data_dir], check=True)
+    cluster.start_nodes([2])
     try:
-        cluster.append_records("orders", 0, ["second"], node_ids=[1, 2], timeout_s=OBSERVATION_S)
+        cluster.open_failover_http([1, 2], OBSERVATION_S).append_values("orders", ["second"])
     except TimeoutError:
-        assert "recover from peers" in cluster.read_log(2), "node 2 has started no recovery"
-        cluster.start_node(3)
-        cluster.append_records("orders", 0, ["third"])
+        assert "recover from peers" in cluster.get_log_path(2).read_text(), (
+            "node 2 has started no recovery"
+        )
+        cluster.start_nodes([3])
+        api.append_values("orders", ["third"])
         return True, f"two intact replicas took no append in {OBSERVATION_S} s"
     return False, "the append succeeded"
 
 
-run_scenario(run_test, settings=["initial_shard_count=1"])
+run_scenario(run_test, initial_shard_count=1)

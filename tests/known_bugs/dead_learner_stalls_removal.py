@@ -5,20 +5,23 @@ not given another target, so the removal waits although every group has a leader
 --control: the removal begins 5 s after node 6 went silent.
 """
 
-import signal
+import contextlib
 import time
 
-from operator_support import IS_CONTROL, get_status, run_cli, run_test, start_cluster, wait_until
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
+from support.waiting import wait_until
 
 
-def check_removal(directory):
-    nodes = start_cluster(directory, 6, initial_shard_count=48)
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    cluster.wait_until_healthy()
     time.sleep(5)
-    nodes[5].process.send_signal(signal.SIGSTOP)
-    time.sleep(5 if IS_CONTROL else 0)
-    run_cli(nodes[1:2], "cluster", "remove", 1, "--no-wait")
-    is_removed = wait_until(lambda: not nodes[0].is_running(), "the exit", 30, is_required=False)
-    return not is_removed, f"pending moves: {get_status(nodes[1:2])['moves']}"
+    cluster.nodes[6].pause()
+    time.sleep(5 if is_control else 0)
+    cluster.run_text_command("cluster", "remove", "1", "--no-wait", node_ids=[2])
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not cluster.nodes[1].is_running(), "node 1 to exit", 30)
+    return cluster.nodes[1].is_running(), f"pending moves: {cluster.get_status([2])['moves']}"
 
 
-run_test(check_removal)
+run_scenario(run_test, node_count=6, initial_shard_count=48)

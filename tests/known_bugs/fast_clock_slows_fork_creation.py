@@ -12,15 +12,19 @@ from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka import Producer
 
-from known_support import get_time_ms, log_message, run_scenario
+from support.clocks import get_time_ms
+from support.cluster import Cluster
+from support.scenario import Verdict, log_message, run_scenario
 
 PARTITION_COUNT, RECORD_COUNT = 3, 6_000_000
 FORK_COUNT, FORK_INTERVAL_S = 100, 0.12
 
 
-def run_test(cluster, is_control):
-    cluster.create_topic("events", PARTITION_COUNT)
-    producer = Producer(cluster.get_librdkafka_config() | {"enable.idempotence": True})
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    cluster.create_topic("events", PARTITION_COUNT, "message.timestamp.after.max.ms=7200000")
+    producer = Producer(
+        {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
+    )
     clock_offset_ms = 0 if is_control else 3_600_000
     for index in range(RECORD_COUNT // 50_000):
         timestamp = get_time_ms() + clock_offset_ms
@@ -31,17 +35,19 @@ def run_test(cluster, is_control):
         assert producer.flush(60) == 0
     log_message("produced")
 
-    def create_fork(index):
+    def create_fork(index: int) -> tuple[str, float]:
         time.sleep(index * FORK_INTERVAL_S)
         start_time = time.monotonic()
         body = {"name": f"plan-{index}", "parent": "events", "history_ms": 3_600_000}
-        status, reply = cluster.send_http(1, "POST", "/v1/forks", body, timeout_s=30)
-        return status if status in (200, 201) else f"{status} {reply}"[
-            :150
-        ], time.monotonic() - start_time
+        try:
+            response = cluster.open_http(1, 30).send_request("POST", "/v1/forks", body)
+            outcome = f"{response.status} {'' if response.status < 300 else response.body[:150]}"
+        except OSError as error:
+            outcome = repr(error)
+        return outcome, time.monotonic() - start_time
 
-    def get_cpu_time_s():
-        with open(f"/proc/{cluster.processes[1].pid}/stat") as file:
+    def get_cpu_time_s() -> float:
+        with open(f"/proc/{cluster.get_node().pid}/stat") as file:
             return sum(map(int, file.read().split()[13:15])) / 100
 
     log_message("one creation:", create_fork(0))
@@ -55,4 +61,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_scenario(run_test, storage_count=1)
+run_scenario(run_test, node_count=1)

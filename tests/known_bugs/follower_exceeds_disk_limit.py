@@ -4,37 +4,33 @@
 --control: all nodes have that limit.
 """
 
-import signal
 import subprocess
 import time
 
-from known_support import create_random_value, log_message, run_scenario
+from support.cluster import Cluster
+from support.http import create_random_value, get_records_path
+from support.scenario import Verdict, log_message, run_scenario
 
 DISK_LIMIT_MB = 128
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     cluster.create_topic("orders", 1)
-    cluster.settings.append(f"disk_limit_mb={DISK_LIMIT_MB}")
-    for node_id in cluster.node_ids if is_control else [3]:
-        cluster.stop_node(node_id, signal.SIGTERM)
-        cluster.start_node(node_id)
+    for node_id in cluster.nodes if is_control else [3]:
+        cluster.stop_nodes([node_id])
+        cluster.nodes[node_id].update_settings(disk_limit_mb=DISK_LIMIT_MB)
+        cluster.start_nodes([node_id])
         cluster.wait_until_healthy()
+    api, path = cluster.open_http(1), get_records_path("orders")
     for index in range(400):
         body = {"records": [{"value": create_random_value(900_000)}]}
-        status, reply = cluster.send_http(
-            1,
-            "POST",
-            "/v1/topics/orders/partitions/0/records",
-            body,
-            {"Idempotency-Key": str(index)},
-        )
-        if status not in (200, 201):
-            log_message(status, reply)
-            if "disk" in str(reply):
+        response = api.send_request("POST", path, body, {"Idempotency-Key": str(index)})
+        if response.status not in (200, 201):
+            log_message(response.status, response.body)
+            if b"disk" in response.body:
                 break
     time.sleep(2)
-    usage = subprocess.run(["du", "-sm", cluster.get_data_directory(3)], capture_output=True)
+    usage = subprocess.run(["du", "-sm", cluster.nodes[3].data_dir], capture_output=True)
     used_mb = int(usage.stdout.split()[0])
     return (
         used_mb > 1.25 * DISK_LIMIT_MB,
@@ -42,4 +38,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_scenario(run_test, settings=["initial_shard_count=1"])
+run_scenario(run_test, initial_shard_count=1)

@@ -5,10 +5,13 @@ should have 580 records, and ends before that record.
 --control: no record has a wrong timestamp.
 """
 
-from known_support import get_time_ms, run_scenario
+from support.clocks import get_time_ms
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    api = cluster.open_failover_http()
     cluster.create_topic("backfill", 1)
     now_ms = get_time_ms()
     records = [
@@ -17,11 +20,13 @@ def run_test(cluster, is_control):
     ]
     if not is_control:
         records[5]["timestamp_ms"] = now_ms - 60_000
-    cluster.append_records("backfill", 0, records)
-    cluster.run_json("fork", "create", "past", "--parent=backfill", f"--at={now_ms - 20 * 60_000}")
-    record_count = len(cluster.read_records("past"))
+    api.append_records("backfill", records)
+    cluster.run_command(
+        "fork", "create", "past", "--parent=backfill", f"--at={now_ms - 20 * 60_000}"
+    )
+    record_count = len(api.read_values("past"))
     assert record_count in (5, 579, 580), f"the fork has {record_count} records"
     return record_count == 5, f"the fork has {record_count} of 580 records"
 
 
-run_scenario(run_test, storage_count=1)
+run_scenario(run_test, node_count=1)

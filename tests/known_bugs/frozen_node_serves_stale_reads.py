@@ -8,57 +8,58 @@ A preloaded library subtracts the pause from the node's clocks. Building it need
 """
 
 import contextlib
-import signal
-import struct
 import time
 
-from clock_support import ShiftedClocks
-from known_support import Decoder, encode_string, run_scenario, wait_until
+from support.clocks import ShiftedClocks
+from support.cluster import Cluster
+from support.network import create_bridged_nodes, cut_links
+from support.raw import (
+    Connection,
+    RawClient,
+    build_fetch,
+)
+from support.scenario import Verdict, run_scenario
+from support.waiting import wait_until
 
 
-def send_fetch(connection, name):
-    header = struct.pack(">iiiibi", -1, 0, 0, 1 << 20, 0, 1)
-    connection.send_request(
-        1, 4, header + encode_string(name) + struct.pack(">iiqi", 1, 0, 0, 1 << 20)
-    )
-
-
-def receive_high_watermark(connection):
+def receive_high_watermark(connection: Connection) -> int | None:
     """Returns None if the fetch got an error or no response."""
     with contextlib.suppress(OSError):
-        reply = Decoder(
-            connection.receive_exactly(int.from_bytes(connection.receive_exactly(4), "big"))
-        )
-        reply.read("iii"), reply.read_string()
-        _, _, error, high_watermark = reply.read("iihq")
-        return None if error else high_watermark
+        if connection.reader.peek(1):
+            result = connection.receive_response().responses[0].partitions[0]
+            return None if result.error_code else result.high_watermark
+    return None
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     clocks = ShiftedClocks(cluster.directory, ["REALTIME", "MONOTONIC", "BOOTTIME"])
-    cluster.environment["LD_PRELOAD"] = str(clocks.library_path)
-    cluster.start()
+    create_bridged_nodes(cluster, 3)
+    for node in cluster.nodes.values():
+        clocks.preload_library(node)
+    cluster.initialize()
     cluster.create_topic("orders", 1)
-    cluster.append_records("orders", 0, ["first"])
-    cluster.run_json("fork", "create", "draft", "--parent=orders")
+    cluster.open_failover_http().append_values("orders", ["first"])
+    cluster.run_command("fork", "create", "draft", "--parent=orders")
     cluster.wait_until_healthy()
-    leader_id = cluster.get_metadata("orders")["leaders"][0]
-    peer_ids = [node_id for node_id in cluster.node_ids if node_id != leader_id]
-    connections = {name: cluster.open_kafka(leader_id, timeout_s=5) for name in ("orders", "draft")}
+    raw = RawClient(cluster)
+    leader_id = raw.find_leader("orders")
+    peer_ids = [node_id for node_id in cluster.nodes if node_id != leader_id]
+    connections = {name: raw.connect_node(leader_id, timeout_s=5) for name in ("orders", "draft")}
 
-    def fetch_both_logs():
+    def fetch_both_logs() -> list[int | None]:
         for name, connection in connections.items():
-            send_fetch(connection, name)
-        cluster.processes[leader_id].send_signal(signal.SIGCONT)
+            connection.send_requests(build_fetch(name, 0, version=4, max_wait_ms=0, min_bytes=0))
+        cluster.nodes[leader_id].resume()
         return [receive_high_watermark(connection) for connection in connections.values()]
 
-    wait_until(lambda: fetch_both_logs() == [1, 1], 30, "the leader serves both logs")
-    cluster.processes[leader_id].send_signal(signal.SIGSTOP)
+    wait_until(lambda: fetch_both_logs() == [1, 1], "the leader to serve both logs", 30)
+    cluster.nodes[leader_id].pause()
     stop_time_ns = time.monotonic_ns()
-    cluster.cut_links([leader_id], peer_ids)
+    cut_links(cluster, [leader_id], peer_ids)
     time.sleep(3)
-    assert cluster.append_records("orders", 0, ["second"], node_ids=peer_ids) == 1
-    cluster.run_json("fork", "drop", "draft", node_ids=peer_ids)
+    result = cluster.open_failover_http(peer_ids).append_values("orders", ["second"])
+    assert result["base_offset"] == 1
+    cluster.run_command("fork", "drop", "draft", node_ids=peer_ids)
     if not is_control:
         # The 20 ms cover the signal's delivery, so that no clock goes back.
         clocks.set_lag_ns(time.monotonic_ns() - stop_time_ns - 20_000_000)
@@ -67,4 +68,4 @@ def run_test(cluster, is_control):
     return topic_end == 1 or fork_end is not None, message
 
 
-run_scenario(run_test, is_started=False, use_namespaces=True, settings=["initial_shard_count=1"])
+run_scenario(run_test, node_count=0, initial_shard_count=1)

@@ -3,76 +3,60 @@
 upload. The store returns, and the leader uploads all of them. The follower keeps them,
 has no space for the entries or the snapshot that record the uploads, and never catches up.
 
-It needs root, for two tmpfs mounts.
 --control: the store has no outage.
 """
 
 import os
 import shutil
 import subprocess
-import sys
 import time
+from collections.abc import Iterable
+from pathlib import Path
 
-from operator_support import (
-    IS_CONTROL,
-    Node,
-    format_initial_nodes,
-    get_status,
-    produce_values,
-    run_cli,
-    run_test,
-    wait_until_healthy,
-)
-
-if "OPERATOR_IN_NAMESPACE" not in os.environ:
-    environment = os.environ | {"OPERATOR_IN_NAMESPACE": "1"}
-    os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], environment)
+from support.clients import attempt_appends
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
+from support.volumes import mount_tmpfs
 
 STORE_BYTES = 600 << 20
 RECOVERY_TIMEOUT_S = 50
 
 
-def append_records(nodes, record_count):
+def append_records(cluster: Cluster, node_ids: Iterable[int], record_count: int) -> None:
     values = [os.urandom(5000).hex().encode() for _ in range(record_count)]
-    produce_values(nodes, "orders", {0: values}, batch_size=20, timeout_s=15)
+    servers = cluster.get_bootstrap_servers(node_ids)
+    attempt_appends(servers, "orders", {0: values}, 15, {"batch.num.messages": 20})
 
 
-def resize_volume(path, byte_count):
+def resize_volume(path: Path, byte_count: int) -> None:
     subprocess.run(["mount", "-o", f"remount,size={byte_count}", path], check=True)
 
 
-def check_follower(directory):
-    volume, store = directory / "volume", directory / "objects"
-    for path, byte_count in (volume, 120 << 20), (store, STORE_BYTES):
-        path.mkdir()
-        command = ["mount", "-t", "tmpfs", "-o", f"size={byte_count}", "tmpfs", path]
-        subprocess.run(command, check=True)
-    settings = {"initial_shard_count": 1, "local_retention_ms": 3000}
-    settings |= {"object_store_url": store.as_uri()}
-    nodes = [Node(directory, index + 1, index, **settings) for index in range(3)]
-    *other_nodes, follower = nodes
-    follower.data_dir = volume / "data"
-    for node in nodes:
-        node.settings["initial_nodes"] = format_initial_nodes(nodes)
-        node.start()
-    run_cli(nodes[:1], "cluster", "init")
-    wait_until_healthy(nodes)
-    run_cli(nodes, "topic", "create", "orders", "--partitions", 1)
-    append_records(nodes, 100)
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    volume, store = cluster.directory / "volume", cluster.directory / "objects"
+    mount_tmpfs(volume, 120 << 20)
+    mount_tmpfs(store, STORE_BYTES)
+    cluster.update_settings(object_store_url=store.as_uri())
+    other_ids, follower = [1, 2], cluster.nodes[3]
+    follower.update_settings(data_dir=volume / "data")
+    cluster.initialize()
+    cluster.wait_until_healthy()
+    cluster.create_topic("orders", 1)
+    append_records(cluster, cluster.nodes, 100)
     time.sleep(2)
 
-    if not IS_CONTROL:
+    if not is_control:
         resize_volume(store, shutil.disk_usage(store).used + 8192)
     for _ in range(18):
-        append_records(other_nodes, 1000)
+        append_records(cluster, other_ids, 1000)
         time.sleep(0.3)
     resize_volume(store, STORE_BYTES)
 
     start_time = time.monotonic()
     while (elapsed_s := time.monotonic() - start_time) < RECOVERY_TIMEOUT_S:
-        append_records(other_nodes, 20)
+        append_records(cluster, other_ids, 20)
         time.sleep(2)
-        replica_ids = get_status(other_nodes)["shards"][0]["in_sync_replicas"]
+        replica_ids = cluster.get_status(other_ids)["shards"][0]["in_sync_replicas"]
         # A full follower can count as in sync for a moment.
         has_recovered = follower.node_id in replica_ids and shutil.disk_usage(volume).free > 8 << 20
         if has_recovered:
@@ -83,4 +67,4 @@ def check_follower(directory):
     )
 
 
-run_test(check_follower)
+run_scenario(run_test, is_started=False, initial_shard_count=1, local_retention_ms=3000)

@@ -7,53 +7,50 @@ same topic.
 """
 
 import shutil
-import signal
 import time
 
-from operator_support import (
-    IS_CONTROL,
-    HarnessError,
-    Node,
-    format_initial_nodes,
-    get_status,
-    run_cli,
-    run_test,
-    wait_until,
-    wait_until_healthy,
-)
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
+from support.waiting import wait_until
 
 
-def check_initialization(directory):
-    first_node = Node(directory, 1, 0, initial_shard_count=1)
-    peers = [Node(directory, i, i, seed_addresses=first_node.peer_address).start() for i in (2, 3)]
-    first_node.settings["initial_nodes"] = format_initial_nodes([first_node])
-    first_node.settings["seed_addresses"] = peers[0].peer_address
-    run_cli([first_node.start()], "cluster", "init")
-    wait_until_healthy([first_node, *peers])
-    wait_until(lambda: not get_status(peers)["moves"], "the end of all moves")
-    run_cli(peers, "topic", "create", "orders", "--partitions", 1)
-    run_cli(peers, "produce", "orders", input_text="first\n")
+def read_orders(cluster: Cluster, node_ids: list[int]) -> list[str]:
+    return cluster.run_text_command("consume", "orders", "--until-end", node_ids=node_ids).split()
 
-    first_node.stop()
+
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    first_node, peer_ids = cluster.nodes[1], [2, 3]
+    peers = [cluster.create_node(i, seed_addresses=first_node.peer_address) for i in peer_ids]
+    cluster.set_initial_nodes({1: first_node.peer_address})
+    first_node.update_settings(seed_addresses=peers[0].peer_address)
+    cluster.start_nodes([*peer_ids, 1])
+    cluster.run_text_command("cluster", "init", node_ids=[1])
+    cluster.wait_until_healthy()
+    wait_until(lambda: not cluster.get_status(peer_ids)["moves"], "the end of all moves")
+    cluster.create_topic("orders", 1)
+    cluster.run_text_command("produce", "orders", node_ids=peer_ids, input_text="first\n")
+
+    cluster.stop_nodes([1])
     shutil.rmtree(first_node.data_dir)
-    del first_node.settings["seed_addresses"]
-    for node in [] if IS_CONTROL else peers:
-        node.process.send_signal(signal.SIGSTOP)
-    run_cli([first_node.start()], "cluster", "init")
-    wait_until(first_node.is_ready, "/readyz of node 1")
-    run_cli([first_node], "topic", "create", "orders", "--partitions", 1, is_checked=not IS_CONTROL)
-    run_cli([first_node], "produce", "orders", input_text="second\n")
+    first_node.update_settings(seed_addresses=None)
+    for node in [] if is_control else peers:
+        node.pause()
+    cluster.start_nodes([1])
+    cluster.run_text_command("cluster", "init", node_ids=[1])
+    cluster.wait_until_ready([1])
+    result = cluster.attempt_command("topic", "create", "orders", "--partitions=1", node_ids=[1])
+    assert is_control or result.returncode == 0, result.stderr
+    cluster.run_text_command("produce", "orders", node_ids=[1], input_text="second\n")
     for node in peers:
-        node.process.send_signal(signal.SIGCONT)
+        node.resume()
     time.sleep(5)
-    peer_values = run_cli(peers, "consume", "orders", "--until-end").stdout.split()
-    if peer_values[:1] != ["first"]:
-        raise HarnessError(f"the original cluster has {peer_values}, and must start with 'first'")
+    peer_values = read_orders(cluster, peer_ids)
+    assert peer_values[:1] == ["first"], f"the original cluster has {peer_values}"
     # Node 1 can exit when the others reach it.
     if "second" not in peer_values:
         return True, f"node 1 acknowledged 'second', and the others have {peer_values}"
-    first_values = run_cli([first_node], "consume", "orders", "--until-end").stdout.split()
+    first_values = read_orders(cluster, [1])
     return first_values != peer_values, f"node 1 has {first_values}, and the others {peer_values}"
 
 
-run_test(check_initialization)
+run_scenario(run_test, node_count=1, is_started=False, initial_shard_count=1)

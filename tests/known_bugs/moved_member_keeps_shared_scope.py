@@ -6,16 +6,18 @@ instead. A member with its instance ID starts on `plan-a`, and fences it.
 """
 
 import time
+from collections.abc import Mapping
 
 from confluent_kafka import Consumer
 
-from known_support import run_scenario
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
 
 # More than two heartbeat intervals.
 POLL_DURATION_S = 8
 
 
-def poll_errors(consumers):
+def poll_errors(consumers: Mapping[str, Consumer]) -> list[str]:
     errors, deadline = [], time.monotonic() + POLL_DURATION_S
     while time.monotonic() < deadline:
         for name, consumer in consumers.items():
@@ -25,11 +27,12 @@ def poll_errors(consumers):
     return errors
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     cluster.create_topic("shipments", 2)
     for name in ("plan-a", "plan-b"):
-        cluster.run_json("fork", "create", name, "--parent=shipments")
-    config = cluster.get_librdkafka_config() | {
+        cluster.run_command("fork", "create", name, "--parent=shipments")
+    config = {
+        "bootstrap.servers": cluster.bootstrap_servers,
         "group.id": "router",
         "group.instance.id": "router-0",
     }
@@ -46,4 +49,4 @@ def run_test(cluster, is_control):
     return bool(errors), f"the members have {counts} partitions; errors: {errors}"
 
 
-run_scenario(run_test, storage_count=1)
+run_scenario(run_test, node_count=1)

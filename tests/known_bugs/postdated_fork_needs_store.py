@@ -5,25 +5,31 @@ mounted, a fork by time cannot be created.
 --control: no record is postdated.
 """
 
-import signal
 import time
 
-from known_support import create_random_value, get_time_ms, run_scenario, wait_until
+from support.clocks import get_time_ms
+from support.cluster import Cluster
+from support.http import create_random_value
+from support.scenario import Verdict, run_scenario
+from support.waiting import wait_until
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     objects = cluster.directory / "objects"
-    cluster.create_topic("orders", 1, "local.retention.ms=0")
+    objects.mkdir()
+    cluster.update_settings(object_store_url=objects.as_uri())
+    cluster.initialize()
+    configs = ["local.retention.ms=0", "message.timestamp.after.max.ms=7200000"]
+    cluster.create_topic("orders", 1, *configs)
     for index in range(12):
         timestamp_ms = get_time_ms() + (3_600_000 if index == 1 and not is_control else 0)
         record = {"value": create_random_value(100_000), "timestamp_ms": timestamp_ms}
-        cluster.append_records("orders", 0, [record])
-    wait_until(lambda: sum(path.is_file() for path in objects.rglob("*")) > 1, 30, "an upload")
+        cluster.open_failover_http().append_records("orders", [record])
+    wait_until(lambda: sum(path.is_file() for path in objects.rglob("*")) > 1, "an upload", 30)
     time.sleep(10)
     # The restart empties the caches.
-    cluster.stop_node(1, signal.SIGTERM)
-    cluster.start_node(1)
-    cluster.wait_until_ready()
+    cluster.stop_nodes([1])
+    cluster.restart_nodes([1])
     objects.rename(cluster.directory / "unmounted")
     objects.mkdir()
     arguments = (
@@ -34,13 +40,12 @@ def run_test(cluster, is_control):
         f"--at={timestamp_ms}",
         "--timeout=8s",
     )
-    result = cluster.run_command(*arguments)
+    result = cluster.attempt_command(*arguments)
     if result.returncode:
         objects.rmdir()
         (cluster.directory / "unmounted").rename(objects)
-        cluster.run_json(*arguments)
+        cluster.run_command(*arguments)
     return result.returncode, f"without the store, the command says {result.stderr.strip()!r}"
 
 
-SETTINGS = ["initial_shard_count=1", "segment_size_kb=128"]
-run_scenario(run_test, storage_count=1, store="file", settings=SETTINGS)
+run_scenario(run_test, node_count=1, is_started=False, initial_shard_count=1, segment_size_kb=128)

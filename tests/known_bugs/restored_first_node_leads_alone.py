@@ -5,66 +5,51 @@ while the others are paused. It acknowledges a record at an offset that they hav
 --control: the other nodes are not paused.
 """
 
-import signal
 import subprocess
 import time
 
-from known_support import create_volume_image
-from operator_support import (
-    IS_CONTROL,
-    Node,
-    format_initial_nodes,
-    get_status,
-    produce_values,
-    run_cli,
-    run_test,
-    wait_until,
-    wait_until_healthy,
-)
+from support.clients import Record, attempt_appends
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
+from support.volumes import copy_image, create_volume_image, mount_image, unmount_volume
+from support.waiting import wait_until
 
 
-def check_restored_node(directory):
-    first_node, image = Node(directory, 1, 0, initial_shard_count=1), directory / "volume.img"
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    first_node, peer_ids = cluster.nodes[1], [2, 3]
+    image, snapshot = cluster.directory / "volume.img", cluster.directory / "snapshot.img"
     create_volume_image(image)
-    subprocess.run(["mount", "--mkdir", "-o", "loop", image, first_node.data_dir], check=True)
-    try:
-        return grow_and_roll_back(directory, first_node.start(), image)
-    finally:
-        subprocess.run(["umount", "--lazy", first_node.data_dir])
-
-
-def grow_and_roll_back(directory, first_node, image):
-    backup_settings = dict(first_node.settings)
-    wait_until_healthy([first_node])
-    run_cli([first_node], "topic", "create", "orders", "--partitions", 1)
-    run_cli([first_node], "produce", "orders", input_text="early\n")
-    first_node.stop()
-    snapshot = directory / "snapshot.img"
+    mount_image(image, first_node.data_dir)
+    cluster.initialize()
+    cluster.wait_until_healthy()
+    cluster.create_topic("orders", 1)
+    cluster.run_text_command("produce", "orders", input_text="early\n")
+    cluster.stop_nodes([1])
     subprocess.run(["sync", "--file-system", first_node.data_dir], check=True)
-    subprocess.run(["cp", "--sparse=always", image, snapshot], check=True)
+    copy_image(image, snapshot)
 
-    peers = [Node(directory, i, i, seed_addresses=first_node.peer_address).start() for i in (2, 3)]
-    first_node.settings["initial_nodes"] = format_initial_nodes([first_node])
-    first_node.settings["seed_addresses"] = peers[0].peer_address
-    first_node.start()
-    wait_until_healthy([first_node, *peers])
-    wait_until(lambda: not get_status(peers)["moves"], "the end of all moves")
-    first_node.stop()
-    run_cli(peers, "produce", "orders", input_text="grown\n")
+    peers = [cluster.create_node(i, seed_addresses=first_node.peer_address) for i in peer_ids]
+    cluster.set_initial_nodes({1: first_node.peer_address})
+    first_node.update_settings(seed_addresses=peers[0].peer_address)
+    cluster.start_nodes([*peer_ids, 1])
+    cluster.wait_until_healthy()
+    wait_until(lambda: not cluster.get_status(peer_ids)["moves"], "the end of all moves")
+    cluster.stop_nodes([1])
+    cluster.run_text_command("produce", "orders", node_ids=peer_ids, input_text="grown\n")
 
-    subprocess.run(["umount", first_node.data_dir], check=True)
-    subprocess.run(["mount", "-o", "loop", snapshot, first_node.data_dir], check=True)
-    first_node.settings = backup_settings
-    for node in [] if IS_CONTROL else peers:
-        node.process.send_signal(signal.SIGSTOP)
-    first_node.start()
-    acknowledged = produce_values([first_node], "orders", {0: [b"restored"]}, timeout_s=20)
+    unmount_volume(first_node.data_dir)
+    mount_image(snapshot, first_node.data_dir)
+    first_node.update_settings(initial_nodes=None, seed_addresses=None)
+    for node in [] if is_control else peers:
+        node.pause()
+    cluster.start_nodes([1])
+    acknowledged = attempt_appends(first_node.kafka_address, "orders", {0: [b"restored"]}, 20)
     for node in peers:
-        node.process.send_signal(signal.SIGCONT)
+        node.resume()
     time.sleep(5)
-    values = run_cli(peers, "consume", "orders", "--until-end").stdout.split()
-    is_reused = (0, 1) in acknowledged
-    return is_reused, f"node 1 acknowledged {acknowledged}; the cluster has {values}"
+    output = cluster.run_text_command("consume", "orders", "--until-end", node_ids=peer_ids)
+    is_reused = Record(0, 1, b"restored") in acknowledged
+    return is_reused, f"node 1 acknowledged {acknowledged}; the cluster has {output.split()}"
 
 
-run_test(check_restored_node)
+run_scenario(run_test, node_count=1, is_started=False, initial_shard_count=1)

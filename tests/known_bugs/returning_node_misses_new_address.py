@@ -8,39 +8,40 @@ its address, so the intact majority elects no leader.
 
 import time
 
-from operator_support import (
-    IS_CONTROL,
-    produce_values,
-    run_cli,
-    run_test,
-    start_cluster,
-    wait_until,
-    wait_until_healthy,
-)
+from support.clients import attempt_appends
+from support.cluster import Cluster
+from support.node import ADDRESS_SETTINGS
+from support.scenario import Verdict, run_scenario
 
 VALUES = {partition: [b"value"] for partition in range(3)}
 
 
-def check_majority(directory):
-    first, second, third = nodes = start_cluster(directory, initial_shard_count=3)
-    run_cli(nodes, "topic", "create", "orders", "--partitions", 3)
-    for node in nodes:
-        node.stop()
-        del node.settings["initial_nodes"]
-        node.settings["seed_addresses"] = f"{first.peer_address},{third.peer_address}"
-        node.start()
-        wait_until_healthy(nodes)
-    third.stop()
-    second.stop()
-    if not IS_CONTROL:
-        second.set_port_index(3)
-    wait_until(second.start().is_ready, "/readyz of node 2")
-    assert len(produce_values([first, second], "orders", VALUES)) == 3
+def count_acknowledgements(cluster: Cluster, node_ids: list[int]) -> int:
+    return len(attempt_appends(cluster.get_bootstrap_servers(node_ids), "orders", VALUES))
+
+
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    first, second, third = cluster.nodes.values()
+    cluster.wait_until_healthy()
+    cluster.create_topic("orders", 3)
+    seeds = f"{first.peer_address},{third.peer_address}"
+    cluster.update_settings(initial_nodes=None, seed_addresses=seeds)
+    for node_id in cluster.nodes:
+        cluster.stop_nodes([node_id])
+        cluster.start_nodes([node_id])
+        cluster.wait_until_healthy()
+    cluster.stop_nodes([3])
+    cluster.stop_nodes([2])
+    if not is_control:
+        second.update_settings(**{key: cluster.allocate_address() for key in ADDRESS_SETTINGS})
+    cluster.restart_nodes([2])
+    assert count_acknowledgements(cluster, [1, 2]) == 3
     # The registration of the address follows the controller's election.
     time.sleep(5)
-    first.kill()
-    acknowledged = produce_values([second, third.start()], "orders", VALUES, timeout_s=30)
-    return len(acknowledged) < 3, f"nodes 2 and 3 acknowledged {len(acknowledged)} of 3 appends"
+    cluster.kill_nodes([1])
+    cluster.start_nodes([3])
+    append_count = count_acknowledgements(cluster, [2, 3])
+    return append_count < 3, f"nodes 2 and 3 acknowledged {append_count} of 3 appends"
 
 
-run_test(check_majority)
+run_scenario(run_test)

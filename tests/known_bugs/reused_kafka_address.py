@@ -7,40 +7,36 @@ producer without idempotence dials that address, and the other cluster acknowled
 
 from confluent_kafka import Producer
 
-from operator_support import (
-    IS_CONTROL,
-    HarnessError,
-    Node,
-    run_cli,
-    run_test,
-    wait_until_healthy,
-)
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
 
 
-def start_node(node):
-    wait_until_healthy([node.start()])
-    config = "producer.idempotence.required=false"
-    run_cli([node], "topic", "create", "orders", "--partitions", 2, "--config", config)
-    return node
+def start_cluster(cluster: Cluster, cluster_id: str) -> None:
+    cluster.create_node(1, cluster_id=cluster_id, data_dir=cluster.directory / cluster_id)
+    cluster.initialize()
+    cluster.wait_until_healthy()
+    cluster.create_topic("orders", 2, "producer.idempotence.required=false")
 
 
-def check_reused_address(directory):
-    own_node = start_node(Node(directory, 1, 0, "own", cluster_id="production"))
-    other_node = start_node(Node(directory, 1, 1, "other", cluster_id="staging"))
-    producer = Producer({"bootstrap.servers": own_node.kafka_address})
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    other_cluster = Cluster(cluster.directory, cluster.settings)
+    start_cluster(cluster, "production")
+    start_cluster(other_cluster, "staging")
+    producer = Producer({"bootstrap.servers": cluster.bootstrap_servers})
     producer.produce("orders", b"first", partition=0)
-    if producer.flush(20):
-        raise HarnessError("the first record was not acknowledged")
-    own_node.stop()
-    other_node.stop()
-    if not IS_CONTROL:
-        other_node.kafka_address = own_node.kafka_address
-    wait_until_healthy([other_node.start()])
+    assert producer.flush(20) == 0, "the first record was not acknowledged"
+    cluster.stop_nodes([1])
+    other_cluster.stop_nodes([1])
+    if not is_control:
+        other_cluster.get_node().update_settings(kafka_address=cluster.get_node().kafka_address)
+    other_cluster.start_nodes([1])
+    other_cluster.wait_until_healthy()
     errors = []
     producer.produce("orders", b"second", partition=1, on_delivery=lambda e, _: errors.append(e))
     producer.flush(15)
-    values = run_cli([other_node], "consume", "orders", "--until-end").stdout.split()
+    output = other_cluster.run_text_command("consume", "orders", "--until-end", node_ids=[1])
+    values = output.split()
     return bool(values), f"the other cluster has {values}; the delivery errors are {errors}"
 
 
-run_test(check_reused_address)
+run_scenario(run_test, node_count=0, initial_shard_count=None)

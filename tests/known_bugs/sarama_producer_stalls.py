@@ -12,37 +12,39 @@ import threading
 import time
 
 from fault_matrix.clients import build_debian_sarama_driver
-from known_support import run_scenario, wait_until
-from producer_drivers import ProducerDriver
+from support.cluster import Cluster
+from support.producer_driver import ProducerDriver
+from support.scenario import Verdict, run_scenario
+from support.waiting import wait_until
 
 PARTITIONS, MAX_RESTART_COUNT, OBSERVATION_S = range(6), 9, 15
 IS_OUTAGE = "--outage" in sys.argv
 
 
-def restart_nodes(cluster, node_ids, signal_number, outage_s):
-    for node_id in node_ids:
-        cluster.stop_node(node_id, signal_number)
+def restart_nodes(
+    cluster: Cluster, node_ids: list[int], signal_number: int, outage_s: float
+) -> None:
+    cluster.kill_nodes(node_ids, signal_number)
     time.sleep(outage_s)
-    for node_id in node_ids:
-        cluster.start_node(node_id)
-    cluster.wait_until_ready()
+    cluster.start_nodes(node_ids)
+    cluster.wait_until_ready(cluster.nodes)
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     cluster.create_topic("orders", len(PARTITIONS))
-    binary = build_debian_sarama_driver(cluster.directory)
-    driver = ProducerDriver(cluster, [binary, cluster.get_bootstrap_servers(), "orders"])
+    binary = build_debian_sarama_driver(cluster.directory, "producer.go")
+    driver = ProducerDriver(cluster.directory, [binary, cluster.bootstrap_servers, "orders"])
     stop_event = threading.Event()
 
-    def send_records():
+    def send_records() -> None:
         while not stop_event.wait(0.3 if IS_OUTAGE else 0.002):
             driver.send_records(PARTITIONS)
 
     sender = threading.Thread(target=send_records, daemon=True)
     sender.start()
-    wait_until(lambda: driver.acknowledged_keys, 20, "a first acknowledgement")
+    wait_until(lambda: driver.acknowledged_keys, "a first acknowledgement", 20)
     if IS_OUTAGE:
-        restart_nodes(cluster, [] if is_control else cluster.node_ids, signal.SIGKILL, 5)
+        restart_nodes(cluster, [] if is_control else list(cluster.nodes), signal.SIGKILL, 5)
     else:
         for index in range(0 if is_control else MAX_RESTART_COUNT):
             if not driver.fatal_errors:
@@ -50,7 +52,7 @@ def run_test(cluster, is_control):
     stop_event.set()
     sender.join(5)
     for partition in PARTITIONS:
-        cluster.append_records("orders", partition, ["another client"])
+        cluster.open_failover_http().append_values("orders", ["another client"], partition)
 
     keys = driver.send_records(PARTITIONS)
     deadline = time.monotonic() + OBSERVATION_S

@@ -12,44 +12,50 @@ times.
 
 import time
 
-from known_support import build_batch, get_time_ms, log_message, run_scenario, wait_until
+from support.cluster import Cluster
+from support.raw import (
+    Connection,
+    ErrorCode,
+    RawClient,
+    build_batch,
+    retry_request,
+)
+from support.scenario import Verdict, log_message, run_scenario
 
 
-def run_test(cluster, is_control):
-    failures = []
+def retry_batch(connection: Connection, topic: str, batch: bytes, attempt_count: int) -> list[int]:
+    """Returns the error code of each attempt, up to the first success."""
+    error_codes = []
+    for _ in range(attempt_count):
+        result = connection.produce_batch(topic, batch, version=8, timeout_ms=3000)
+        error_codes.append(result.error_code)
+        if result.error_code == ErrorCode.NONE:
+            break
+        time.sleep(0.15)
+    return error_codes
+
+
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    raw, failures = RawClient(cluster), []
     for topic in ("same-log", "reused-name"):
         cluster.create_topic(topic, 1)
-        connection = cluster.open_leader(topic)
-        producer_id = connection.init_producer()["producer_id"]
-        batches = [
-            build_batch([(None, b"sequence-%d" % index, get_time_ms(), [])], producer_id, index)
-            for index in range(3)
-        ]
-        wait_until(
-            lambda: connection.produce(topic, 0, batches[0])["error"] == 0,
-            20,
-            "the first batch is stored",
-        )
+        connection = raw.connect_leader(topic)
+        producer_id = retry_request(connection.init_producer).producer_id
+        batches = [build_batch([b"sequence-%d" % index], producer_id, index) for index in range(3)]
+        errors = retry_batch(connection, topic, batches[0], 100)
+        assert errors[-1] == ErrorCode.NONE, f"the first batch got the error codes {errors}"
         if topic == "reused-name":
-            cluster.run_json("topic", "drop", topic)
+            cluster.run_command("topic", "drop", topic)
             cluster.create_topic(topic, 1)
             time.sleep(1)
-        connection, errors, delayed_errors = cluster.open_leader(topic), [], []
-
-        def retry_batch(batch, results, attempt_count):
-            for _ in range(attempt_count):
-                results.append(connection.produce(topic, 0, batch)["error"])
-                if results[-1] == 0:
-                    return
-                time.sleep(0.15)
-
-        retry_batch(batches[2], errors, 2 if is_control else 8)
-        has_gap = errors[-1] == 0
-        retry_batch(batches[1], delayed_errors, 8)
-        retry_batch(batches[2], [], 8)
+        connection = raw.connect_leader(topic)
+        errors = retry_batch(connection, topic, batches[2], 2 if is_control else 8)
+        has_gap = errors[-1] == ErrorCode.NONE
+        delayed_errors = retry_batch(connection, topic, batches[1], 8)
+        retry_batch(connection, topic, batches[2], 8)
         log_message(
             f"{topic}: successor's error codes {errors}, delayed batch's {delayed_errors}, "
-            f"log {cluster.read_values(topic)}"
+            f"log {cluster.open_failover_http().read_values(topic)}"
         )
         failures += [topic] * has_gap
     return failures, f"a batch was acknowledged before its predecessor was stored in: {failures}"

@@ -10,30 +10,32 @@ import time
 
 from confluent_kafka import Producer
 
-from known_support import run_scenario
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
 
 BATCH_COUNT, START_LIMIT_S = 5000, 15
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     if not is_control:
-        cluster.settings += ["blob_min_batch_bytes=64", "blob_min_rate_mb_s=0"]
-    cluster.start().create_topic("orders", 1)
+        cluster.update_settings(blob_min_batch_bytes=64, blob_min_rate_mb_s=0)
+    cluster.initialize()
+    cluster.create_topic("orders", 1)
     config = {"enable.idempotence": True, "batch.num.messages": 1}
-    producer = Producer(cluster.get_librdkafka_config() | config)
+    producer = Producer({"bootstrap.servers": cluster.bootstrap_servers} | config)
     for _ in range(BATCH_COUNT):
         producer.produce("orders", os.urandom(200))
     assert producer.flush(200) == 0, "records are undelivered"
-    cluster.stop_node(1)
-    cluster.command_prefix = [
+    cluster.kill_nodes([1])
+    cluster.get_node().command_prefix = [
         *("strace", "--daemonize", "--follow-forks", "--seccomp-bpf", "--output=/dev/null"),
         *("--trace=pread64", "--inject=pread64:delay_enter=5ms"),
     ]
     start_time = time.monotonic()
-    cluster.start_node(1)
-    cluster.wait_until_ready(200)
+    cluster.start_nodes([1])
+    cluster.wait_until_ready([1], 200)
     duration_s = time.monotonic() - start_time
     return duration_s > START_LIMIT_S, f"the start took {duration_s:.1f} s"
 
 
-run_scenario(run_test, is_started=False, storage_count=1)
+run_scenario(run_test, is_started=False, node_count=1)

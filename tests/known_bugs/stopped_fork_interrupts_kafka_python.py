@@ -10,21 +10,24 @@ import time
 from kafka import KafkaConsumer, TopicPartition
 from kafka.errors import KafkaError
 
-from known_support import create_random_value, run_scenario
+from support.cluster import Cluster
+from support.http import create_random_value
+from support.scenario import Verdict, run_scenario
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    api = cluster.open_failover_http()
     cluster.create_topic("orders", 2, "retention.ms=1000")
-    cluster.run_json("fork", "create", "shadow", "--parent=orders", "--mode=continuous")
-    cluster.append_records("orders", 0, ["only"])
+    cluster.run_command("fork", "create", "shadow", "--parent=orders", "--mode=continuous")
+    api.append_values("orders", ["only"])
     deadline = time.monotonic() + 90
-    while not cluster.call_http("GET", "/v1/forks/shadow")[1].get("is_stopped"):
+    while not api.fetch_json("GET", "/v1/forks/shadow").get("is_stopped"):
         assert time.monotonic() < deadline, "the fork has not stopped in 90 s"
-        cluster.append_records("orders", 1, [create_random_value(10_000) for _ in range(20)])
+        api.append_values("orders", [create_random_value(10_000) for _ in range(20)], 1)
         time.sleep(0.1)
 
     consumer = KafkaConsumer(
-        bootstrap_servers=cluster.get_bootstrap_servers(), auto_offset_reset="earliest"
+        bootstrap_servers=cluster.bootstrap_servers, auto_offset_reset="earliest"
     )
     partitions = [TopicPartition("shadow", index) for index in ([1] if is_control else [0, 1])]
     consumer.assign(partitions)
@@ -41,4 +44,4 @@ def run_test(cluster, is_control):
     return False, f"the consumer has all {expected_count} records"
 
 
-run_scenario(run_test, storage_count=1, settings=["disk_limit_mb=64", "initial_shard_count=1"])
+run_scenario(run_test, node_count=1, disk_limit_mb=64, initial_shard_count=1)

@@ -12,19 +12,13 @@ from pathlib import Path
 import pytest
 
 from support.cluster import get_binary
-from support.known_bugs import SCRIPT_DIRECTORY, list_known_bugs
+from support.known_bugs import SCRIPT_DIRECTORY, KnownBug, list_known_bugs
 from support.markdown import ROOT
 
 MAX_RUN_COUNT = 3
 RUN_TIMEOUT_S = 480
 # An uncaught exception also gives the exit status 1, but does not print this line.
-BUG_LINE = re.compile(r"^(?:RESULT: )?BUG: (.*)", re.MULTILINE)
-# The namespaces give each script all ports, and end its processes and mounts with it. The shell
-# stays as process 1, which reaps orphans.
-NAMESPACE_COMMAND = [
-    *("unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"),
-    *("sh", "-c", 'ip link set lo up && setsid --wait "$@"; exit $?', "sh"),
-]
+BUG_LINE = re.compile(r"^BUG: (.*)", re.MULTILINE)
 
 pytestmark = [
     pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root"),
@@ -42,14 +36,13 @@ def run_script(name: str, arguments: list[str], directory: Path) -> str | None:
     data_directory.mkdir(parents=True)
     variables = os.environ | {
         "FORKLOG_BINARY": str(get_binary()),
-        "FORKLOG_BASE_PORT": "22000",
         "PYTHONPATH": f"{ROOT / 'python'}:{ROOT / 'tests'}",
         "TMPDIR": str(data_directory),
     }
     try:
         with log_path.open("wb") as log:
             status = subprocess.call(
-                [*NAMESPACE_COMMAND, sys.executable, SCRIPT_DIRECTORY / f"{name}.py", *arguments],
+                [sys.executable, SCRIPT_DIRECTORY / f"{name}.py", *arguments],
                 env=variables,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
@@ -67,7 +60,7 @@ def run_script(name: str, arguments: list[str], directory: Path) -> str | None:
     raise HarnessError(f"exit status {status}: {output.strip().splitlines()[-1:]}")
 
 
-def list_cases() -> Iterator:
+def list_cases() -> Iterator[object]:
     for bug in list_known_bugs():
         for mode in bug.modes:
             arguments = [] if mode == "default" else mode.split()
@@ -76,7 +69,9 @@ def list_cases() -> Iterator:
 
 
 @pytest.mark.parametrize(("bug", "arguments"), list(list_cases()))
-def test_known_bug(bug, arguments, tmp_path, request):
+def test_known_bug(
+    bug: KnownBug, arguments: list[str], tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
     if request.config.getoption("--control"):
         assert run_script(bug.script_name, [*arguments, "--control"], tmp_path) is None
         return

@@ -7,8 +7,14 @@ written, although both followers could write one. It needs MinIO.
 
 import time
 
-from known_support import create_random_value, run_scenario, wait_until
-from support.object_store import BUCKET, Fault, FaultProxy, find_minio, run_minio
+from support.cluster import Cluster
+from support.http import create_random_value
+from support.object_store import BUCKET, Fault, FaultProxy, S3Server, find_minio, run_minio
+from support.raw import (
+    RawClient,
+)
+from support.scenario import Verdict, run_scenario
+from support.waiting import wait_until
 
 OBSERVATION_S = 45
 
@@ -16,28 +22,26 @@ OBSERVATION_S = 45
 class WriteRefusingProxy(FaultProxy):
     refuses_writes = False
 
-    def choose_fault(self, method):
+    def choose_fault(self, method: str) -> Fault | None:
         return Fault.EXPIRED_TOKEN if self.refuses_writes and method == "PUT" else None
 
 
-def run_test(cluster, is_control):
-    store = cluster.cleanup.enter_context(run_minio(find_minio(), cluster.directory))
-    proxies = {node_id: WriteRefusingProxy(store) for node_id in cluster.node_ids}
-    cluster.settings.append(f"object_store_url=s3://{BUCKET}/production")
+def run_test(cluster: Cluster, is_control: bool, store: S3Server) -> Verdict:
+    raw = RawClient(cluster)
+    proxies = {node_id: WriteRefusingProxy(store) for node_id in cluster.nodes}
+    cluster.update_settings(object_store_url=f"s3://{BUCKET}/production")
     for node_id, proxy in proxies.items():
-        variables = proxy.create_environment()
-        cluster.environment = {k: v for k, v in variables.items() if not k.startswith("FORKLOG_")}
-        cluster.start_node(node_id)
-    cluster.run_json("cluster", "init")
+        cluster.nodes[node_id].environment = proxy.create_environment()
+    cluster.initialize()
     cluster.wait_until_healthy()
     cluster.create_topic("orders", 1, "local.retention.ms=0")
 
-    def append_and_list_objects():
-        cluster.append_records("orders", 0, [create_random_value(100_000)])
+    def append_and_list_objects() -> dict[str, int]:
+        cluster.open_failover_http().append_values("orders", [create_random_value(100_000)])
         return store.list_objects("production")
 
-    wait_until(append_and_list_objects, 60, "a chunk is uploaded")
-    leader_id = cluster.get_metadata("orders")["leaders"][0]
+    wait_until(append_and_list_objects, "an upload", 60)
+    leader_id = raw.find_leader("orders")
     proxies[leader_id % 3 + 1 if is_control else leader_id].refuses_writes = True
     chunk_keys, deadline = set(), time.monotonic() + OBSERVATION_S
     while time.monotonic() < deadline:
@@ -46,12 +50,22 @@ def run_test(cluster, is_control):
                 return False, f"a manifest exists, beside {len(chunk_keys)} other objects"
             chunk_keys.add(key)
         time.sleep(0.2)
-    has_same_leader = cluster.get_metadata("orders")["leaders"][0] == leader_id
+    has_same_leader = raw.find_leader("orders") == leader_id
     return (
         has_same_leader,
         f"none of {len(chunk_keys)} objects is a manifest after {OBSERVATION_S} s",
     )
 
 
-SETTINGS = ["initial_shard_count=1", "segment_size_kb=64", "object_manifest_chunks=8"]
-run_scenario(run_test, is_started=False, settings=SETTINGS)
+def run_with_minio(cluster: Cluster, is_control: bool) -> Verdict:
+    with run_minio(find_minio(), cluster.directory) as store:
+        return run_test(cluster, is_control, store)
+
+
+run_scenario(
+    run_with_minio,
+    is_started=False,
+    initial_shard_count=1,
+    segment_size_kb=64,
+    object_manifest_chunks=8,
+)

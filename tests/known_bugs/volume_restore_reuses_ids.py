@@ -5,35 +5,36 @@ restore has removed, so a running consumer of that one would read the new topic.
 --control: the volume is not rolled back.
 """
 
-import signal
-import subprocess
+from pathlib import Path
 
-from known_support import create_volume_image, mount_image, run_scenario
+from support.cluster import Cluster
+from support.scenario import Verdict, run_scenario
+from support.volumes import copy_image, create_volume_image, mount_image, unmount_volume
 
 
-def create_topic(cluster, name):
+def create_topic(cluster: Cluster, name: str) -> int:
     cluster.create_topic(name, 1)
-    return cluster.call_http("GET", f"/v1/topics/{name}")[1]["topic_id"]
+    return cluster.open_failover_http().fetch_json("GET", f"/v1/topics/{name}")["topic_id"]
 
 
-def run_test(cluster, is_control):
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     image, snapshot = cluster.directory / "volume.img", cluster.directory / "snapshot.img"
     create_volume_image(image)
-    cluster.data_root = cluster.directory / "volume"
-    mount_image(cluster, image, cluster.data_root)
+    volume = cluster.directory / "volume"
+    cluster.get_node().update_settings(data_dir=volume / "data")
+    mount_image(image, volume)
 
-    def stop_and_unmount():
-        cluster.stop_node(1, signal.SIGTERM)
-        subprocess.run(["umount", cluster.data_root], check=True)
+    def stop_and_unmount() -> None:
+        cluster.stop_nodes([1])
+        unmount_volume(volume)
 
-    def mount_and_start(path):
-        mount_image(cluster, path, cluster.data_root)
-        cluster.start_node(1)
-        cluster.wait_until_ready()
+    def mount_and_start(path: Path) -> None:
+        mount_image(path, volume)
+        cluster.restart_nodes([1])
 
-    cluster.start()
+    cluster.initialize()
     stop_and_unmount()
-    subprocess.run(["cp", "--sparse=always", image, snapshot], check=True)
+    copy_image(image, snapshot)
     mount_and_start(image)
     old_id = create_topic(cluster, "orders")
     stop_and_unmount()
@@ -42,5 +43,4 @@ def run_test(cluster, is_control):
     return old_id == new_id, f"orders had the ID {old_id}, and salaries has {new_id}"
 
 
-SETTINGS = ["initial_shard_count=1"]
-run_scenario(run_test, is_started=False, use_mounts=True, storage_count=1, settings=SETTINGS)
+run_scenario(run_test, is_started=False, node_count=1, initial_shard_count=1)

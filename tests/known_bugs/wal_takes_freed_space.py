@@ -8,32 +8,38 @@ DeleteRecords has removed all records, the follower's WAL takes the freed space,
 import os
 import shutil
 import subprocess
+from functools import partial
+from pathlib import Path
 
-from known_support import create_random_value, run_scenario, wait_until
+from support.cluster import Cluster
+from support.http import create_random_value
+from support.raw import RawClient
+from support.scenario import Verdict, run_scenario
+from support.volumes import mount_tmpfs
+from support.waiting import wait_until
 
 VOLUME_MB, FREE_MB, OBSERVATION_S, PARTITION_COUNT = 1024, 100, 30, 3
 VALUE = create_random_value(900_000)
 
 
-def run_test(cluster, is_control):
-    volume = cluster.get_data_directory(3)
-    volume.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", f"-osize={VOLUME_MB}m", "tmpfs", volume], check=True)
-    cluster.cleanup.callback(subprocess.run, ["umount", volume])
-    cluster.start().create_topic("orders", PARTITION_COUNT)
+def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+    volume = Path(cluster.nodes[3].data_dir)
+    mount_tmpfs(volume, VOLUME_MB << 20)
+    cluster.initialize()
+    cluster.create_topic("orders", PARTITION_COUNT)
     cluster.wait_until_healthy()
     if not is_control:
         with (volume / "other-program").open("wb") as file:
             os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(volume).free - (FREE_MB << 20))
     for index in range(300):
-        cluster.append_records("orders", index % PARTITION_COUNT, [VALUE], node_ids=[1, 2])
+        cluster.open_failover_http([1, 2]).append_values("orders", [VALUE], index % PARTITION_COUNT)
 
-    def try_deletion(partition):
-        leader = cluster.open_leader("orders", partition)
-        return not leader.delete_records("orders", partition, -1)["error"]
+    def try_deletion(partition: int) -> bool:
+        leader = RawClient(cluster).connect_leader("orders", partition)
+        return not leader.delete_records("orders", -1, partition).error_code
 
     for partition in range(PARTITION_COUNT):
-        wait_until(lambda: try_deletion(partition), 30, f"partition {partition} is empty")
+        wait_until(partial(try_deletion, partition), f"an empty partition {partition}", 30)
     try:
         cluster.wait_until_healthy(OBSERVATION_S)
     except TimeoutError:
@@ -44,4 +50,4 @@ def run_test(cluster, is_control):
     return False, "the cluster is healthy"
 
 
-run_scenario(run_test, is_started=False, use_mounts=True)
+run_scenario(run_test, is_started=False)

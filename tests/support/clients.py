@@ -335,3 +335,28 @@ class KafkaPythonClient(Client):
                 seek()
                 sums.append(sum(consumer.position(item, TIMEOUT_S * 1000) for item in partitions))
             return reader.read_records(sums[0] - sums[1])
+
+
+def attempt_appends(
+    bootstrap_servers: str,
+    topic: str,
+    values_by_partition: Mapping[int, list[bytes]],
+    timeout_s: int = 30,
+    config: Mapping[str, Any] | None = None,
+) -> list[Record]:
+    """Returns the records that a new idempotent producer gets acknowledged in `timeout_s`."""
+    producer = ConfluentProducer(
+        {
+            "bootstrap.servers": bootstrap_servers,
+            "enable.idempotence": True,
+            "log_level": 0,
+            "linger.ms": 1,
+            "message.timeout.ms": timeout_s * 1000,
+            **(config or {}),
+        }
+    )
+    for partition, values in values_by_partition.items():
+        for value in values:
+            producer.send_value(topic, partition, value)
+    producer.producer.flush(timeout_s + 5)
+    return producer.acknowledged

@@ -56,6 +56,9 @@ class Cluster:
         self.bootstrap_servers = self.get_bootstrap_servers(self.nodes)
         self.storage_bootstrap_servers = self.get_bootstrap_servers(self.storage_nodes)
 
+    def allocate_address(self, host: str = HOST) -> str:
+        return f"{host}:{next(self.free_ports)}"
+
     def create_node(self, node_id: int, host: str = HOST, **settings: object) -> Node:
         """Adds a node without starting it. It gets free ports unless `settings` has addresses."""
         command = [str(self.binary or get_binary()), "server"]
@@ -63,7 +66,7 @@ class Cluster:
         defaults = {"node_id": node_id, "data_dir": self.directory / f"node-{node_id}"}
         for key in ADDRESS_SETTINGS:
             if key not in settings:
-                defaults[key] = f"{host}:{next(self.free_ports)}"
+                defaults[key] = self.allocate_address(host)
         node.update_settings(**defaults | self.settings | settings)
         self.register_node(node, settings.get("role") == "replay")
         return node

@@ -1,8 +1,10 @@
 """A client of the HTTP API."""
 
+import base64
 import contextlib
 import http.client
 import json
+import os
 import ssl
 import time
 import uuid
@@ -31,6 +33,11 @@ class Response:
         error = self.parse_json()["error"]
         assert error["message"] and error["hint"]
         return self.status, error["code"]
+
+
+def create_random_value(length: int) -> str:
+    """HTTP appends are compressed, so a value that must take space is random."""
+    return base64.b64encode(os.urandom(length * 3 // 4)).decode()
 
 
 def get_records_path(name: str, partition: int = 0) -> str:

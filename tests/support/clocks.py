@@ -2,6 +2,10 @@
 
 import struct
 import subprocess
+import time
+from pathlib import Path
+
+from support.node import Node
 
 LIBRARY_SOURCE = """
 #include <fcntl.h>
@@ -31,10 +35,14 @@ int clock_gettime(clockid_t clock_id, struct timespec *time) {
 """
 
 
+def get_time_ms() -> int:
+    return int(time.time() * 1000)
+
+
 class ShiftedClocks:
     """`clock_names` are those of `clock_gettime`, without the prefix `CLOCK_`."""
 
-    def __init__(self, directory, clock_names):
+    def __init__(self, directory: Path, clock_names: list[str]) -> None:
         self.lag_path, self.library_path = directory / "clock-lag", directory / "clock.so"
         self.lag_path.write_bytes(bytes(8))
         condition = " || ".join(f"clock_id == CLOCK_{name}" for name in clock_names)
@@ -42,7 +50,11 @@ class ShiftedClocks:
         command = ["cc", "-shared", "-fPIC", *macros, "-o", self.library_path, "-xc", "-"]
         subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
 
-    def set_lag_ns(self, lag_ns):
+    def preload_library(self, node: Node) -> None:
+        """Takes effect at the node's next start."""
+        node.environment = {**node.environment, "LD_PRELOAD": str(self.library_path)}
+
+    def set_lag_ns(self, lag_ns: int) -> None:
         """Takes effect in running processes too. With a negative lag, the clocks are ahead."""
         with self.lag_path.open("r+b") as file:
             file.write(struct.pack("q", lag_ns))
