@@ -24,7 +24,8 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, Producer, TopicPartition
 from confluent_kafka.cimpl import NewTopic
 
 from support.clients import ConfluentClient
-from support.cluster import DEFAULT_BINARY, run_cluster
+from support.cluster import run_cluster
+from support.node import DEFAULT_BINARY
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "python"))
 import forklog
