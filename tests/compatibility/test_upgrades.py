@@ -196,6 +196,9 @@ def upgrade_under_load(cluster: Cluster, node_ids: list[int], latest_version: in
     with production.open_consumer("shipments", "billing") as consumer:
         check_records(sorted(consumer.read_records(len(acknowledged))), acknowledged)
     assert all(node.is_running() for node in nodes.values())
+    # A restart would hide the crash of an old node.
+    for log_path in cluster.directory.glob("*.log"):
+        assert "panicked" not in log_path.read_text(), log_path
 
 
 @pytest.mark.parametrize("node_ids", [[1, 2, 3, 4], [4, 3, 2, 1]], ids=["storage", "replay"])
