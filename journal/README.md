@@ -7,11 +7,14 @@ The entries on single bugs have [their own index](bugs/README.md).
 ## Design decisions
 
 - [A memory limit that holds](decisions/memory-limit.md)
+- [A Python handle never forgets a lost record](decisions/python-delivery-failures.md)
+- [A resend that cannot be compared is refused](decisions/unchecked-resends.md)
 - [Abandoned member IDs](decisions/abandoned-member-ids.md)
 - [Authentication and authorization](decisions/authentication.md)
 - [Bounding request decoding](decisions/request-decoding.md)
 - [Branches, quotas and the audit log](decisions/branches-and-quotas.md)
 - [Changing a group's members](decisions/membership-change.md)
+- [Clients' problems in the status](decisions/client-problems.md)
 - [Confirming reads](decisions/read-confirmation.md)
 - [Consumer groups: scopes and failover](decisions/consumer-groups.md)
 - [Continuous forks](decisions/continuous-forks.md)
@@ -19,6 +22,8 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Deduplication by content](decisions/content-deduplication.md)
 - [Deleting objects](decisions/object-deletion.md)
 - [Descriptor leases](decisions/descriptor-leases.md)
+- [Erasing dropped data](decisions/erasing-dropped-data.md)
+- [Figures that showed 0 for an unknown value](decisions/unknown-figures.md)
 - [Final answers from an old cluster map](decisions/map-confirmation.md)
 - [Finishing work in overload](decisions/overload.md)
 - [Fork descriptors](decisions/fork-descriptors.md)
@@ -26,10 +31,12 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Format compatibility](decisions/format-compatibility.md)
 - [Forming a cluster once](decisions/cluster-formation.md)
 - [Forwarding appends from replay nodes](decisions/append-forwarding.md)
+- [Generated names](decisions/generated-names.md)
 - [Group requests through replay nodes](decisions/group-proxy.md)
 - [Handover and failover](decisions/failover.md)
 - [Hard-linked copies of a data directory](decisions/hard-links.md)
 - [How a WAL commit reaches the disk](decisions/wal-io.md)
+- [How long faults may delay a fork's expiry](decisions/expiry-delay.md)
 - [HTTP, MCP and the console](decisions/http-interfaces.md)
 - [I/O scheduler](decisions/io-scheduler.md)
 - [Idempotency keys](decisions/idempotency-keys.md)
@@ -44,13 +51,21 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Metadata of uploaded history](decisions/object-metadata.md)
 - [One admission path](decisions/admission-path.md)
 - [One cut link between two nodes](decisions/cut-links.md)
+- [One harness for the Python tests](decisions/one-test-harness.md)
+- [One read of the map, and one lease](decisions/map-freshness.md)
+- [Only a command restores a cluster](decisions/restores.md)
+- [Ordering late requests without wall clocks](decisions/request-order.md)
+- [Partitions that a fetch response leaves out](decisions/fetch-response-limits.md)
 - [Placing replicas and leaders](decisions/placement.md)
 - [Positions under a reused name](decisions/reused-names.md)
-- [Retired names and continued offsets](decisions/retired-names.md)
 - [Promotion](decisions/promotion.md)
 - [Reading objects](decisions/object-reads.md)
 - [Reads on replay nodes](decisions/replay-reads.md)
 - [Recovery of a replica that has forgotten something](decisions/replica-recovery.md)
+- [Reloading certificates](decisions/certificate-reloading.md)
+- [Removing protocol versions 2 to 4](decisions/oldest-protocol-version.md)
+- [Retired names and continued offsets](decisions/retired-names.md)
+- [Revoked sources and fork trees](decisions/fork-trees.md)
 - [Routing to replay nodes](decisions/replay-routing.md)
 - [Segment layout](decisions/segment-layout.md)
 - [The answer to a gap in a producer's sequence](decisions/sequence-gaps.md)
@@ -60,19 +75,24 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [The consumer group protocol (KIP-848)](decisions/consumer-protocol.md)
 - [The group state of agents](decisions/group-state-quota.md)
 - [The limits on a segment copy](decisions/catch-up.md)
+- [The partition of a key is a config](decisions/partitioner-config.md)
 - [The Python package and the timings of the clients](decisions/python-package.md)
+- [The Python package stops its producers before `os.fork`](decisions/python-child-processes.md)
 - [The Raft host](decisions/raft-host.md)
 - [Thread model](decisions/thread-model.md)
 - [Time](decisions/cluster-time.md)
 - [Times in fork configs](decisions/postdated-records.md)
 - [Uploading history](decisions/object-store.md)
 - [Validating record batches](decisions/batch-validation.md)
+- [Variant numbers and tagged fields](decisions/extensible-encoding.md)
 - [WAL format and write path](decisions/wal-format.md)
 - [What each isolation mechanism gains](decisions/isolation-mechanisms.md)
 - [When a fork may expire](decisions/fork-leases.md)
+- [Where a branch at a past time starts its groups](decisions/branch-points.md)
 - [Whether catch-up needs a congestion controller](decisions/catch-up-limits.md)
 - [Which replica serves forks](decisions/fork-serving.md)
 - [Who owns a prefix](decisions/prefix-ownership.md)
+- [With `acks=0`, every retriable error closes the connection](decisions/acks-zero-errors.md)
 - [Writing large batches once](decisions/write-once.md)
 
 ## Measurements
