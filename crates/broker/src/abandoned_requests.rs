@@ -3,14 +3,13 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use forklog_groups::ConnectionFlag;
-use forklog_kafka::protocol::messages::{ApiKey, OffsetCommitRequest, RequestHeader};
+use forklog_groups::{ConnectionFlag, ConnectionFlags};
+use forklog_kafka::protocol::messages::{ApiKey, OffsetCommitRequest};
 use forklog_kafka::wire::decode_request;
 use tokio::io::AsyncRead;
 use tokio::time::timeout;
 
-use crate::connection::Connection;
+use crate::transport::{RawRequest, RequestReader};
 
 /// Below the request timeouts that clients use.
 const MIN_IDLE_DURATION: Duration = Duration::from_millis(500);
@@ -20,7 +19,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_DECODED_COMMIT_SIZE: usize = 16 << 10;
 
 /// Whether the coordinator cannot order the request by a member ID or a generation.
-fn is_unordered_change(header: &RequestHeader, body: &Bytes) -> bool {
+fn is_unordered_change(RawRequest { header, body }: &RawRequest) -> bool {
     let version = header.request_api_version;
     match ApiKey::try_from(header.request_api_key) {
         Ok(ApiKey::DeleteGroups | ApiKey::OffsetDelete) => true,
@@ -35,20 +34,17 @@ fn is_unordered_change(header: &RequestHeader, body: &Bytes) -> bool {
     }
 }
 
-impl Connection {
-    /// Sets [`ConnectionFlag::Closed`] if the request needs it, and nothing follows it in `stream`.
-    pub(crate) async fn detect_abandonment(
-        &mut self,
-        header: &RequestHeader,
-        body: &Bytes,
-        stream: &mut (impl AsyncRead + Unpin),
-    ) {
-        if self.origin_tracker.get_send_bound().instant.elapsed() >= MIN_IDLE_DURATION
-            && is_unordered_change(header, body)
-            && let Ok(Ok(None) | Err(_)) =
-                Box::pin(timeout(CLOSE_TIMEOUT, self.frames.peek_frame_size(stream))).await
-        {
-            self.group_flags.set_flag(ConnectionFlag::Closed);
-        }
+/// Sets [`ConnectionFlag::Closed`] if `request` needs it, and nothing follows it in `stream`.
+pub(crate) async fn detect_abandonment(
+    request: &RawRequest,
+    reader: &mut RequestReader,
+    stream: &mut (impl AsyncRead + Unpin),
+    connection_flags: &ConnectionFlags,
+) {
+    if reader.origin_tracker.get_send_bound().instant.elapsed() >= MIN_IDLE_DURATION
+        && is_unordered_change(request)
+        && Box::pin(timeout(CLOSE_TIMEOUT, reader.is_at_end(stream))).await == Ok(true)
+    {
+        connection_flags.set_flag(ConnectionFlag::Closed);
     }
 }

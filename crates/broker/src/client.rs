@@ -1,5 +1,7 @@
-//! Who is on a connection, and the resolution of the names in its requests.
+//! The context of a request: who has sent it, and the resolution of its names. A handler is a
+//! function of a [`Client`] and a decoded request.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -13,7 +15,9 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::broker::Broker;
+use crate::client_profile::ClientProfile;
 use crate::deadlines::{SHARED_CONNECTION_TIMEOUT, SHARED_METADATA_TIMEOUT, finish_fork_work};
+use crate::discovery::DiscoveryState;
 use crate::responses::{encode_topic_id, is_refused_as_late};
 
 /// Who is on a connection, and what it has been used for.
@@ -27,25 +31,66 @@ pub(crate) struct Client {
     pub remote_address: String,
     pub has_production_traffic: bool,
     pub has_fork_traffic: bool,
-    /// It began with ApiVersions 0, as `forklog-client` does, which finds silent nodes by itself.
-    pub is_forklog_client: bool,
-    /// Like `is_forklog_client`, but it stays set for aiokafka.
-    pub has_api_versions_0: bool,
-    pub is_java_or_kafka_python: bool,
-    /// It has sent a Produce request.
-    pub has_produced: bool,
-    /// Since when each of aiokafka's ListOffsets has named a partition that this node does not lead.
-    pub misrouted_lookup_time: Option<Instant>,
+    pub profile: ClientProfile,
+    pub discovery: DiscoveryState,
     pub accept_time: Instant,
     /// Set once a request was refused as late.
-    pub late_refusal_flag: Arc<AtomicBool>,
-    /// The last silent loss of a node that needs no further error on this connection.
-    pub reported_loss_time: Option<Instant>,
-    /// Likewise, the last version of the set of replay nodes.
-    pub reported_replay_version: u32,
+    late_refusal_flag: Arc<AtomicBool>,
+    /// An administrator has asked for its own new password, so only [`Self::check_principal`] ends the
+    /// connection after a change of the user.
+    pub has_own_password_reset: Arc<AtomicBool>,
 }
 
 impl Client {
+    pub fn new(broker: Arc<Broker>, remote_address: String) -> Self {
+        let access = broker.operations.access.clone();
+        Self {
+            principal: access.security.identify_client(""),
+            client_id: "".into(),
+            remote_address,
+            has_production_traffic: false,
+            has_fork_traffic: false,
+            profile: ClientProfile::default(),
+            accept_time: Instant::now(),
+            discovery: DiscoveryState::new(&access.cluster),
+            late_refusal_flag: Arc::default(),
+            has_own_password_reset: Arc::default(),
+            broker,
+            access,
+        }
+    }
+
+    /// Without authentication, the client ID selects the principal.
+    pub fn set_client_id(&mut self, client_id: &str) {
+        if client_id != &*self.client_id {
+            self.client_id = client_id.into();
+            if !self.principal.is_authenticated() {
+                self.principal = self.access.security.identify_client(client_id);
+            }
+        }
+    }
+
+    /// Call it before each request, and before a response that has waited for records. The task that
+    /// closes a changed user's connections runs only four times a second.
+    pub async fn check_principal(&self) -> io::Result<()> {
+        let cluster = &self.access.cluster;
+        // Without the lease, each partition gets a retriable error.
+        let _ = cluster.wait_for_map_lease().await;
+        let result = self.principal.check_unchanged(cluster);
+        result.map_err(|error| io::Error::new(io::ErrorKind::ConnectionAborted, error.message))
+    }
+
+    /// The refused requests are unread, so they count as a use of all the principal's forks.
+    pub fn refuse_for_memory(&self, reason: String) -> io::Error {
+        self.access.directory.uses.record_use(self.principal.create_fork_use(None));
+        self.refuse_connection(reason)
+    }
+
+    pub fn refuse_connection(&self, reason: String) -> io::Error {
+        self.access.security.metrics.record_refused_connection(&reason);
+        io::Error::new(io::ErrorKind::OutOfMemory, reason)
+    }
+
     /// The class whose threads should serve the connection.
     pub fn get_class(&self) -> TrafficClass {
         let is_fork =

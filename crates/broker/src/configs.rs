@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use forklog_access::{LogAccess, Permission, Principal};
-use forklog_admission::MemoryUse;
+use forklog_admission::{MemoryPermit, MemoryUse};
 use forklog_api::{
     FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MIN_CREATED_AT_MS, FORK_MODE, FORK_OFFSETS,
     FORK_PARENT, FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_STOPPED, LOCAL_RETENTION_MS,
@@ -28,7 +28,6 @@ use forklog_operations::{FIXED_CONFIGS, alter_topic, resolve_fork_points, summar
 
 use crate::call_memory::LISTING_BYTES;
 use crate::client::Client;
-use crate::connection::Connection;
 use crate::responses::{split_admin_error, split_error};
 
 /// A wide fork's `fork.offsets` has tens of kilobytes.
@@ -275,167 +274,164 @@ fn select_configs(
     }
 }
 
-impl Connection {
-    /// An agent's response that outgrows the reservation of its call is built again, once there is
-    /// memory for the largest.
-    pub(crate) async fn describe_configs(
-        &mut self,
-        version: i16,
-        request: DescribeConfigsRequest,
-    ) -> DescribeConfigsResponse {
-        let Client { access, principal, .. } = &self.client;
-        let mut permit = None;
-        if principal.is_agent() {
-            let (response, byte_count) =
-                self.client.describe_resources(version, request.clone(), LISTING_BYTES).await;
-            if byte_count <= LISTING_BYTES {
-                return response;
-            }
-            drop(response);
-            let reservation =
-                access.reserve_memory(principal, MemoryUse::ForkResponse, MAX_DESCRIBED_BYTES);
-            permit = Some(reservation.await);
-        }
+/// An agent's response that outgrows the reservation of its call is built again, once there is
+/// memory for the largest.
+pub(crate) async fn describe_configs(
+    client: &Client,
+    version: i16,
+    request: DescribeConfigsRequest,
+    response_permit: &mut Option<MemoryPermit>,
+) -> DescribeConfigsResponse {
+    let Client { access, principal, .. } = client;
+    let mut permit = None;
+    if principal.is_agent() {
         let (response, byte_count) =
-            self.client.describe_resources(version, request, MAX_DESCRIBED_BYTES).await;
-        if let Some(permit) = &mut permit {
-            permit.shrink_to(byte_count);
+            describe_resources(client, version, request.clone(), LISTING_BYTES).await;
+        if byte_count <= LISTING_BYTES {
+            return response;
         }
-        self.response_permit = permit;
-        response
+        drop(response);
+        let reservation =
+            access.reserve_memory(principal, MemoryUse::ForkResponse, MAX_DESCRIBED_BYTES);
+        permit = Some(reservation.await);
     }
+    let (response, byte_count) =
+        describe_resources(client, version, request, MAX_DESCRIBED_BYTES).await;
+    if let Some(permit) = &mut permit {
+        permit.shrink_to(byte_count);
+    }
+    *response_permit = permit;
+    response
 }
 
-impl Client {
-    /// Also returns the bytes of the values. The resources after those that exceed `max_bytes` fail.
-    async fn describe_resources(
-        &self,
-        version: i16,
-        request: DescribeConfigsRequest,
-        max_bytes: usize,
-    ) -> (DescribeConfigsResponse, usize) {
-        let (mut response, mut byte_count) = (DescribeConfigsResponse::default(), 0);
-        let has_topic = request.resources.iter().any(|r| r.resource_type == TOPIC_RESOURCE);
-        let confirmation = if has_topic {
-            self.access.confirmer.confirm_map(&self.principal).await.map(drop)
-        } else {
-            Ok(())
+/// Also returns the bytes of the values. The resources after those that exceed `max_bytes` fail.
+async fn describe_resources(
+    client: &Client,
+    version: i16,
+    request: DescribeConfigsRequest,
+    max_bytes: usize,
+) -> (DescribeConfigsResponse, usize) {
+    let (mut response, mut byte_count) = (DescribeConfigsResponse::default(), 0);
+    let has_topic = request.resources.iter().any(|r| r.resource_type == TOPIC_RESOURCE);
+    let confirmation = if has_topic {
+        client.access.confirmer.confirm_map(&client.principal).await.map(drop)
+    } else {
+        Ok(())
+    };
+    for (index, resource) in request.resources.into_iter().enumerate() {
+        let keys = resource.configuration_keys.unwrap_or_default();
+        let result = match check_topic_resource(resource.resource_type) {
+            _ if index >= MAX_DESCRIBED_RESOURCES => {
+                let message =
+                    format!("a request describes at most {MAX_DESCRIBED_RESOURCES} resources");
+                Err(RequestError::new(ResponseError::InvalidRequest, message))
+            }
+            _ if byte_count > max_bytes => Err(RequestError::invalid_request(format!(
+                "the earlier resources' configs exceed {max_bytes} bytes: describe fewer at once"
+            ))),
+            Ok(()) if confirmation.is_err() => confirmation.clone().map(|()| Vec::new()),
+            Ok(()) => {
+                let name = resource.resource_name.to_string();
+                let class = if client.access.cluster.map.load().get_topic(&name).is_some() {
+                    client.get_class()
+                } else {
+                    TrafficClass::Fork
+                };
+                let description = describe_topic(
+                    client.access.clone(),
+                    client.principal.clone(),
+                    name,
+                    keys.clone(),
+                );
+                client
+                    .access
+                    .cluster
+                    .environment
+                    .spawn_with_handle(class.get_worker_pool(), description)
+                    .await
+            }
+            Err(_) if resource.resource_type == BROKER_RESOURCE => {
+                describe_broker(&client.access.cluster.config, &resource.resource_name)
+            }
+            Err(error) => Err(error),
         };
-        for (index, resource) in request.resources.into_iter().enumerate() {
-            let keys = resource.configuration_keys.unwrap_or_default();
-            let result = match check_topic_resource(resource.resource_type) {
-                _ if index >= MAX_DESCRIBED_RESOURCES => {
-                    let message =
-                        format!("a request describes at most {MAX_DESCRIBED_RESOURCES} resources");
-                    Err(RequestError::new(ResponseError::InvalidRequest, message))
-                }
-                _ if byte_count > max_bytes => Err(RequestError::invalid_request(format!(
-                    "the earlier resources' configs exceed {max_bytes} bytes: describe fewer at once"
-                ))),
-                Ok(()) if confirmation.is_err() => confirmation.clone().map(|()| Vec::new()),
-                Ok(()) => {
-                    let name = resource.resource_name.to_string();
-                    let class = if self.access.cluster.map.load().get_topic(&name).is_some() {
-                        self.get_class()
-                    } else {
-                        TrafficClass::Fork
-                    };
-                    let description = describe_topic(
-                        self.access.clone(),
-                        self.principal.clone(),
-                        name,
-                        keys.clone(),
-                    );
-                    self.access
-                        .cluster
-                        .environment
-                        .spawn_with_handle(class.get_worker_pool(), description)
-                        .await
-                }
-                Err(_) if resource.resource_type == BROKER_RESOURCE => {
-                    describe_broker(&self.access.cluster.config, &resource.resource_name)
-                }
-                Err(error) => Err(error),
-            };
-            let result = result.and_then(|configs| select_configs(configs, &keys, version));
-            let mut entry = DescribeConfigsResult::default()
-                .with_resource_type(resource.resource_type)
-                .with_resource_name(resource.resource_name);
-            (entry.error_code, entry.error_message) = split_error(&result);
-            entry.configs = result.unwrap_or_default();
-            byte_count += entry.configs.iter().map(get_value_length).sum::<usize>();
-            response.results.push(entry);
-        }
-        (response, byte_count)
+        let result = result.and_then(|configs| select_configs(configs, &keys, version));
+        let mut entry = DescribeConfigsResult::default()
+            .with_resource_type(resource.resource_type)
+            .with_resource_name(resource.resource_name);
+        (entry.error_code, entry.error_message) = split_error(&result);
+        entry.configs = result.unwrap_or_default();
+        byte_count += entry.configs.iter().map(get_value_length).sum::<usize>();
+        response.results.push(entry);
     }
+    (response, byte_count)
+}
 
-    pub(crate) async fn replace_configs(
-        &self,
-        request: AlterConfigsRequest,
-    ) -> AlterConfigsResponse {
-        let mut response = AlterConfigsResponse::default();
-        for resource in request.resources {
-            let alter = async {
-                check_topic_resource(resource.resource_type)?;
-                let changes = resource
-                    .configs
-                    .iter()
-                    .map(|config| parse_assignment(&config.name, config.value.as_deref()));
-                let changes = changes.collect::<Result<Vec<_>>>()?;
-                alter_topic(
-                    &self.access,
-                    &self.principal,
-                    &resource.resource_name,
-                    &changes,
-                    false,
-                    request.validate_only,
-                )
-                .await
-            };
-            let mut entry = alter_configs_response::AlterConfigsResourceResponse::default()
-                .with_resource_type(resource.resource_type);
-            let result = self.handle_late_refusal(alter.await);
-            (entry.error_code, entry.error_message) = split_admin_error(&result);
-            response.responses.push(entry.with_resource_name(resource.resource_name));
-        }
-        response
+pub(crate) async fn replace_configs(
+    client: &Client,
+    request: AlterConfigsRequest,
+) -> AlterConfigsResponse {
+    let mut response = AlterConfigsResponse::default();
+    for resource in request.resources {
+        let alter = async {
+            check_topic_resource(resource.resource_type)?;
+            let changes = resource
+                .configs
+                .iter()
+                .map(|config| parse_assignment(&config.name, config.value.as_deref()));
+            let changes = changes.collect::<Result<Vec<_>>>()?;
+            alter_topic(
+                &client.access,
+                &client.principal,
+                &resource.resource_name,
+                &changes,
+                false,
+                request.validate_only,
+            )
+            .await
+        };
+        let mut entry = alter_configs_response::AlterConfigsResourceResponse::default()
+            .with_resource_type(resource.resource_type);
+        let result = client.handle_late_refusal(alter.await);
+        (entry.error_code, entry.error_message) = split_admin_error(&result);
+        response.responses.push(entry.with_resource_name(resource.resource_name));
     }
+    response
+}
 
-    pub(crate) async fn update_configs(
-        &self,
-        request: IncrementalAlterConfigsRequest,
-    ) -> IncrementalAlterConfigsResponse {
-        let mut response = IncrementalAlterConfigsResponse::default();
-        for resource in request.resources {
-            let alter = async {
-                check_topic_resource(resource.resource_type)?;
-                let changes = resource.configs.iter().map(|config| match config.config_operation {
-                    SET_OPERATION => parse_assignment(&config.name, config.value.as_deref()),
-                    DELETE_OPERATION => Ok((config.name.as_str(), None)),
-                    _ => Err(RequestError::invalid_config(
-                        "no config is a list, so only SET and DELETE are supported",
-                    )),
-                });
-                let changes = changes.collect::<Result<Vec<_>>>()?;
-                let request_id = resource.unknown_tagged_fields.get(&REQUEST_ID_TAG);
-                let identity = request_id.map(|id| ("alter", id, resource.resource_name.as_str()));
-                alter_topic(
-                    &self.access,
-                    &self.principal.for_attempt_of(identity),
-                    &resource.resource_name,
-                    &changes,
-                    true,
-                    request.validate_only,
-                )
-                .await
-            };
-            let mut entry =
-                incremental_alter_configs_response::AlterConfigsResourceResponse::default()
-                    .with_resource_type(resource.resource_type);
-            let result = self.handle_late_refusal(alter.await);
-            (entry.error_code, entry.error_message) = split_admin_error(&result);
-            response.responses.push(entry.with_resource_name(resource.resource_name));
-        }
-        response
+pub(crate) async fn update_configs(
+    client: &Client,
+    request: IncrementalAlterConfigsRequest,
+) -> IncrementalAlterConfigsResponse {
+    let mut response = IncrementalAlterConfigsResponse::default();
+    for resource in request.resources {
+        let alter = async {
+            check_topic_resource(resource.resource_type)?;
+            let changes = resource.configs.iter().map(|config| match config.config_operation {
+                SET_OPERATION => parse_assignment(&config.name, config.value.as_deref()),
+                DELETE_OPERATION => Ok((config.name.as_str(), None)),
+                _ => Err(RequestError::invalid_config(
+                    "no config is a list, so only SET and DELETE are supported",
+                )),
+            });
+            let changes = changes.collect::<Result<Vec<_>>>()?;
+            let request_id = resource.unknown_tagged_fields.get(&REQUEST_ID_TAG);
+            let identity = request_id.map(|id| ("alter", id, resource.resource_name.as_str()));
+            alter_topic(
+                &client.access,
+                &client.principal.for_attempt_of(identity),
+                &resource.resource_name,
+                &changes,
+                true,
+                request.validate_only,
+            )
+            .await
+        };
+        let mut entry = incremental_alter_configs_response::AlterConfigsResourceResponse::default()
+            .with_resource_type(resource.resource_type);
+        let result = client.handle_late_refusal(alter.await);
+        (entry.error_code, entry.error_message) = split_admin_error(&result);
+        response.responses.push(entry.with_resource_name(resource.resource_name));
     }
+    response
 }

@@ -22,7 +22,7 @@ use crate::broker::Broker;
 use crate::group_caller::GroupCaller;
 use crate::group_requests::{GroupRequest, match_group_request};
 
-/// The response's body, and the entries of the connection's logs that changed.
+/// The response's body, and an empty map for release 0.3.
 type ForwardedResponse = (Bytes, BTreeMap<u64, TopicId>);
 
 /// Returns an instant before which the request of `client` was not sent.

@@ -20,7 +20,7 @@ pub(crate) struct GroupCaller<'request> {
     pub min_send_instant: Instant,
     pub connection_flags: &'request Arc<ConnectionFlags>,
     pub version: i16,
-    /// See [`crate::client::Client::is_forklog_client`]. False for the client of a replay node.
+    /// See `ClientProfile::is_forklog_client`. False for the client of a replay node.
     pub is_forklog_client: bool,
 }
 

@@ -36,32 +36,30 @@ async fn wait_for_first_leaders(cluster: &Cluster) {
     }
 }
 
-impl Client {
-    /// Fails if a coordinator is newer than the connection. librdkafka drops a broker that one Metadata
-    /// response lacks, and asks only the others for their groups until a new connection refreshes its list.
-    pub(crate) fn check_broker_list(&self) -> io::Result<()> {
-        let cluster = &self.access.cluster;
-        let view = cluster.gossip.get_view();
-        let shard_ids = 0..cluster.map.load().topology.initial_shard_count;
-        let last_move = match cluster.config.is_replay_node() {
-            true => cluster.get_last_replay_move(),
-            false => shard_ids.filter_map(|id| find_last_move(&view, id)).max(),
-        };
-        if self.is_forklog_client || last_move <= Some(self.accept_time) {
-            return Ok(());
-        }
-        let mut times =
-            self.broker.listing_disconnects[usize::from(self.principal.is_agent())].lock();
-        times.retain(|_, time| time.elapsed() < BROKER_REFRESH_DURATION);
-        times.insert(self.principal.key, Instant::now());
-        Err(io::Error::other(
-            "a group coordinator is newer than the connection of a ListGroups request",
-        ))
+/// Fails if a coordinator is newer than the connection. librdkafka drops a broker that one Metadata
+/// response lacks, and asks only the others for their groups until a new connection refreshes its list.
+pub(crate) fn check_broker_list(client: &Client) -> io::Result<()> {
+    let cluster = &client.access.cluster;
+    let view = cluster.gossip.get_view();
+    let shard_ids = 0..cluster.map.load().topology.initial_shard_count;
+    let last_move = match cluster.config.is_replay_node() {
+        true => cluster.get_last_replay_move(),
+        false => shard_ids.filter_map(|id| find_last_move(&view, id)).max(),
+    };
+    if client.profile.is_forklog_client() || last_move <= Some(client.accept_time) {
+        return Ok(());
     }
+    let mut times =
+        client.broker.listing_disconnects[usize::from(client.principal.is_agent())].lock();
+    times.retain(|_, time| time.elapsed() < BROKER_REFRESH_DURATION);
+    times.insert(client.principal.key, Instant::now());
+    Err(io::Error::other(
+        "a group coordinator is newer than the connection of a ListGroups request",
+    ))
 }
 
 impl GroupCaller<'_> {
-    /// Whether [`Client::check_broker_list`] has just disconnected the principal. Its next listing is
+    /// Whether [`check_broker_list`] has just disconnected the principal. Its next listing is
     /// addressed to the old brokers too, since only that listing makes it reconnect.
     fn may_have_old_broker_list(&self) -> bool {
         let times = self.broker.listing_disconnects[usize::from(self.principal.is_agent())].lock();

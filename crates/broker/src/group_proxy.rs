@@ -21,6 +21,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 
 use crate::client::Client;
+use crate::discovery::check_route;
 use crate::group_caller::GroupCaller;
 use crate::group_requests::GroupRequest;
 
@@ -202,7 +203,7 @@ async fn forward_part<R: GroupRequest>(
     leader: Option<NodeId>,
     request: &R,
 ) -> Result<R::Response> {
-    client.check_route()?;
+    check_route(client)?;
     let leader =
         leader.ok_or_else(|| RequestError::not_leader("the group's shard has no leader"))?;
     let (mut body, version) = (BytesMut::new(), caller.version);

@@ -16,15 +16,16 @@ use forklog_kafka::protocol::messages::{
     SaslHandshakeRequest, SaslHandshakeResponse,
 };
 use forklog_kafka::protocol::protocol::{Encodable, HeaderVersion};
-use forklog_kafka::wire::encode_response;
 use forklog_security::sasl::{
     Mechanism, SaslError, ScramChallenge, ScramRequest, parse_plain_message,
 };
 use tokio::time::timeout;
 
-use crate::connection::{Connection, MAX_REQUEST_SIZE, create_protocol_error, decode_supported};
+use crate::client::Client;
+use crate::decoding::{create_protocol_error, decode_supported};
 use crate::responses::split_error;
-use crate::session::{ClientLibrary, PYTHON_PACKAGE_NAME};
+use crate::transport::{MAX_REQUEST_SIZE, Output, RawRequest, RequestReader};
+use crate::versions::answer_api_versions;
 
 /// These two limit a client that must authenticate, until it has.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,19 +40,25 @@ fn create_refusal(error: RequestError) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, error.message)
 }
 
-impl Connection {
-    /// Returns the stream that carries the principal's requests.
-    pub(crate) async fn perform_handshake(
-        &mut self,
+pub(crate) struct Handshake<'a> {
+    pub client: &'a mut Client,
+    pub reader: &'a mut RequestReader,
+    pub output: &'a mut Output,
+}
+
+impl Handshake<'_> {
+    /// Returns the stream that carries the principal's requests, and the first if it has been read.
+    pub async fn perform(
+        mut self,
         mut stream: Box<dyn Stream>,
         mut slot: ConnectionSlot,
-    ) -> io::Result<Box<dyn Stream>> {
+    ) -> io::Result<(Box<dyn Stream>, Option<RawRequest>)> {
         let access = self.client.access.clone();
         let mut time_limit =
             Duration::from_millis(access.cluster.config.connection_idle_timeout_ms);
         if access.cluster.is_authentication_required() {
             time_limit = HANDSHAKE_TIMEOUT;
-            self.frames.set_max_frame_size(MAX_HANDSHAKE_REQUEST_SIZE);
+            self.reader.set_max_request_size(MAX_HANDSHAKE_REQUEST_SIZE);
         }
         let handshake = async {
             if let Some(tls) = &access.security.tls {
@@ -64,25 +71,19 @@ impl Connection {
                     }
                 })?;
             }
-            self.identify_principal(&mut stream, &mut slot).await?;
-            self.frames.set_max_frame_size(MAX_REQUEST_SIZE);
-            let has_own_password_reset = self.has_own_password_reset.clone();
-            Ok(slot.guard_stream(&self.client.principal, has_own_password_reset, stream))
+            let first_request = self.identify_principal(&mut stream, &mut slot).await?;
+            self.reader.set_max_request_size(MAX_REQUEST_SIZE);
+            self.reader.record_handshake();
+            let has_own_password_reset = self.client.has_own_password_reset.clone();
+            let stream = slot.guard_stream(&self.client.principal, has_own_password_reset, stream);
+            Ok((stream, first_request))
         };
         timeout(time_limit, handshake).await?
     }
 
-    async fn read_request(
-        &mut self,
-        stream: &mut Box<dyn Stream>,
-    ) -> io::Result<(RequestHeader, Bytes)> {
-        self.origin_tracker
-            .observe_read(self.client.peek_client_id(&mut self.frames, stream))
-            .await?;
-        let (frames, permit) = (&mut self.frames, &mut self.request_permit);
-        let frame =
-            self.client.read_frame(frames, &mut self.origin_tracker, permit, stream).await?;
-        self.decode_frame(frame)
+    async fn read_request(&mut self, stream: &mut Box<dyn Stream>) -> io::Result<RawRequest> {
+        self.reader.peek_client_id(self.client, stream).await?;
+        self.reader.read_request(self.client, stream).await
     }
 
     async fn send_response<T: Encodable + HeaderVersion>(
@@ -91,49 +92,39 @@ impl Connection {
         header: &RequestHeader,
         response: &T,
     ) -> io::Result<()> {
-        encode_response(
-            &mut self.output,
-            header.correlation_id,
-            header.request_api_version,
-            response,
-        )
-        .map_err(io::Error::other)?;
-        self.record_response();
-        self.output.write_to(stream).await
+        self.output.push_response(header, response)?;
+        self.reader.record_response(self.client);
+        self.output.buffer.write_to(stream).await
     }
 
-    /// Before authentication, only ApiVersions and SaslHandshake are answered.
+    /// Before authentication, only ApiVersions and SaslHandshake are answered. Returns the first
+    /// other request of a client that does not authenticate.
     async fn identify_principal(
         &mut self,
         stream: &mut Box<dyn Stream>,
         slot: &mut ConnectionSlot,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<RawRequest>> {
         loop {
-            let (header, body) = self.read_request(stream).await?;
+            let RawRequest { header, body } = self.read_request(stream).await?;
             match ApiKey::try_from(header.request_api_key) {
                 Ok(ApiKey::ApiVersions) => {
-                    self.record_client_software(&header, body.clone());
-                    self.handle_request(header, body).await?;
-                    self.request_permit = None;
-                    self.record_response();
-                    self.output.write_to(stream).await?;
+                    self.record_client_software(&header, body);
+                    answer_api_versions(self.client, &header, self.output)?;
+                    self.reader.permit = None;
+                    self.reader.record_response(self.client);
+                    self.output.buffer.write_to(stream).await?;
                 }
                 Ok(ApiKey::SaslHandshake) => {
-                    if self.request_permit.is_some() {
+                    if self.reader.permit.is_some() {
                         return Err(create_protocol_error(
                             "the SaslHandshake request is too large",
                         ));
                     }
-                    self.frames.set_max_frame_size(MAX_HANDSHAKE_REQUEST_SIZE);
+                    self.reader.set_max_request_size(MAX_HANDSHAKE_REQUEST_SIZE);
                     let mechanism = self.negotiate_mechanism(stream, &header, body).await?;
-                    return self
-                        .authenticate_client(
-                            stream,
-                            slot,
-                            mechanism,
-                            header.request_api_version == 0,
-                        )
-                        .await;
+                    let is_unframed = header.request_api_version == 0;
+                    self.authenticate_client(stream, slot, mechanism, is_unframed).await?;
+                    return Ok(None);
                 }
                 _ if self.client.access.cluster.is_authentication_required() => {
                     return Err(self.refuse_login(RequestError::new(
@@ -142,8 +133,8 @@ impl Connection {
                     )));
                 }
                 _ => {
-                    self.next_request = Some((header, body));
-                    return slot.assign_principal(&self.client.principal).map_err(create_refusal);
+                    slot.assign_principal(&self.client.principal).map_err(create_refusal)?;
+                    return Ok(Some(RawRequest { header, body }));
                 }
             }
         }
@@ -153,13 +144,7 @@ impl Connection {
     fn record_client_software(&mut self, header: &RequestHeader, body: Bytes) {
         let request = decode_supported::<ApiVersionsRequest>(ApiKey::ApiVersions, header, body);
         let request = request.unwrap_or_default();
-        self.client.is_java_or_kafka_python =
-            ["apache-kafka-java", "kafka-python"].contains(&&*request.client_software_name);
-        if &*request.client_software_name == PYTHON_PACKAGE_NAME {
-            let fork_id = request.client_software_version.strip_prefix("fork-");
-            self.produce_state.bound_fork_id = fork_id.and_then(|text| text.parse().ok());
-        }
-        self.produce_state.retries.library = ClientLibrary::identify(
+        self.client.profile.record_software(
             &request.client_software_name,
             &request.client_software_version,
             header.client_id.as_deref().unwrap_or_default(),
@@ -229,9 +214,9 @@ impl Connection {
                     self.send_response(stream, header, &response).await?;
                 }
                 (None, Ok((answer, _))) => {
-                    self.output.put_u32(answer.len() as u32);
-                    self.output.push_bytes(answer.clone());
-                    self.output.write_to(stream).await?;
+                    self.output.buffer.put_u32(answer.len() as u32);
+                    self.output.buffer.push_bytes(answer.clone());
+                    self.output.buffer.write_to(stream).await?;
                 }
                 (None, Err(_)) => {}
             }
@@ -251,12 +236,9 @@ impl Connection {
         is_unframed: bool,
     ) -> io::Result<(Option<RequestHeader>, Bytes)> {
         if is_unframed {
-            return Ok((
-                None,
-                self.frames.read_frame(stream).await?.ok_or(io::ErrorKind::UnexpectedEof)?,
-            ));
+            return Ok((None, self.reader.read_frame(stream).await?));
         }
-        let (header, body) = self.read_request(stream).await?;
+        let RawRequest { header, body } = self.read_request(stream).await?;
         if header.request_api_key != ApiKey::SaslAuthenticate as i16 {
             return Err(self.refuse_login(RequestError::new(
                 ResponseError::SaslAuthenticationFailed,

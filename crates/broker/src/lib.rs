@@ -1,20 +1,23 @@
 //! The Kafka front end. It translates requests to reads, appends and operations.
 
 mod abandoned_requests;
+mod admin_requests;
 mod authorized_operations;
 mod broker;
 mod call_memory;
 mod client;
+mod client_profile;
 mod configs;
 mod connection;
 mod deadlines;
+mod decoding;
 mod discovery;
-mod dispatch;
 mod fetch;
 mod find_coordinator;
 mod forwarded_groups;
 mod group_backend;
 mod group_caller;
+mod group_dispatch;
 mod group_listing;
 mod group_proxy;
 mod group_requests;
@@ -23,18 +26,14 @@ mod log_dirs;
 mod metadata;
 mod metrics;
 mod offsets;
-mod paced_output;
 mod partitions;
 mod produce;
 mod producer_ids;
 mod replicas;
-mod request_loop;
-mod request_reader;
 mod responses;
-mod revocation;
-mod session;
 mod topic_pipeline;
 mod topics;
+mod transport;
 mod unresolved_names;
 mod versions;
 

@@ -13,94 +13,92 @@ use futures::future::join_all;
 
 use crate::client::Client;
 
-impl Client {
-    pub(crate) async fn describe_log_dirs(
-        &mut self,
-        request: DescribeLogDirsRequest,
-    ) -> DescribeLogDirsResponse {
-        match self.describe_data_dir(request).await {
-            Ok(result) => DescribeLogDirsResponse::default().with_results(vec![result]),
-            Err(error) => DescribeLogDirsResponse::default().with_error_code(error.code),
-        }
+pub(crate) async fn describe_log_dirs(
+    client: &mut Client,
+    request: DescribeLogDirsRequest,
+) -> DescribeLogDirsResponse {
+    match describe_data_dir(client, request).await {
+        Ok(result) => DescribeLogDirsResponse::default().with_results(vec![result]),
+        Err(error) => DescribeLogDirsResponse::default().with_error_code(error.code),
     }
+}
 
-    /// As in Kafka, this omits partitions that do not exist or have no replica here.
-    async fn select_partitions(
-        &mut self,
-        request: DescribeLogDirsRequest,
-    ) -> Result<Vec<(Target, Vec<u32>)>> {
-        let map = self.access.cluster.read_map(Freshness::Leased).await?;
-        let mut selection = Vec::new();
-        if let Some(topics) = request.topics {
-            let resolutions = topics.iter().map(|topic| {
-                self.access.names.resolve_name(&self.principal, &topic.topic, Permission::Inspect)
-            });
-            for (topic, target) in topics.iter().zip(join_all(Vec::from_iter(resolutions)).await) {
-                let target = match target {
-                    Ok(target) => target,
-                    Err(error) if error.is_retriable() && !error.is_not_found() => {
-                        return Err(error);
-                    }
-                    Err(_) => continue,
-                };
-                let partitions = topic.partitions.iter().flat_map(|&i| target.check_partition(i));
-                selection.push((target.clone(), partitions.collect()));
-            }
-        } else {
-            for target in self.access.names.list_visible_topics(&self.principal, &map) {
-                let partitions = Vec::from_iter(0..target.get_placement().partition_count);
-                selection.push((target, partitions));
-            }
-        }
-        let replicas = &self.broker.replicas;
-        selection.retain_mut(|(target, partitions)| {
-            let placement = target.get_placement();
-            partitions.retain(|&partition| replicas.has_replica(placement.get_shard_id(partition)));
-            !partitions.is_empty()
+/// As in Kafka, this omits partitions that do not exist or have no replica here.
+async fn select_partitions(
+    client: &mut Client,
+    request: DescribeLogDirsRequest,
+) -> Result<Vec<(Target, Vec<u32>)>> {
+    let map = client.access.cluster.read_map(Freshness::Leased).await?;
+    let mut selection = Vec::new();
+    if let Some(topics) = request.topics {
+        let resolutions = topics.iter().map(|topic| {
+            client.access.names.resolve_name(&client.principal, &topic.topic, Permission::Inspect)
         });
-        Ok(selection)
+        for (topic, target) in topics.iter().zip(join_all(Vec::from_iter(resolutions)).await) {
+            let target = match target {
+                Ok(target) => target,
+                Err(error) if error.is_retriable() && !error.is_not_found() => {
+                    return Err(error);
+                }
+                Err(_) => continue,
+            };
+            let partitions = topic.partitions.iter().flat_map(|&i| target.check_partition(i));
+            selection.push((target.clone(), partitions.collect()));
+        }
+    } else {
+        for target in client.access.names.list_visible_topics(&client.principal, &map) {
+            let partitions = Vec::from_iter(0..target.get_placement().partition_count);
+            selection.push((target, partitions));
+        }
     }
+    let replicas = &client.broker.replicas;
+    selection.retain_mut(|(target, partitions)| {
+        let placement = target.get_placement();
+        partitions.retain(|&partition| replicas.has_replica(placement.get_shard_id(partition)));
+        !partitions.is_empty()
+    });
+    Ok(selection)
+}
 
-    async fn describe_data_dir(
-        &mut self,
-        request: DescribeLogDirsRequest,
-    ) -> Result<DescribeLogDirsResult> {
-        let (confirmer, principal) = (&self.access.confirmer, &self.principal);
-        let check_role = || async { principal.require_admin() };
-        confirmer.run_on_confirmed_map(principal, MapDependence::Refusal, check_role).await?;
-        let selection = self.select_partitions(request).await?;
-        let (access, principal) = (self.access.clone(), self.principal.clone());
-        let replicas = self.broker.replicas.clone();
-        let describe = async move {
-            let owner_ids = selection.iter().map(|(target, _)| target.get_id());
-            let sizes = replicas.measure_logs(owner_ids.collect()).await;
-            let topics = selection.into_iter().map(|(target, partitions)| {
-                let partitions = partitions.into_iter().map(|partition| {
-                    let size = sizes.get(&(target.get_id(), partition)).copied().unwrap_or(0);
-                    DescribeLogDirsPartition::default()
-                        .with_partition_index(partition.cast_signed())
-                        .with_partition_size(size.cast_signed())
-                });
-                DescribeLogDirsTopic::default()
-                    .with_name(TopicName(principal.get_visible_name(&target).to_owned().into()))
-                    .with_partitions(partitions.collect())
+async fn describe_data_dir(
+    client: &mut Client,
+    request: DescribeLogDirsRequest,
+) -> Result<DescribeLogDirsResult> {
+    let (confirmer, principal) = (&client.access.confirmer, &client.principal);
+    let check_role = || async { principal.require_admin() };
+    confirmer.run_on_confirmed_map(principal, MapDependence::Refusal, check_role).await?;
+    let selection = select_partitions(client, request).await?;
+    let (access, principal) = (client.access.clone(), client.principal.clone());
+    let replicas = client.broker.replicas.clone();
+    let describe = async move {
+        let owner_ids = selection.iter().map(|(target, _)| target.get_id());
+        let sizes = replicas.measure_logs(owner_ids.collect()).await;
+        let topics = selection.into_iter().map(|(target, partitions)| {
+            let partitions = partitions.into_iter().map(|partition| {
+                let size = sizes.get(&(target.get_id(), partition)).copied().unwrap_or(0);
+                DescribeLogDirsPartition::default()
+                    .with_partition_index(partition.cast_signed())
+                    .with_partition_size(size.cast_signed())
             });
-            let mut result = DescribeLogDirsResult::default()
-                .with_log_dir(access.cluster.config.data_dir.display().to_string().into())
-                .with_topics(topics.collect());
-            if let Ok(space) =
-                access.cluster.environment.disk.get_space(&access.cluster.config.data_dir).await
-            {
-                result.total_bytes = space.total_bytes.cast_signed();
-                result.usable_bytes = space.available_bytes.cast_signed();
-            }
-            result
-        };
-        Ok(self
-            .access
-            .cluster
-            .environment
-            .spawn_with_handle(self.get_class().get_worker_pool(), describe)
-            .await)
-    }
+            DescribeLogDirsTopic::default()
+                .with_name(TopicName(principal.get_visible_name(&target).to_owned().into()))
+                .with_partitions(partitions.collect())
+        });
+        let mut result = DescribeLogDirsResult::default()
+            .with_log_dir(access.cluster.config.data_dir.display().to_string().into())
+            .with_topics(topics.collect());
+        if let Ok(space) =
+            access.cluster.environment.disk.get_space(&access.cluster.config.data_dir).await
+        {
+            result.total_bytes = space.total_bytes.cast_signed();
+            result.usable_bytes = space.available_bytes.cast_signed();
+        }
+        result
+    };
+    Ok(client
+        .access
+        .cluster
+        .environment
+        .spawn_with_handle(client.get_class().get_worker_pool(), describe)
+        .await)
 }

@@ -25,7 +25,7 @@ use crate::authorized_operations::{get_cluster_operations, get_topic_operations}
 use crate::client::Client;
 use crate::deadlines::finish_fork_work;
 use crate::responses::describe_brokers;
-use crate::unresolved_names::is_unresolved;
+use crate::unresolved_names::{describe_unresolved_name, is_unresolved, resolve_metadata_keys};
 
 /// A larger response is built away from the production threads.
 const MAX_INLINE_PARTITIONS: u32 = 64;
@@ -154,197 +154,192 @@ async fn read_leased_map(cluster: &Cluster) -> io::Result<FreshMap> {
     cluster.read_map(Freshness::Leased).await.map_err(|error| io::Error::other(error.message))
 }
 
-impl Client {
-    /// The topics that the principal has a grant for, and an agent's own forks. Other forks are left
-    /// out, so that a pattern subscription never picks one up.
-    ///
-    /// Fails instead of returning a part, since clients take a missing entry for a deleted topic.
-    async fn list_visible_targets(&mut self) -> io::Result<Vec<Target>> {
-        if self.access.cluster.map.load().version == 0 {
-            return Err(io::Error::other(self.broker.operations.control.explain_missing_map()));
-        }
-        let map = read_leased_map(&self.access.cluster).await?;
-        let mut targets = self.access.names.list_visible_topics(&self.principal, &map);
-        if self.principal.is_agent() {
-            let forks = self.access.names.list_own_forks(&self.principal);
-            let forks = finish_fork_work(self.get_fork_deadline(), forks).await;
-            targets.extend(forks.map_err(|error| io::Error::other(error.message))?);
-        }
-        Ok(targets)
+/// The topics that the principal has a grant for, and an agent's own forks. Other forks are left
+/// out, so that a pattern subscription never picks one up.
+///
+/// Fails instead of returning a part, since clients take a missing entry for a deleted topic.
+async fn list_visible_targets(client: &mut Client) -> io::Result<Vec<Target>> {
+    if client.access.cluster.map.load().version == 0 {
+        return Err(io::Error::other(client.broker.operations.control.explain_missing_map()));
     }
-
-    pub(crate) async fn describe_metadata(
-        &mut self,
-        correlation_id: i32,
-        version: i16,
-        request: MetadataRequest,
-        response_permit: &mut Option<MemoryPermit>,
-    ) -> io::Result<OutputBuffer> {
-        let requested = request.topics.filter(|topics| version > 0 || !topics.is_empty());
-        let (mut sources, mut topics) = self.resolve_on_leased_map(version, requested).await?;
-        let mut partition_count = 0;
-        sources.retain(|(index, source)| {
-            let topic = &mut topics[*index];
-            if let PartitionSource::Resolved(target) = source {
-                (topic.name, topic.topic_id) = (
-                    Some(TopicName(self.principal.get_visible_name(target).to_owned().into())),
-                    self.encode_topic_id(target.get_id()),
-                );
-                if request.include_topic_authorized_operations {
-                    topic.topic_authorized_operations =
-                        get_topic_operations(&self.principal, target);
-                }
-            }
-            partition_count = MAX_RESPONSE_PARTITIONS
-                .saturating_add(1)
-                .min(partition_count + source.get_partition_count());
-            if partition_count > MAX_RESPONSE_PARTITIONS {
-                topic.error_code = ResponseError::PolicyViolation.code();
-            }
-            topic.error_code == 0
-        });
-        let routes = self.create_routes();
-        let mut response = MetadataResponse::default()
-            .with_brokers(describe_brokers!(routes, MetadataResponseBroker, with_node_id))
-            .with_cluster_id(Some(self.access.cluster.config.cluster_id.clone().into()))
-            .with_controller_id(select_controller(&routes, self))
-            .with_topics(topics);
-        if request.include_cluster_authorized_operations {
-            response.cluster_authorized_operations = get_cluster_operations(&self.principal);
-        }
-        let partition_counts = sources.iter().map(|(_, source)| source.get_partition_count());
-        let max_partition_count = partition_counts.max().unwrap_or(0) as usize;
-        let encode = async move {
-            let mut sources = sources.iter().peekable();
-            encode_metadata(correlation_id, version, response, |topic_index| {
-                let source = sources.next_if(|(index, _)| *index == topic_index);
-                source.map_or(Vec::new(), |(_, source)| source.list_partitions(&routes))
-            })
-        };
-        if self.get_class() == TrafficClass::Fork {
-            let (access, principal, count) =
-                (&self.access, &self.principal, partition_count as usize);
-            access.admission.pacer.charge_work(principal.key, ForkWork::Partitions { count });
-            let byte_count = count * ENCODED_PARTITION_BYTES;
-            if byte_count >= MIN_RESERVED_RESPONSE_BYTES {
-                *response_permit = Some(
-                    access.reserve_memory(principal, MemoryUse::ForkResponse, byte_count).await,
-                );
-            }
-            let byte_count = max_partition_count * DESCRIBED_PARTITION_BYTES;
-            let _permit = access
-                .reserve_memory_if_large(principal, MemoryUse::PartitionQuery, byte_count)
-                .await;
-            return encode.await;
-        }
-        if partition_count <= MAX_INLINE_PARTITIONS {
-            return encode.await;
-        }
-        self.access
-            .cluster
-            .environment
-            .spawn_with_handle(TrafficClass::Production.get_worker_pool(), encode)
-            .await
+    let map = read_leased_map(&client.access.cluster).await?;
+    let mut targets = client.access.names.list_visible_topics(&client.principal, &map);
+    if client.principal.is_agent() {
+        let forks = client.access.names.list_own_forks(&client.principal);
+        let forks = finish_fork_work(client.get_fork_deadline(), forks).await;
+        targets.extend(forks.map_err(|error| io::Error::other(error.message))?);
     }
+    Ok(targets)
+}
 
-    /// Topics come from the map, which then needs a lease. A fork has its descriptor's.
-    async fn resolve_on_leased_map(
-        &mut self,
-        version: i16,
-        requested: Option<Vec<MetadataRequestTopic>>,
-    ) -> io::Result<Resolution> {
-        let cached_version = self.access.cluster.map.load().version;
-        let resolution = self.resolve_metadata_topics(version, requested.clone()).await?;
-        let is_topic =
-            |(_, source): &_| matches!(source, PartitionSource::Resolved(Target::Topic(_)));
-        // A list of all topics has taken the lease itself.
-        if requested.is_some()
-            && resolution.0.iter().any(is_topic)
-            && read_leased_map(&self.access.cluster).await?.version != cached_version
-        {
-            return self.resolve_metadata_topics(version, requested).await;
-        }
-        Ok(resolution)
-    }
-
-    /// `requested` is `None` for all topics.
-    async fn resolve_metadata_topics(
-        &mut self,
-        version: i16,
-        requested: Option<Vec<MetadataRequestTopic>>,
-    ) -> io::Result<Resolution> {
-        let (mut sources, mut topics) = (Vec::new(), Vec::new());
-        match requested {
-            None => {
-                let targets = self.list_visible_targets().await?;
-                sources.extend(targets.into_iter().map(PartitionSource::Resolved).enumerate());
+pub(crate) async fn describe_metadata(
+    client: &mut Client,
+    correlation_id: i32,
+    version: i16,
+    request: MetadataRequest,
+    response_permit: &mut Option<MemoryPermit>,
+) -> io::Result<OutputBuffer> {
+    let requested = request.topics.filter(|topics| version > 0 || !topics.is_empty());
+    let (mut sources, mut topics) = resolve_on_leased_map(client, version, requested).await?;
+    let mut partition_count = 0;
+    sources.retain(|(index, source)| {
+        let topic = &mut topics[*index];
+        if let PartitionSource::Resolved(target) = source {
+            (topic.name, topic.topic_id) = (
+                Some(TopicName(client.principal.get_visible_name(target).to_owned().into())),
+                client.encode_topic_id(target.get_id()),
+            );
+            if request.include_topic_authorized_operations {
+                topic.topic_authorized_operations = get_topic_operations(&client.principal, target);
             }
-            Some(mut requested) => {
-                let mut seen = forklog_env::HashSet::default();
-                requested.retain(|topic| seen.insert((topic.name.clone(), topic.topic_id)));
-                let create_key = |topic: &MetadataRequestTopic| match &topic.name {
-                    Some(name) if !name.is_empty() => self.create_key(name, uuid::Uuid::nil()),
-                    _ => self.create_key("", topic.topic_id),
-                };
-                let keys: Vec<_> = requested.iter().map(create_key).collect();
-                let (targets, unconfirmed) =
-                    self.resolve_metadata_keys(version, keys.clone()).await;
-                let is_production = self.has_production_traffic
-                    || (targets.iter().flatten())
-                        .any(|target| self.principal.get_class(target) == TrafficClass::Production);
-                for ((topic, target), key) in requested.into_iter().zip(targets).zip(keys) {
-                    let mut entry = MetadataResponseTopic::default().with_topic_id(topic.topic_id);
-                    entry.name = topic.name.or_else(|| (version < 12).then(TopicName::default));
-                    match (is_unresolved(&target), target, key) {
-                        (_, Ok(target), _) => {
-                            sources.push((topics.len(), PartitionSource::Resolved(target)))
-                        }
-                        (true, Err(error), Ok(key)) => {
-                            let failure = (&key, error);
-                            match self.describe_unresolved_name(
-                                version,
-                                failure,
-                                is_production,
-                                &unconfirmed,
-                            )? {
-                                Some(partition_count) => sources.push((
-                                    topics.len(),
-                                    PartitionSource::LastKnown { partition_count },
-                                )),
-                                None => entry.error_code = ResponseError::LeaderNotAvailable.code(),
-                            }
-                        }
-                        (true, Err(error), Err(_)) => return Err(io::Error::other(error.message)),
-                        (false, Err(error), _) => entry.error_code = error.code,
+        }
+        partition_count = MAX_RESPONSE_PARTITIONS
+            .saturating_add(1)
+            .min(partition_count + source.get_partition_count());
+        if partition_count > MAX_RESPONSE_PARTITIONS {
+            topic.error_code = ResponseError::PolicyViolation.code();
+        }
+        topic.error_code == 0
+    });
+    let routes = client.create_routes();
+    let mut response = MetadataResponse::default()
+        .with_brokers(describe_brokers!(routes, MetadataResponseBroker, with_node_id))
+        .with_cluster_id(Some(client.access.cluster.config.cluster_id.clone().into()))
+        .with_controller_id(select_controller(&routes, client))
+        .with_topics(topics);
+    if request.include_cluster_authorized_operations {
+        response.cluster_authorized_operations = get_cluster_operations(&client.principal);
+    }
+    let partition_counts = sources.iter().map(|(_, source)| source.get_partition_count());
+    let max_partition_count = partition_counts.max().unwrap_or(0) as usize;
+    let encode = async move {
+        let mut sources = sources.iter().peekable();
+        encode_metadata(correlation_id, version, response, |topic_index| {
+            let source = sources.next_if(|(index, _)| *index == topic_index);
+            source.map_or(Vec::new(), |(_, source)| source.list_partitions(&routes))
+        })
+    };
+    if client.get_class() == TrafficClass::Fork {
+        let (access, principal, count) =
+            (&client.access, &client.principal, partition_count as usize);
+        access.admission.pacer.charge_work(principal.key, ForkWork::Partitions { count });
+        let byte_count = count * ENCODED_PARTITION_BYTES;
+        if byte_count >= MIN_RESERVED_RESPONSE_BYTES {
+            *response_permit =
+                Some(access.reserve_memory(principal, MemoryUse::ForkResponse, byte_count).await);
+        }
+        let byte_count = max_partition_count * DESCRIBED_PARTITION_BYTES;
+        let _permit =
+            access.reserve_memory_if_large(principal, MemoryUse::PartitionQuery, byte_count).await;
+        return encode.await;
+    }
+    if partition_count <= MAX_INLINE_PARTITIONS {
+        return encode.await;
+    }
+    client
+        .access
+        .cluster
+        .environment
+        .spawn_with_handle(TrafficClass::Production.get_worker_pool(), encode)
+        .await
+}
+
+/// Topics come from the map, which then needs a lease. A fork has its descriptor's.
+async fn resolve_on_leased_map(
+    client: &mut Client,
+    version: i16,
+    requested: Option<Vec<MetadataRequestTopic>>,
+) -> io::Result<Resolution> {
+    let cached_version = client.access.cluster.map.load().version;
+    let resolution = resolve_metadata_topics(client, version, requested.clone()).await?;
+    let is_topic = |(_, source): &_| matches!(source, PartitionSource::Resolved(Target::Topic(_)));
+    // A list of all topics has taken the lease itself.
+    if requested.is_some()
+        && resolution.0.iter().any(is_topic)
+        && read_leased_map(&client.access.cluster).await?.version != cached_version
+    {
+        return resolve_metadata_topics(client, version, requested).await;
+    }
+    Ok(resolution)
+}
+
+/// `requested` is `None` for all topics.
+async fn resolve_metadata_topics(
+    client: &mut Client,
+    version: i16,
+    requested: Option<Vec<MetadataRequestTopic>>,
+) -> io::Result<Resolution> {
+    let (mut sources, mut topics) = (Vec::new(), Vec::new());
+    match requested {
+        None => {
+            let targets = list_visible_targets(client).await?;
+            sources.extend(targets.into_iter().map(PartitionSource::Resolved).enumerate());
+        }
+        Some(mut requested) => {
+            let mut seen = forklog_env::HashSet::default();
+            requested.retain(|topic| seen.insert((topic.name.clone(), topic.topic_id)));
+            let create_key = |topic: &MetadataRequestTopic| match &topic.name {
+                Some(name) if !name.is_empty() => client.create_key(name, uuid::Uuid::nil()),
+                _ => client.create_key("", topic.topic_id),
+            };
+            let keys: Vec<_> = requested.iter().map(create_key).collect();
+            let (targets, unconfirmed) = resolve_metadata_keys(client, version, keys.clone()).await;
+            let is_production = client.has_production_traffic
+                || (targets.iter().flatten())
+                    .any(|target| client.principal.get_class(target) == TrafficClass::Production);
+            for ((topic, target), key) in requested.into_iter().zip(targets).zip(keys) {
+                let mut entry = MetadataResponseTopic::default().with_topic_id(topic.topic_id);
+                entry.name = topic.name.or_else(|| (version < 12).then(TopicName::default));
+                match (is_unresolved(&target), target, key) {
+                    (_, Ok(target), _) => {
+                        sources.push((topics.len(), PartitionSource::Resolved(target)))
                     }
-                    topics.push(entry);
+                    (true, Err(error), Ok(key)) => {
+                        let failure = (&key, error);
+                        match describe_unresolved_name(
+                            client,
+                            version,
+                            failure,
+                            is_production,
+                            &unconfirmed,
+                        )? {
+                            Some(partition_count) => sources.push((
+                                topics.len(),
+                                PartitionSource::LastKnown { partition_count },
+                            )),
+                            None => entry.error_code = ResponseError::LeaderNotAvailable.code(),
+                        }
+                    }
+                    (true, Err(error), Err(_)) => return Err(io::Error::other(error.message)),
+                    (false, Err(error), _) => entry.error_code = error.code,
                 }
+                topics.push(entry);
             }
         }
-        topics.resize(topics.len().max(sources.len()), MetadataResponseTopic::default());
-        Ok((sources, topics))
     }
+    topics.resize(topics.len().max(sources.len()), MetadataResponseTopic::default());
+    Ok((sources, topics))
+}
 
-    pub(crate) fn describe_cluster(
-        &self,
-        request: DescribeClusterRequest,
-    ) -> DescribeClusterResponse {
-        if request.endpoint_type != BROKER_ENDPOINT_TYPE {
-            return DescribeClusterResponse::default()
-                .with_error_code(ResponseError::MismatchedEndpointType.code())
-                .with_error_message(Some(
-                    "the controller has no listener; use bootstrap.servers".into(),
-                ));
-        }
-        let (routes, mut response) = (self.create_routes(), DescribeClusterResponse::default());
-        if request.include_cluster_authorized_operations {
-            response.cluster_authorized_operations = get_cluster_operations(&self.principal);
-        }
-        response
-            .with_cluster_id(self.access.cluster.config.cluster_id.clone().into())
-            .with_controller_id(select_controller(&routes, self))
-            .with_brokers(describe_brokers!(routes, DescribeClusterBroker, with_broker_id))
+pub(crate) fn describe_cluster(
+    client: &Client,
+    request: DescribeClusterRequest,
+) -> DescribeClusterResponse {
+    if request.endpoint_type != BROKER_ENDPOINT_TYPE {
+        return DescribeClusterResponse::default()
+            .with_error_code(ResponseError::MismatchedEndpointType.code())
+            .with_error_message(Some(
+                "the controller has no listener; use bootstrap.servers".into(),
+            ));
     }
+    let (routes, mut response) = (client.create_routes(), DescribeClusterResponse::default());
+    if request.include_cluster_authorized_operations {
+        response.cluster_authorized_operations = get_cluster_operations(&client.principal);
+    }
+    response
+        .with_cluster_id(client.access.cluster.config.cluster_id.clone().into())
+        .with_controller_id(select_controller(&routes, client))
+        .with_brokers(describe_brokers!(routes, DescribeClusterBroker, with_broker_id))
 }
 
 #[cfg(test)]

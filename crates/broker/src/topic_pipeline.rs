@@ -3,124 +3,154 @@
 
 use std::io;
 
-use bytes::Bytes;
 use forklog_cluster::protocol::TopicKey;
+use forklog_env::HashSet;
 use forklog_kafka::protocol::messages::{
     ApiKey, CreateTopicsRequest, DeleteTopicsRequest, ListOffsetsRequest, RequestHeader,
 };
-use forklog_kafka::protocol::protocol::{Encodable, HeaderVersion};
+use forklog_kafka::protocol::protocol::Request;
 use forklog_kafka::wire::{OutputBuffer, encode_response};
 
-use crate::connection::{Connection, Outcome, TopicOutcome};
-use crate::topics::find_parent;
+use crate::client::Client;
+use crate::offsets::list_offsets;
+use crate::topics::{create_topics, delete_topics, find_parent};
+use crate::transport::Output;
 
 /// Each can read a block.
 const MAX_OVERLAPPING_LOOKUPS: usize = 64;
 
-impl Connection {
-    pub(crate) async fn start_creation(
-        &mut self,
-        header: RequestHeader,
-        body: Bytes,
-    ) -> io::Result<()> {
-        let size = body.len();
-        let request: CreateTopicsRequest =
-            self.decode_call(ApiKey::CreateTopics, header.request_api_version, body).await?;
-        let names: Vec<_> = request.topics.iter().map(|topic| topic.name.to_string()).collect();
-        let parents = || request.topics.iter().filter_map(find_parent);
-        if self.is_any_pipelined(names.iter().map(String::as_str).chain(parents())) {
-            self.drain_pipeline().await?;
-        }
-        self.client.has_fork_traffic |= parents().next().is_some();
-        let client = self.client.clone();
-        let response = async move { client.create_topics(request).await };
-        self.push_topic_request(ApiKey::CreateTopics, header, size, names, response);
-        Ok(())
+pub(crate) trait TopicRequest: Request + Send + 'static {
+    const API_KEY: ApiKey;
+
+    /// The topics and forks that it creates or deletes.
+    fn list_changed_names(&self) -> Vec<String>;
+
+    /// Whether it overlaps neither earlier nor later requests.
+    fn is_exclusive(&self) -> bool {
+        false
     }
 
-    pub(crate) async fn start_deletion(
-        &mut self,
-        header: RequestHeader,
-        body: Bytes,
-    ) -> io::Result<()> {
-        let size = body.len();
-        let request: DeleteTopicsRequest =
-            self.decode_call(ApiKey::DeleteTopics, header.request_api_version, body).await?;
-        let names = request.topics.iter().filter_map(|topic| topic.name.as_ref());
-        let names: Vec<_> =
-            names.chain(&request.topic_names).map(|name| name.to_string()).collect();
-        // An ID can denote any name.
-        let has_ids = request.topics.iter().any(|topic| !topic.topic_id.is_nil());
-        if has_ids || self.is_any_pipelined(names.iter().map(String::as_str)) {
-            self.drain_pipeline().await?;
-        }
-        let is_topic = |name: &String| {
-            self.client.access.directory.find_topic(&TopicKey::Name(name.clone())).is_some()
-        };
-        self.client.has_fork_traffic |= !names.iter().all(is_topic);
-        let client = self.client.clone();
-        let response = async move { client.delete_topics(request).await };
-        self.push_topic_request(ApiKey::DeleteTopics, header, size, names, response);
-        if has_ids {
-            self.drain_pipeline().await?;
-        }
-        Ok(())
+    /// Whether it waits for the pending requests, although it changes none of their names.
+    fn must_wait(&self, _pending_names: &PendingNames, _pending_count: usize) -> bool {
+        false
     }
 
-    /// For fork work. librdkafka sends a request for each partition, and each waits for a quorum round.
-    pub(crate) async fn start_offset_lookup(
-        &mut self,
-        header: RequestHeader,
-        body: Bytes,
-    ) -> io::Result<()> {
-        let (key, size, version) = (ApiKey::ListOffsets, body.len(), header.request_api_version);
-        let request: ListOffsetsRequest = self.decode_call(key, version, body).await?;
-        let partition_count: usize =
-            request.topics.iter().map(|topic| topic.partitions.len()).sum();
-        if partition_count > 1 || self.pipeline.len() >= MAX_OVERLAPPING_LOOKUPS {
-            self.drain_pipeline().await?;
-        }
-        let is_topic = |name: &str| {
-            self.client.access.directory.find_topic(&TopicKey::Name(name.into())).is_some()
-        };
-        self.client.has_production_traffic |= !self.client.principal.is_agent()
-            && request.topics.iter().any(|topic| is_topic(&topic.name));
-        let mut client = self.client.clone();
-        let response = async move { client.list_offsets(version, request).await };
-        self.push_topic_request(key, header, size, Vec::new(), response);
-        Ok(())
+    /// Records its class in the connection's `client`, since [`Self::answer`] gets a copy.
+    fn record_traffic(&self, client: &mut Client, changed_names: &[String]);
+
+    fn answer(self, client: Client, version: i16) -> impl Future<Output = Self::Response> + Send;
+}
+
+fn is_topic(client: &Client, name: &str) -> bool {
+    client.access.directory.find_topic(&TopicKey::Name(name.into())).is_some()
+}
+
+impl TopicRequest for CreateTopicsRequest {
+    const API_KEY: ApiKey = ApiKey::CreateTopics;
+
+    fn list_changed_names(&self) -> Vec<String> {
+        self.topics.iter().map(|topic| topic.name.to_string()).collect()
     }
 
-    fn is_any_pipelined<'a>(&self, mut names: impl Iterator<Item = &'a str>) -> bool {
-        names.any(|name| self.pipelined_names.contains(name))
+    fn must_wait(&self, pending_names: &PendingNames, _: usize) -> bool {
+        self.topics.iter().filter_map(find_parent).any(|parent| pending_names.contains(parent))
     }
 
-    fn push_topic_request<R: Encodable + HeaderVersion>(
+    fn record_traffic(&self, client: &mut Client, _: &[String]) {
+        client.has_fork_traffic |= self.topics.iter().any(|topic| find_parent(topic).is_some());
+    }
+
+    async fn answer(self, client: Client, _: i16) -> Self::Response {
+        create_topics(&client, self).await
+    }
+}
+
+impl TopicRequest for DeleteTopicsRequest {
+    const API_KEY: ApiKey = ApiKey::DeleteTopics;
+
+    fn list_changed_names(&self) -> Vec<String> {
+        let names = self.topics.iter().filter_map(|topic| topic.name.as_ref());
+        names.chain(&self.topic_names).map(|name| name.to_string()).collect()
+    }
+
+    /// An ID can denote any name.
+    fn is_exclusive(&self) -> bool {
+        self.topics.iter().any(|topic| !topic.topic_id.is_nil())
+    }
+
+    fn record_traffic(&self, client: &mut Client, changed_names: &[String]) {
+        client.has_fork_traffic |= !changed_names.iter().all(|name| is_topic(client, name));
+    }
+
+    async fn answer(self, client: Client, _: i16) -> Self::Response {
+        delete_topics(&client, self).await
+    }
+}
+
+/// For fork work. librdkafka sends a request for each partition, and each waits for a quorum round.
+impl TopicRequest for ListOffsetsRequest {
+    const API_KEY: ApiKey = ApiKey::ListOffsets;
+
+    fn list_changed_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn must_wait(&self, _: &PendingNames, pending_count: usize) -> bool {
+        let partition_count: usize = self.topics.iter().map(|topic| topic.partitions.len()).sum();
+        partition_count > 1 || pending_count >= MAX_OVERLAPPING_LOOKUPS
+    }
+
+    fn record_traffic(&self, client: &mut Client, _: &[String]) {
+        client.has_production_traffic |= !client.principal.is_agent()
+            && self.topics.iter().any(|topic| is_topic(client, &topic.name));
+    }
+
+    async fn answer(self, mut client: Client, version: i16) -> Self::Response {
+        list_offsets(&mut client, version, self).await
+    }
+}
+
+pub(crate) struct TopicOutcome {
+    names: Vec<String>,
+    response: io::Result<OutputBuffer>,
+}
+
+/// The topics and forks that a connection's pipelined requests are creating or deleting.
+#[derive(Default)]
+pub(crate) struct PendingNames(HashSet<String>);
+
+impl PendingNames {
+    pub fn count_names(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.contains(name)
+    }
+
+    /// `names` are those that `request` changes. They stay pending until [`Self::finish_request`].
+    pub fn start_request<R: TopicRequest>(
         &mut self,
-        key: ApiKey,
+        client: Client,
         header: RequestHeader,
-        size: usize,
+        request: R,
         names: Vec<String>,
-        response: impl Future<Output = R> + Send + 'static,
-    ) {
-        // A later Produce request must not reach what these names denoted before.
-        self.produce_state.forget_targets();
-        self.pipelined_names.extend(names.iter().cloned());
-        let outcome = async move {
-            let (response, mut output) = (response.await, OutputBuffer::default());
-            let RequestHeader { correlation_id, request_api_version: version, .. } = header;
+    ) -> impl Future<Output = TopicOutcome> + Send + use<R> {
+        self.0.extend(names.iter().cloned());
+        let RequestHeader { correlation_id, request_api_version: version, .. } = header;
+        async move {
+            let response = request.answer(client, version).await;
+            let mut output = OutputBuffer::default();
             let result = encode_response(&mut output, correlation_id, version, &response);
-            let response = result.map(|()| output).map_err(io::Error::other);
-            Outcome::Topics(TopicOutcome { names, response })
-        };
-        self.push_request(key, size, Box::pin(outcome));
+            TopicOutcome { names, response: result.map(|()| output).map_err(io::Error::other) }
+        }
     }
 
-    pub(crate) fn finish_topic_request(&mut self, outcome: TopicOutcome) -> io::Result<()> {
+    pub fn finish_request(&mut self, outcome: TopicOutcome, output: &mut Output) -> io::Result<()> {
         for name in &outcome.names {
-            self.pipelined_names.remove(name);
+            self.0.remove(name);
         }
-        self.output.append(outcome.response?);
+        output.buffer.append(outcome.response?);
         Ok(())
     }
 }

@@ -100,118 +100,116 @@ async fn create(
     ))
 }
 
-impl Client {
-    pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
-        let mut name_counts = BTreeMap::<_, usize>::new();
-        for topic in &request.topics {
-            *name_counts.entry(topic.name.clone()).or_default() += 1;
+pub(crate) async fn create_topics(
+    client: &Client,
+    request: CreateTopicsRequest,
+) -> CreateTopicsResponse {
+    let mut name_counts = BTreeMap::<_, usize>::new();
+    for topic in &request.topics {
+        *name_counts.entry(topic.name.clone()).or_default() += 1;
+    }
+    let name_counts = &name_counts;
+    let create_entry = |(index, topic): (usize, CreatableTopic)| async move {
+        let mut entry = CreatableTopicResult::default().with_name(topic.name.clone());
+        if name_counts[&topic.name] > 1 {
+            return entry
+                .with_error_code(ResponseError::InvalidRequest.code())
+                .with_error_message(Some("the request repeats this name".into()));
         }
-        let (client, name_counts) = (self, &name_counts);
-        let create_entry = |(index, topic): (usize, CreatableTopic)| async move {
-            let mut entry = CreatableTopicResult::default().with_name(topic.name.clone());
-            if name_counts[&topic.name] > 1 {
-                return entry
-                    .with_error_code(ResponseError::InvalidRequest.code())
-                    .with_error_message(Some("the request repeats this name".into()));
-            }
-            let class = if find_parent(&topic).is_some() {
-                TrafficClass::Fork
-            } else {
-                TrafficClass::Production
-            };
-            let request_id = topic.unknown_tagged_fields.get(&REQUEST_ID_TAG);
-            let principal = client
-                .principal
-                .for_attempt_of(request_id.map(|id| ("create", id, topic.name.as_str())));
-            let operations = client.broker.operations.clone();
-            let creation = async move {
-                let access = &operations.access;
-                if index > 0 && (class == TrafficClass::Fork || principal.is_agent()) {
-                    access.admit_fork_work(&principal, ForkWork::CatalogChange).await;
-                }
-                let is_dry_run = request.validate_only;
-                let dependence =
-                    if is_dry_run { MapDependence::AnyOutcome } else { MapDependence::Refusal };
-                let attempt =
-                    || Box::pin(create(&operations, principal.clone(), topic.clone(), is_dry_run));
-                let result =
-                    access.confirmer.run_on_confirmed_map(&principal, dependence, attempt).await;
-                Box::pin(access.guards.commit_refusal(&principal, class, None, result)).await
-            };
-            let result = client
-                .access
-                .cluster
-                .environment
-                .spawn_with_handle(class.get_worker_pool(), creation)
-                .await;
-            let result = client.handle_late_refusal(result);
-            (entry.error_code, entry.error_message) = split_admin_error(&result);
-            if let Ok((topic_id, partition_count)) = result {
-                entry.topic_id =
-                    if topic_id == 0 { Uuid::nil() } else { client.encode_topic_id(topic_id) };
-                (entry.num_partitions, entry.replication_factor) =
-                    (partition_count as i32, get_replication_factor(&client.access.cluster));
-            }
-            entry
+        let class = if find_parent(&topic).is_some() {
+            TrafficClass::Fork
+        } else {
+            TrafficClass::Production
         };
-        let entries = futures::stream::iter(request.topics)
-            .enumerate()
-            .map(create_entry)
-            .buffered(CONCURRENT_OPERATIONS);
-        let mut response = CreateTopicsResponse::default().with_topics(entries.collect().await);
-        prevent_whole_retry(response.topics.iter_mut().map(|entry| &mut entry.error_code));
-        response
-    }
+        let request_id = topic.unknown_tagged_fields.get(&REQUEST_ID_TAG);
+        let principal = client
+            .principal
+            .for_attempt_of(request_id.map(|id| ("create", id, topic.name.as_str())));
+        let operations = client.broker.operations.clone();
+        let creation = async move {
+            let access = &operations.access;
+            if index > 0 && (class == TrafficClass::Fork || principal.is_agent()) {
+                access.admit_fork_work(&principal, ForkWork::CatalogChange).await;
+            }
+            let is_dry_run = request.validate_only;
+            let dependence =
+                if is_dry_run { MapDependence::AnyOutcome } else { MapDependence::Refusal };
+            let attempt =
+                || Box::pin(create(&operations, principal.clone(), topic.clone(), is_dry_run));
+            let result =
+                access.confirmer.run_on_confirmed_map(&principal, dependence, attempt).await;
+            Box::pin(access.guards.commit_refusal(&principal, class, None, result)).await
+        };
+        let result = client
+            .access
+            .cluster
+            .environment
+            .spawn_with_handle(class.get_worker_pool(), creation)
+            .await;
+        let result = client.handle_late_refusal(result);
+        (entry.error_code, entry.error_message) = split_admin_error(&result);
+        if let Ok((topic_id, partition_count)) = result {
+            entry.topic_id =
+                if topic_id == 0 { Uuid::nil() } else { client.encode_topic_id(topic_id) };
+            (entry.num_partitions, entry.replication_factor) =
+                (partition_count as i32, get_replication_factor(&client.access.cluster));
+        }
+        entry
+    };
+    let entries = futures::stream::iter(request.topics)
+        .enumerate()
+        .map(create_entry)
+        .buffered(CONCURRENT_OPERATIONS);
+    let mut response = CreateTopicsResponse::default().with_topics(entries.collect().await);
+    prevent_whole_retry(response.topics.iter_mut().map(|entry| &mut entry.error_code));
+    response
+}
 
-    pub(crate) async fn delete_topics(&self, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
-        let named = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
-        let topics: Vec<_> = request
-            .topics
-            .into_iter()
-            .map(|topic| (topic.name, topic.topic_id))
-            .chain(named)
-            .collect();
-        let (client, request_id) = (self, request.unknown_tagged_fields.get(&REQUEST_ID_TAG));
-        let delete_entry = |(index, (name, uuid)): (usize, (Option<TopicName>, Uuid))| async move {
-            let key = match name.as_ref().map_or("", |name| name) {
-                name if name.is_empty() != uuid.is_nil() => client.create_key(name, uuid),
-                _ => Err(RequestError::invalid_request("specify either a name or a topic ID")),
-            };
-            let is_topic =
-                key.as_ref().is_ok_and(|key| client.access.directory.find_topic(key).is_some());
-            let identity = request_id.map(|id| ("delete", id, key.as_ref().ok()));
-            let (access, mut principal) =
-                (client.access.clone(), client.principal.for_attempt_of(identity));
-            principal.attempt.origin.take_if(|_| !uuid.is_nil());
-            let deletion = async move {
-                if index > 0 && !is_topic {
-                    access.admit_fork_work(&principal, ForkWork::CatalogChange).await;
-                }
-                Box::pin(drop_topic_or_fork(&access, &principal, key?)).await
-            };
-            let result = client
-                .access
-                .cluster
-                .environment
-                .spawn_with_handle(if is_topic { Pool::Background } else { Pool::Fork }, deletion)
-                .await;
-            let mut entry = DeletableTopicResult::default().with_name(name).with_topic_id(uuid);
-            let result = client.handle_late_refusal(result);
-            (entry.error_code, entry.error_message) = split_admin_error(&result);
-            if let Ok(target) = result {
-                (entry.name, entry.topic_id) = (
-                    Some(TopicName(client.principal.get_visible_name(&target).to_owned().into())),
-                    client.encode_topic_id(target.get_id()),
-                );
-            }
-            entry
+pub(crate) async fn delete_topics(
+    client: &Client,
+    request: DeleteTopicsRequest,
+) -> DeleteTopicsResponse {
+    let named = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
+    let topics: Vec<_> =
+        request.topics.into_iter().map(|topic| (topic.name, topic.topic_id)).chain(named).collect();
+    let request_id = request.unknown_tagged_fields.get(&REQUEST_ID_TAG);
+    let delete_entry = |(index, (name, uuid)): (usize, (Option<TopicName>, Uuid))| async move {
+        let key = match name.as_ref().map_or("", |name| name) {
+            name if name.is_empty() != uuid.is_nil() => client.create_key(name, uuid),
+            _ => Err(RequestError::invalid_request("specify either a name or a topic ID")),
         };
-        let entries = futures::stream::iter(topics)
-            .enumerate()
-            .map(delete_entry)
-            .buffered(CONCURRENT_OPERATIONS);
-        let mut response = DeleteTopicsResponse::default().with_responses(entries.collect().await);
-        prevent_whole_retry(response.responses.iter_mut().map(|entry| &mut entry.error_code));
-        response
-    }
+        let is_topic =
+            key.as_ref().is_ok_and(|key| client.access.directory.find_topic(key).is_some());
+        let identity = request_id.map(|id| ("delete", id, key.as_ref().ok()));
+        let (access, mut principal) =
+            (client.access.clone(), client.principal.for_attempt_of(identity));
+        principal.attempt.origin.take_if(|_| !uuid.is_nil());
+        let deletion = async move {
+            if index > 0 && !is_topic {
+                access.admit_fork_work(&principal, ForkWork::CatalogChange).await;
+            }
+            Box::pin(drop_topic_or_fork(&access, &principal, key?)).await
+        };
+        let result = client
+            .access
+            .cluster
+            .environment
+            .spawn_with_handle(if is_topic { Pool::Background } else { Pool::Fork }, deletion)
+            .await;
+        let mut entry = DeletableTopicResult::default().with_name(name).with_topic_id(uuid);
+        let result = client.handle_late_refusal(result);
+        (entry.error_code, entry.error_message) = split_admin_error(&result);
+        if let Ok(target) = result {
+            (entry.name, entry.topic_id) = (
+                Some(TopicName(client.principal.get_visible_name(&target).to_owned().into())),
+                client.encode_topic_id(target.get_id()),
+            );
+        }
+        entry
+    };
+    let entries =
+        futures::stream::iter(topics).enumerate().map(delete_entry).buffered(CONCURRENT_OPERATIONS);
+    let mut response = DeleteTopicsResponse::default().with_responses(entries.collect().await);
+    prevent_whole_retry(response.responses.iter_mut().map(|entry| &mut entry.error_code));
+    response
 }

@@ -1,7 +1,15 @@
 //! The APIs and versions that a node speaks: those of Kafka 3.8, as far as the codec has them.
 
+use std::io;
+
+use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::api_versions_response::ApiVersion;
-use forklog_kafka::protocol::messages::{ApiKey, ApiVersionsResponse};
+use forklog_kafka::protocol::messages::{ApiKey, ApiVersionsResponse, RequestHeader};
+use forklog_kafka::wire::encode_response;
+
+use crate::client::Client;
+use crate::discovery::check_discovery;
+use crate::transport::Output;
 
 const MAX_VERSIONS: &[(ApiKey, i16)] = &[
     (ApiKey::Produce, 11),
@@ -44,7 +52,7 @@ pub(crate) fn is_supported(key: ApiKey, version: i16) -> bool {
         .any(|&(known, max)| known == key && (key.valid_versions().min..=max).contains(&version))
 }
 
-pub(crate) fn list_versions() -> ApiVersionsResponse {
+fn list_versions() -> ApiVersionsResponse {
     let describe = |&(key, max_version): &(ApiKey, i16)| {
         // librdkafka before 2.11.1 compresses only if Produce v0 is advertised.
         let min_version = if key == ApiKey::Produce { 0 } else { key.valid_versions().min };
@@ -54,4 +62,21 @@ pub(crate) fn list_versions() -> ApiVersionsResponse {
             .with_max_version(max_version)
     };
     ApiVersionsResponse::default().with_api_keys(MAX_VERSIONS.iter().map(describe).collect())
+}
+
+/// A request of an unsupported version gets a response of version 0, with an error.
+pub(crate) fn answer_api_versions(
+    client: &mut Client,
+    header: &RequestHeader,
+    output: &mut Output,
+) -> io::Result<()> {
+    let (key, version) = (ApiKey::ApiVersions, header.request_api_version);
+    if !is_supported(key, version) {
+        let response = list_versions().with_error_code(ResponseError::UnsupportedVersion.code());
+        return encode_response(&mut output.buffer, header.correlation_id, 0, &response)
+            .map_err(io::Error::other);
+    }
+    client.profile.record_request(key, version);
+    check_discovery(client, key)?;
+    output.push_response(header, &list_versions())
 }

@@ -6,46 +6,50 @@ use forklog_logs::ReadTicket;
 use futures::future::join_all;
 
 use super::pass::{Content, Pass};
-use crate::connection::Connection;
+use super::session::FetchSession;
+use crate::client::Client;
 
-impl Connection {
-    /// Afterwards, every append that was acknowledged before `ticket` shows in a dirty slot. Returns
-    /// whether a slot has become dirty.
-    pub(super) async fn confirm_watched_slots(&mut self, ticket: ReadTicket) -> bool {
-        let session = &mut self.fetch_session;
-        let (shard_ids, dirty_count) = (session.list_watched_shards(), session.dirty_slots.len());
-        session
-            .unwatch_shards(&self.client.access.reader.confirm_watchers(ticket, shard_ids).await);
-        session.check_change_flags();
-        session.accept_changes();
-        session.dirty_slots.len() > dirty_count
-    }
+/// Afterwards, every append that was acknowledged before `ticket` shows in a dirty slot. Returns
+/// whether a slot has become dirty.
+pub(super) async fn confirm_watched_slots(
+    client: &Client,
+    session: &mut FetchSession,
+    ticket: ReadTicket,
+) -> bool {
+    let (shard_ids, dirty_count) = (session.list_watched_shards(), session.dirty_slots.len());
+    session.unwatch_shards(&client.access.reader.confirm_watchers(ticket, shard_ids).await);
+    session.check_change_flags();
+    session.accept_changes();
+    session.dirty_slots.len() > dirty_count
+}
 
-    /// Confirms the offsets of each slot whose batches have reached an unconfirmed end, although its
-    /// plan was expected to stay below it.
-    pub(super) async fn confirm_reached_ends(&mut self, pass: &mut Pass) {
-        let (session, client) = (&mut self.fetch_session, &self.client);
-        let mut confirmations = Vec::new();
-        for (slot_index, content) in &mut pass.contents {
-            let slot = &session.slots[*slot_index as usize];
-            if let Content::Batches(batches) = content
-                && slot.is_end_unconfirmed
-                && batches.last().is_some_and(|last| last.get_end_offset() >= slot.offsets.end)
-                && let (Ok(target), Some((_, source))) =
-                    (&session.topics[slot.topic_index].target, &slot.source)
-            {
-                let address = client.principal.create_address(target, source.clone());
-                let reader = &client.access.reader;
-                confirmations.push(async move {
-                    (*slot_index, content, reader.confirm_offsets(&address).await)
-                });
-            }
+/// Confirms the offsets of each slot whose batches have reached an unconfirmed end, although its
+/// plan was expected to stay below it.
+pub(super) async fn confirm_reached_ends(
+    client: &Client,
+    session: &mut FetchSession,
+    pass: &mut Pass,
+) {
+    let mut confirmations = Vec::new();
+    for (slot_index, content) in &mut pass.contents {
+        let slot = &session.slots[*slot_index as usize];
+        if let Content::Batches(batches) = content
+            && slot.is_end_unconfirmed
+            && batches.last().is_some_and(|last| last.get_end_offset() >= slot.offsets.end)
+            && let (Ok(target), Some((_, source))) =
+                (&session.topics[slot.topic_index].target, &slot.source)
+        {
+            let address = client.principal.create_address(target, source.clone());
+            let reader = &client.access.reader;
+            confirmations.push(async move {
+                (*slot_index, content, reader.confirm_offsets(&address).await)
+            });
         }
-        for (slot_index, content, result) in join_all(confirmations).await {
-            match result {
-                Ok((offsets, _)) => session.slots[slot_index as usize].offsets = offsets,
-                Err(error) => *content = Content::Failed(RequestError::not_leader(error.message)),
-            }
+    }
+    for (slot_index, content, result) in join_all(confirmations).await {
+        match result {
+            Ok((offsets, _)) => session.slots[slot_index as usize].offsets = offsets,
+            Err(error) => *content = Content::Failed(RequestError::not_leader(error.message)),
         }
     }
 }

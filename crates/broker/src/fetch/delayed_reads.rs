@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::LogId;
+use forklog_env::Environment;
 use forklog_kafka::records::StoredBatch;
 use futures::future::RemoteHandle;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::pass::{Pass, count_bytes};
-use crate::connection::Connection;
-use crate::session::FetchSession;
+use super::session::FetchSession;
 
 /// A fetch with nothing else to send waits until a delayed read is this old, whatever its own
 /// `max_wait_ms` is. A client's other partitions can be waiting for its next fetch.
@@ -33,7 +33,7 @@ struct DelayedRead {
 }
 
 #[derive(Default)]
-pub(crate) struct DelayedReads {
+pub(super) struct DelayedReads {
     by_slot: BTreeMap<u32, DelayedRead>,
     completion: Arc<Notify>,
 }
@@ -78,31 +78,24 @@ impl FetchSession {
         self.delayed_reads.by_slot.remove(&slot_index);
         outcome
     }
-}
 
-fn create_delay_error() -> RequestError {
-    RequestError::not_leader("the object store has not answered yet; retry")
-}
-
-impl Connection {
     /// Unless `is_cancellable`, the read outlives the connection, so that a client that reconnects
     /// finds its blocks.
     pub(super) fn delay_read(
         &mut self,
+        environment: &Environment,
         slot_index: u32,
         (class, read): ReadTask,
         is_cancellable: bool,
     ) {
-        let FetchSession { slots, delayed_reads, .. } = &mut self.fetch_session;
+        let Self { slots, delayed_reads, .. } = self;
         let (slot, outcome) = (&slots[slot_index as usize], Arc::new(OnceLock::new()));
         let (shared_outcome, completion) = (outcome.clone(), delayed_reads.completion.clone());
         let finish_read = async move {
             let _ = shared_outcome.set(read.await.map(|batches| count_bytes(&batches)));
             completion.notify_one();
         };
-        let (environment, pool) =
-            (&self.client.access.cluster.environment, class.get_worker_pool());
-        let mut task = Some(environment.spawn_with_handle(pool, finish_read));
+        let mut task = Some(environment.spawn_with_handle(class.get_worker_pool(), finish_read));
         task.take_if(|_| !is_cancellable).into_iter().for_each(RemoteHandle::forget);
         let read = DelayedRead {
             log_id: slot.source.as_ref().expect("the slot was read").1.log_id,
@@ -116,24 +109,31 @@ impl Connection {
 
     /// Waits until a delayed read ends or another slot changes. At the deadline the delayed slots
     /// get a retriable error, since a client can take an empty response for the end of the log.
-    pub(super) async fn wait_for_delayed_reads(&mut self, deadline: Instant, pass: &mut Pass) {
-        let session = &self.fetch_session;
-        let reads =
-            session.dirty_slots.iter().filter_map(|&index| session.find_delayed_read(index));
+    pub(super) async fn wait_for_delayed_reads(
+        &mut self,
+        environment: &Environment,
+        deadline: Instant,
+        pass: &mut Pass,
+    ) {
+        let reads = self.dirty_slots.iter().filter_map(|&index| self.find_delayed_read(index));
         let deadline =
             reads.map(|read| read.start_time + MIN_DELAYED_READ_WAIT).fold(deadline, Instant::max);
-        let completion = session.delayed_reads.completion.clone();
+        let completion = self.delayed_reads.completion.clone();
         let change = tokio::select! {
             biased;
             () = completion.notified() => return,
             change = self.wait_for_change(deadline) => change,
         };
         if let Some(change) = change {
-            return self.fetch_session.accept_change(change);
+            return self.accept_change(change);
         }
-        for slot_index in std::mem::take(&mut self.fetch_session.dirty_slots) {
+        for slot_index in std::mem::take(&mut self.dirty_slots) {
             pass.add_failure(slot_index, create_delay_error());
         }
-        self.fetch_session.check_leases(&self.client.access.cluster.environment);
+        self.check_leases(environment);
     }
+}
+
+fn create_delay_error() -> RequestError {
+    RequestError::not_leader("the object store has not answered yet; retry")
 }

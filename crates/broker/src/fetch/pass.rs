@@ -4,13 +4,13 @@ use forklog_cluster::RequestError;
 use forklog_kafka::records::StoredBatch;
 use forklog_logs::ReadPlan;
 
-use crate::session::Slot;
+use super::session::Slot;
 
-pub(crate) fn count_bytes(batches: &[StoredBatch]) -> usize {
+pub(super) fn count_bytes(batches: &[StoredBatch]) -> usize {
     batches.iter().map(|batch| batch.bytes.len()).sum()
 }
 
-pub(crate) enum Content {
+pub(super) enum Content {
     /// Only the offsets.
     Empty,
     Planned(ReadPlan),
@@ -30,7 +30,7 @@ impl Content {
 
 /// The slots that one pass over the dirty ones has read.
 #[derive(Default)]
-pub(crate) struct Pass {
+pub(super) struct Pass {
     pub contents: Vec<(u32, Content)>,
     pub byte_count: usize,
     /// A slot has failed, or has records that the response cannot hold. Either ends the wait.

@@ -1,7 +1,17 @@
-//! Produce.
+//! Produce. A request becomes one Raft entry in each shard that it touches. [`ProduceSession`] passes it
+//! through five stages: [`resolve`], [`admit`], [`validate`], [`propose`] and [`respond`].
 
+mod admit;
 mod new_epoch;
-mod request;
-mod response;
+mod outcome;
+mod propose;
+mod resolve;
+mod respond;
+mod retries;
 mod sequence_only;
+mod session;
 mod sources;
+mod validate;
+
+pub(crate) use self::outcome::ProduceOutcome;
+pub(crate) use self::session::ProduceSession;

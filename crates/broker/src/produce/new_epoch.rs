@@ -29,31 +29,28 @@ pub(super) struct EpochComparison {
     pub first_fingerprint: Option<Fingerprint>,
 }
 
-impl Client {
-    /// `batch` is validated, and `header` starts a later epoch.
-    pub(super) async fn compare_new_epoch(
-        &self,
-        address: PartitionAddress,
-        (header, batch): (BatchHeader, Bytes),
-        session_id: SessionId,
-        deadline: Instant,
-    ) -> Result<EpochComparison> {
-        let cluster = &self.access.cluster;
-        let (access, (sender, receiver)) = (self.access.clone(), oneshot::channel());
-        // It goes on after the deadline, so that a retry finds its blocks in the cache.
-        cluster.environment.spawn(address.class.get_worker_pool(), async move {
-            let reader = access.open_partition(address);
-            let comparison = async {
-                let earlier_batches =
-                    list_earlier_batches(&access.cluster, &reader, (header, &batch), session_id);
-                let earlier_batches = earlier_batches.await?;
-                compare_batches(&access.cluster, &reader, (header, batch), earlier_batches).await
-            };
-            let _ = sender.send(comparison.await);
-        });
-        finish_fork_work(deadline, async { receiver.await.map_err(|_| create_delay_error())? })
-            .await
-    }
+/// `batch` is validated, and `header` starts a later epoch.
+pub(super) async fn compare_new_epoch(
+    client: &Client,
+    address: PartitionAddress,
+    (header, batch): (BatchHeader, Bytes),
+    session_id: SessionId,
+    deadline: Instant,
+) -> Result<EpochComparison> {
+    let cluster = &client.access.cluster;
+    let (access, (sender, receiver)) = (client.access.clone(), oneshot::channel());
+    // It goes on after the deadline, so that a retry finds its blocks in the cache.
+    cluster.environment.spawn(address.class.get_worker_pool(), async move {
+        let reader = access.open_partition(address);
+        let comparison = async {
+            let earlier_batches =
+                list_earlier_batches(&access.cluster, &reader, (header, &batch), session_id);
+            let earlier_batches = earlier_batches.await?;
+            compare_batches(&access.cluster, &reader, (header, batch), earlier_batches).await
+        };
+        let _ = sender.send(comparison.await);
+    });
+    finish_fork_work(deadline, async { receiver.await.map_err(|_| create_delay_error())? }).await
 }
 
 /// A replay node has no producer state, and asks the leader.

@@ -11,8 +11,8 @@ use forklog_kafka::records::{BatchDigest, validate_produced_batch};
 use forklog_logs::{PartitionReader, Target};
 use tokio::time::Instant;
 
+use super::outcome::PartitionAppend;
 use crate::deadlines::finish_fork_work;
-use crate::session::PartitionAppend;
 
 async fn read_digest(reader: PartitionReader<'_>, offset: i64) -> Result<Option<BatchDigest>> {
     let Some(batch) = reader.read_offsets(offset..offset + 1, 0).await?.pop() else {
@@ -25,7 +25,7 @@ async fn read_digest(reader: PartitionReader<'_>, offset: i64) -> Result<Option<
 impl PartitionAppend {
     /// Succeeds if the records at `appended`, which the shard matched by sequence, are the batch's.
     /// Otherwise sets `stored_digest`, with which the shard decides the next attempt.
-    pub(crate) async fn compare_with_original(
+    pub async fn compare_with_original(
         &mut self,
         access: &Arc<LogAccess>,
         (class, principal_key): (TrafficClass, u64),

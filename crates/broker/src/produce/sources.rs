@@ -9,25 +9,26 @@ use forklog_cluster::{Result, TrafficClass};
 use forklog_core::LogId;
 use forklog_core::shard::LogSource;
 use forklog_env::{HashMap, Pool};
-use forklog_kafka::protocol::messages::{ProduceRequest, TopicName};
+use forklog_kafka::protocol::messages::ProduceRequest;
 use forklog_logs::Target;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use super::outcome::ResolvedTopic;
 use crate::client::Client;
 use crate::deadlines::create_delay_error;
 
 /// A lookup is up to three reads in a row. With many at once on a busy disk, none would finish in time.
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 
-pub(crate) struct ResolvedSources(HashMap<LogId, Result<LogSource>>);
+pub(super) struct ResolvedSources(HashMap<LogId, Result<LogSource>>);
 
 impl ResolvedSources {
     pub async fn look_up(
         client: &Client,
         request: &ProduceRequest,
-        topics: &[(TopicName, Result<Target>)],
+        topics: &[ResolvedTopic],
         deadline: Instant,
     ) -> Self {
         let (mut sources, mut results) = (Vec::new(), HashMap::default());

@@ -17,13 +17,12 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchDigest, BatchHeader};
 use tokio::time::Instant;
 
+use crate::client_profile::{ClientLibrary, ClientProfile};
+
 /// The refused rounds that confirm a gap. sarama retries 3 times by default.
 const CONFIRMATION_REFUSAL_COUNT: u8 = 3;
 /// With at most 5 batches in flight, a client that sends more in one round has given up on the first.
 const MAX_SUCCESSOR_COUNT: u8 = 4;
-/// Clients that send this Produce version start a new epoch when they give up on a batch. aiokafka,
-/// kafkajs and old releases of sarama do not, and would never get past the gap.
-const MIN_EPOCH_STARTING_VERSION: i16 = 9;
 /// For a client that starts epochs. The others can spend their retries without any backoff.
 const MIN_CONFIRMATION_DURATION: Duration = Duration::from_millis(250);
 /// A batch that arrives this long after a refusal was not sent before the client handled it.
@@ -43,7 +42,7 @@ struct StreamKey {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct TrackedBatch<'a> {
+pub(super) struct TrackedBatch<'a> {
     pub name: &'a str,
     pub partition: i32,
     pub header: BatchHeader,
@@ -59,13 +58,13 @@ impl TrackedBatch<'_> {
     }
 
     fn can_start_epoch(&self) -> bool {
-        self.api_version >= MIN_EPOCH_STARTING_VERSION
+        ClientProfile::starts_new_epochs(self.api_version)
     }
 }
 
 /// What the earlier attempts with a batch's sequence have shown.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct RetryHistory {
+pub(super) struct RetryHistory {
     pub is_gap_confirmed: bool,
     pub may_skip_sequences: bool,
     pub stored_digest: Option<BatchDigest>,
@@ -147,56 +146,17 @@ impl FailedRound {
     }
 }
 
-/// The `client_software_name` of a fork's producer in forklog's Python package.
-pub(crate) const PYTHON_PACKAGE_NAME: &str = "forklog-python";
-
-/// The libraries whose handling of sequences needs rules of its own.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum ClientLibrary {
-    /// It takes a batch's success as that of all earlier batches, and starts an epoch when it gives
-    /// up on one.
-    Librdkafka,
-    /// Before 1.61.1 it numbers a record before it knows its batch's epoch, so any failed record
-    /// leaves gaps in later epochs. Each refusal would fail more records, and start another epoch.
-    Sarama,
-    /// It throws from `poll` at a partition's error that it does not expect.
-    Java,
-    #[default]
-    Other,
-}
-
-impl ClientLibrary {
-    /// librdkafka's bindings send names of their own. Before 1.4 it sends none, and only its default
-    /// `client_id` shows it.
-    pub fn identify(software_name: &str, software_version: &str, client_id: &str) -> Self {
-        if software_name == "sarama" {
-            Self::Sarama
-        } else if software_name == "apache-kafka-java" {
-            Self::Java
-        } else if software_name.starts_with("confluent-kafka")
-            || software_name == PYTHON_PACKAGE_NAME
-            || [software_name, software_version].iter().any(|text| text.contains("rdkafka"))
-            || client_id == "rdkafka"
-        {
-            Self::Librdkafka
-        } else {
-            Self::Other
-        }
-    }
-}
-
 #[derive(Default)]
-pub(crate) struct RetryTracker {
+pub(super) struct RetryTracker {
     rounds: HashMap<StreamKey, FailedRound>,
     last_expiry_time: Option<Instant>,
-    pub(crate) library: ClientLibrary,
 }
 
 impl RetryTracker {
     /// Call it for each batch, in order.
-    pub fn record_arrival(&mut self, batch: TrackedBatch) -> RetryHistory {
+    pub fn record_arrival(&mut self, batch: TrackedBatch, library: ClientLibrary) -> RetryHistory {
         let mut history = self.inspect_round(batch).unwrap_or_default();
-        match self.library {
+        match library {
             ClientLibrary::Librdkafka => history.may_skip_sequences = false,
             ClientLibrary::Sarama => history.may_skip_sequences |= batch.header.producer_epoch > 0,
             ClientLibrary::Java | ClientLibrary::Other => {}

@@ -1,4 +1,5 @@
-//! Writes large responses in slices, so that production's packets and tasks get in between.
+//! Holds a connection's unsent responses, and writes large ones in slices, so that production's packets
+//! and tasks get in between.
 
 use std::convert::Infallible;
 use std::io;
@@ -10,10 +11,13 @@ use forklog_admission::{
 };
 use forklog_cluster::TrafficClass;
 use forklog_env::WindowMonitor;
+use forklog_kafka::protocol::messages::RequestHeader;
+use forklog_kafka::protocol::protocol::{Encodable, HeaderVersion};
+use forklog_kafka::wire::{OutputBuffer, encode_response};
 use tokio::io::AsyncWrite;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::Connection;
+use crate::client::Client;
 
 const SLICE_SIZE: usize = MIN_PROGRESS_BYTES;
 /// A fork reader that takes no slice for this long loses its connection, and so returns its share of
@@ -35,70 +39,100 @@ async fn end_turn_of_slow_reader(
     std::future::pending().await
 }
 
-impl Connection {
-    /// `class` is that of the pool that runs the connection.
-    pub(crate) async fn write_response(
+#[derive(Default)]
+pub(crate) struct Output {
+    pub buffer: OutputBuffer,
+    /// The memory that `buffer` holds.
+    pub permit: Option<MemoryPermit>,
+    /// Held until `buffer` is written.
+    pub replay_turn: Option<ReplayTurn>,
+}
+
+impl Output {
+    pub fn push_response<T: Encodable + HeaderVersion>(
         &mut self,
+        header: &RequestHeader,
+        response: &T,
+    ) -> io::Result<()> {
+        encode_response(
+            &mut self.buffer,
+            header.correlation_id,
+            header.request_api_version,
+            response,
+        )
+        .map_err(io::Error::other)
+    }
+
+    /// Whether [`Self::write_paced`] paces it as fork work.
+    pub fn is_long(&self) -> bool {
+        self.buffer.len() >= MIN_PACED_SIZE
+    }
+
+    pub async fn write_with_timeout(
+        &mut self,
+        writer: &mut (impl AsyncWrite + Unpin),
+    ) -> io::Result<()> {
+        timeout(FORK_WRITE_TIMEOUT, self.buffer.write_to(writer)).await?
+    }
+
+    /// `class` is that of the pool that runs the connection. `call_permit` is released once the
+    /// responses have memory of their own.
+    pub async fn write_paced(
+        &mut self,
+        client: &Client,
         writer: &mut (impl AsyncWrite + Unpin),
         window: WindowMonitor,
         class: TrafficClass,
+        call_permit: &mut Option<MemoryPermit>,
     ) -> io::Result<()> {
-        if self.is_draining() {
-            (self.call_permit, self.replay_turn) = (None, None);
-            return Ok(());
-        }
-        if self.client.has_late_refusal() {
-            // A client that sees the response before the shutdown can lose its retry.
-            window.cork_socket();
-        }
         // A service's first request for a topic can arrive on the fork pool. Its response is production's.
-        let class = class.min(self.client.get_class());
-        let is_long_write = self.client.has_fork_traffic && self.output.len() >= MIN_PACED_SIZE;
-        let _uses = is_long_write.then(|| self.track_fetched_forks());
-        let mut permit = self.response_permit.take();
+        let class = class.min(client.get_class());
+        let mut permit = self.permit.take();
         let reserved_bytes = permit.as_ref().map_or(0, MemoryPermit::get_byte_count);
         if class == TrafficClass::Fork
-            && self.output.len() > MAX_UNRESERVED_BYTES + 2 * reserved_bytes
+            && self.buffer.len() > MAX_UNRESERVED_BYTES + 2 * reserved_bytes
         {
             drop(permit.take());
-            let (access, principal) = (&self.client.access, &self.client.principal);
+            let (access, principal) = (&client.access, &client.principal);
             let reservation =
-                access.reserve_memory(principal, MemoryUse::ForkResponse, self.output.len());
+                access.reserve_memory(principal, MemoryUse::ForkResponse, self.buffer.len());
             permit = Some(Box::pin(reservation).await);
         }
-        self.call_permit = None;
+        *call_permit = None;
         if let Some(permit) = permit.as_mut().filter(|_| class == TrafficClass::Production) {
-            permit.shrink_to(self.output.len());
+            permit.shrink_to(self.buffer.len());
         }
-        let is_paced = class == TrafficClass::Fork && self.output.len() >= MIN_PACED_SIZE;
+        let is_paced = class == TrafficClass::Fork && self.is_long();
         let memory_use = permit.as_ref().map(|permit| permit.memory_use);
         if let Some(memory_use) = memory_use.or(is_paced.then_some(MemoryUse::ForkResponse)) {
-            Box::pin(self.write_reserved_response(writer, window, memory_use, is_paced)).await?;
+            Box::pin(self.write_reserved_response(client, writer, window, memory_use, is_paced))
+                .await?;
         }
         self.replay_turn = None;
         drop(permit);
-        while self.output.len() > SLICE_SIZE {
-            self.output.write_until(writer, self.output.len() - SLICE_SIZE).await?;
+        while self.buffer.len() > SLICE_SIZE {
+            self.buffer.write_until(writer, self.buffer.len() - SLICE_SIZE).await?;
             tokio::task::yield_now().await;
         }
-        self.output.write_to(writer).await
+        self.buffer.write_to(writer).await
     }
 
     /// Fails if the client does not read, and others wait for the memory of `memory_use`.
     async fn write_reserved_response(
         &mut self,
+        client: &Client,
         writer: &mut (impl AsyncWrite + Unpin),
         window: WindowMonitor,
         memory_use: MemoryUse,
         is_paced: bool,
     ) -> io::Result<()> {
-        let (access, output) = (&self.client.access, &mut self.output);
+        let (access, output) = (&client.access, &mut self.buffer);
         let (interval, response_size) = (memory_use.get_progress_interval(), output.len());
         while !output.is_empty() {
             let byte_count = output.len().min(SLICE_SIZE);
             if is_paced {
                 let work = ForkWork::Response { byte_count };
-                access.admission.pacer.admit_work(self.client.principal.key, work).await;
+                access.admission.pacer.admit_work(client.principal.key, work).await;
             } else if output.len() < response_size {
                 tokio::task::yield_now().await;
             }

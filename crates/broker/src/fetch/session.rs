@@ -16,9 +16,10 @@ use forklog_kafka::records::StoredBatch;
 use forklog_kafka::wire::MAX_REQUEST_ELEMENTS;
 use forklog_logs::{ChangeFlags, LogChange, ReadLease, Subscriber, Target};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
 use uuid::Uuid;
 
-use crate::fetch::DelayedReads;
+use super::delayed_reads::DelayedReads;
 
 const MAX_TAIL_BATCHES: usize = 256;
 const INITIAL_EPOCH: i32 = 0;
@@ -31,7 +32,7 @@ const MAX_NAME_LENGTH: usize = 249;
 /// The longer names that a session keeps, so that their partitions get an error.
 const MAX_INVALID_NAME_BYTES: usize = 64 << 10;
 
-pub(crate) struct SessionTopic {
+pub(super) struct SessionTopic {
     pub name: TopicName,
     pub uuid: Uuid,
     pub target: Result<Target>,
@@ -40,7 +41,7 @@ pub(crate) struct SessionTopic {
 }
 
 /// One partition.
-pub(crate) struct Slot {
+pub(super) struct Slot {
     pub topic_index: usize,
     pub partition: i32,
     pub fetch_offset: i64,
@@ -108,29 +109,29 @@ impl Slot {
     }
 }
 
-pub(crate) struct FetchSession {
-    pub(crate) id: i32,
+pub(super) struct FetchSession {
+    pub id: i32,
     next_epoch: i32,
-    pub(crate) sent_bytes: usize,
-    pub(crate) response_count: u64,
+    pub sent_bytes: usize,
+    pub response_count: u64,
     /// The last request was a full one, and its own `max_bytes` limited the response.
-    pub(crate) follows_request_order: bool,
-    pub(crate) topics: Vec<SessionTopic>,
+    pub follows_request_order: bool,
+    pub topics: Vec<SessionTopic>,
     topic_indexes: HashMap<(TopicName, Uuid), usize>,
     invalid_name_bytes: usize,
-    pub(crate) slots: Vec<Slot>,
+    pub slots: Vec<Slot>,
     /// The members, in the order of the last full request.
-    pub(crate) full_request: Vec<u32>,
-    pub(crate) dirty_slots: VecDeque<u32>,
-    pub(crate) delayed_reads: DelayedReads,
+    pub full_request: Vec<u32>,
+    pub dirty_slots: VecDeque<u32>,
+    pub delayed_reads: DelayedReads,
     /// The lease under which each shard's slots are watched. They are current while it holds.
-    pub(crate) leases: BTreeMap<ShardId, Arc<dyn ReadLease>>,
+    pub leases: BTreeMap<ShardId, Arc<dyn ReadLease>>,
     /// By slot, for the continuous forks that are watched.
-    pub(crate) change_flags: HashMap<u32, ChangeFlags>,
+    pub change_flags: HashMap<u32, ChangeFlags>,
     /// The slots at the end of a stopped fork, and whether a fetch has been answered there.
-    pub(crate) stopped_slots: BTreeMap<u32, bool>,
-    pub(crate) subscriber: Arc<Subscriber>,
-    pub(crate) changes: mpsc::UnboundedReceiver<LogChange>,
+    pub stopped_slots: BTreeMap<u32, bool>,
+    pub subscriber: Arc<Subscriber>,
+    pub changes: mpsc::UnboundedReceiver<LogChange>,
 }
 
 impl Default for FetchSession {
@@ -161,7 +162,7 @@ impl Default for FetchSession {
 
 impl FetchSession {
     /// Applies `request`, and returns whether it is a full one.
-    pub(crate) fn update(
+    pub fn update(
         &mut self,
         request: &FetchRequest,
         create_id: impl FnOnce() -> i32,
@@ -205,7 +206,7 @@ impl FetchSession {
         Ok(is_full)
     }
 
-    pub(crate) fn check_name_bytes(&self) -> Result<(), String> {
+    pub fn check_name_bytes(&self) -> Result<(), String> {
         if self.invalid_name_bytes > MAX_INVALID_NAME_BYTES {
             return Err(format!(
                 "fetches have {} bytes of topic names that exceed {MAX_NAME_LENGTH} bytes",
@@ -300,7 +301,7 @@ impl FetchSession {
 
     /// A client rotates the partitions of its full requests as its own `max_bytes` requires. It cannot
     /// know of a lower limit of the node, under which the least recently served slots come first.
-    pub(crate) fn order_dirty_slots(&mut self, is_full: bool, has_node_limit: bool) {
+    pub fn order_dirty_slots(&mut self, is_full: bool, has_node_limit: bool) {
         self.follows_request_order = is_full && !has_node_limit;
         if is_full && has_node_limit {
             let get_number = |&index: &u32| self.slots[index as usize].last_response_number;
@@ -308,20 +309,25 @@ impl FetchSession {
         }
     }
 
-    pub(crate) fn mark_dirty(&mut self, slot_index: u32) {
+    pub fn mark_dirty(&mut self, slot_index: u32) {
         let slot = &mut self.slots[slot_index as usize];
         if !std::mem::replace(&mut slot.is_dirty, true) && slot.is_member {
             self.dirty_slots.push_back(slot_index);
         }
     }
 
-    pub(crate) fn accept_changes(&mut self) {
+    /// Returns the next change of a watched log, or `None` at `deadline`.
+    pub async fn wait_for_change(&mut self, deadline: Instant) -> Option<LogChange> {
+        timeout_at(deadline, self.changes.recv()).await.ok()?
+    }
+
+    pub fn accept_changes(&mut self) {
         while let Ok(change) = self.changes.try_recv() {
             self.accept_change(change);
         }
     }
 
-    pub(crate) fn accept_change(&mut self, change: LogChange) {
+    pub fn accept_change(&mut self, change: LogChange) {
         self.subscriber.release_change(&change);
         let LogChange { slot_index, log_id, batch, .. } = change;
         let slot = &mut self.slots[slot_index as usize];
@@ -346,7 +352,7 @@ impl FetchSession {
 
     /// Afterwards, every append that was acknowledged before this call shows in a dirty slot: it was
     /// sent before its acknowledgement, and no other node can acknowledge one under the lease.
-    pub(crate) fn check_leases(&mut self, environment: &forklog_env::Environment) {
+    pub fn check_leases(&mut self, environment: &forklog_env::Environment) {
         let now = environment.get_time_since_boot();
         let lapsed: Vec<_> = self
             .leases
@@ -357,14 +363,14 @@ impl FetchSession {
     }
 
     /// The shards of the members that are at their end.
-    pub(crate) fn list_watched_shards(&self) -> Vec<ShardId> {
+    pub fn list_watched_shards(&self) -> Vec<ShardId> {
         let clean_slots = self.slots.iter().filter(|slot| slot.is_member && !slot.is_dirty);
         let shard_ids = clean_slots.filter_map(|slot| Some(slot.source.as_ref()?.0));
         Vec::from_iter(BTreeSet::from_iter(shard_ids))
     }
 
     /// Makes the next pass ask `shard_ids` about all their slots.
-    pub(crate) fn unwatch_shards(&mut self, shard_ids: &[ShardId]) {
+    pub fn unwatch_shards(&mut self, shard_ids: &[ShardId]) {
         for slot_index in 0..if shard_ids.is_empty() { 0 } else { self.slots.len() } {
             let slot = &mut self.slots[slot_index];
             if slot.source.as_ref().is_some_and(|(shard_id, _)| shard_ids.contains(shard_id)) {
@@ -376,7 +382,7 @@ impl FetchSession {
 
     /// Gives continuous forks the promise of [`Self::check_leases`]. Their notifications are relayed,
     /// and so can arrive after the acknowledgement.
-    pub(crate) fn check_change_flags(&mut self) {
+    pub fn check_change_flags(&mut self) {
         let raised: Vec<_> = self.change_flags.extract_if(|_, flags| flags.is_raised()).collect();
         for (slot_index, _) in raised {
             self.slots[slot_index as usize].cancel_watch();
@@ -385,12 +391,12 @@ impl FetchSession {
     }
 
     /// The partitions of which the session keeps any state. A topic takes as much memory as one.
-    pub(crate) fn count_partitions(&self) -> usize {
+    pub fn count_partitions(&self) -> usize {
         self.slots.len() + self.topics.len()
     }
 
     /// A name that now denotes something else, or nothing, starts over.
-    pub(crate) fn set_target(&mut self, topic_index: usize, target: Result<Target>) {
+    pub fn set_target(&mut self, topic_index: usize, target: Result<Target>) {
         let topic = &mut self.topics[topic_index];
         let get_id = |target: &Result<Target>| target.as_ref().ok().map(Target::get_id);
         let is_same = get_id(&topic.target) == get_id(&target);

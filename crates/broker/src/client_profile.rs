@@ -1,0 +1,163 @@
+//! Everything that the node infers about a client's software. Other modules ask the profile, and
+//! never inspect software names, client IDs or API versions for that purpose.
+
+use forklog_core::TopicId;
+use forklog_kafka::protocol::messages::ApiKey;
+
+/// The `client_software_name` of a fork's producer in forklog's Python package.
+const PYTHON_PACKAGE_NAME: &str = "forklog-python";
+/// The default `client_id` of aiokafka's producers starts with it.
+const AIOKAFKA_PRODUCER_PREFIX: &str = "aiokafka-producer-";
+/// `forklog-client` sends at least these three versions, and aiokafka older ones.
+const MIN_FORKLOG_METADATA_VERSION: i16 = 12;
+const MIN_FORKLOG_FETCH_VERSION: i16 = 16;
+const MIN_FORKLOG_LIST_OFFSETS_VERSION: i16 = 6;
+const MIN_EPOCH_STARTING_PRODUCE_VERSION: i16 = 9;
+
+/// The libraries whose handling of sequences needs rules of its own.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum ClientLibrary {
+    /// It takes a batch's success as that of all earlier batches, and starts an epoch when it gives
+    /// up on one.
+    Librdkafka,
+    /// Before 1.61.1 it numbers a record before it knows its batch's epoch, so any failed record
+    /// leaves gaps in later epochs. Each refusal would fail more records, and start another epoch.
+    Sarama,
+    /// It throws from `poll` at a partition's error that it does not expect.
+    Java,
+    #[default]
+    Other,
+}
+
+impl ClientLibrary {
+    /// librdkafka's bindings send names of their own. Before 1.4 it sends none, and only its default
+    /// `client_id` shows it.
+    fn identify(software_name: &str, software_version: &str, client_id: &str) -> Self {
+        if software_name == "sarama" {
+            Self::Sarama
+        } else if software_name == "apache-kafka-java" {
+            Self::Java
+        } else if software_name.starts_with("confluent-kafka")
+            || software_name == PYTHON_PACKAGE_NAME
+            || [software_name, software_version].iter().any(|text| text.contains("rdkafka"))
+            || client_id == "rdkafka"
+        {
+            Self::Librdkafka
+        } else {
+            Self::Other
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ClientProfile {
+    library: ClientLibrary,
+    is_kafka_python: bool,
+    /// Both `forklog-client` and aiokafka begin with ApiVersions 0.
+    has_api_versions_0: bool,
+    is_forklog_client: bool,
+    bound_fork_id: Option<TopicId>,
+}
+
+impl ClientProfile {
+    /// Call it with the fields of the handshake's ApiVersions request.
+    pub fn record_software(&mut self, name: &str, version: &str, client_id: &str) {
+        self.library = ClientLibrary::identify(name, version, client_id);
+        self.is_kafka_python = name == "kafka-python";
+        if name == PYTHON_PACKAGE_NAME {
+            self.bound_fork_id = version.strip_prefix("fork-").and_then(|text| text.parse().ok());
+        }
+    }
+
+    /// Call it before handling a request that is not pipelined.
+    pub fn record_request(&mut self, key: ApiKey, version: i16) {
+        match key {
+            ApiKey::ApiVersions => {
+                self.has_api_versions_0 = version == 0;
+                self.is_forklog_client = self.has_api_versions_0;
+            }
+            ApiKey::Fetch => self.is_forklog_client &= version >= MIN_FORKLOG_FETCH_VERSION,
+            _ => {}
+        }
+    }
+
+    pub fn get_library(&self) -> ClientLibrary {
+        self.library
+    }
+
+    /// The only log that the client appends to, whatever has its name by now.
+    pub fn get_bound_fork_id(&self) -> Option<TopicId> {
+        self.bound_fork_id
+    }
+
+    /// `forklog-client` finds silent nodes by itself. It is also true for aiokafka until its first Fetch.
+    pub fn is_forklog_client(&self) -> bool {
+        self.is_forklog_client
+    }
+
+    pub fn is_forklog_metadata_request(&self, metadata_version: i16) -> bool {
+        self.is_forklog_client && metadata_version >= MIN_FORKLOG_METADATA_VERSION
+    }
+
+    fn is_aiokafka(&self, metadata_version: i16) -> bool {
+        self.has_api_versions_0 && metadata_version < MIN_FORKLOG_METADATA_VERSION
+    }
+
+    pub fn is_aiokafka_lookup(&self, list_offsets_version: i16) -> bool {
+        self.has_api_versions_0 && list_offsets_version < MIN_FORKLOG_LIST_OFFSETS_VERSION
+    }
+
+    pub fn may_be_aiokafka_consumer(&self, metadata_version: i16, client_id: &str) -> bool {
+        self.is_aiokafka(metadata_version) && !client_id.starts_with(AIOKAFKA_PRODUCER_PREFIX)
+    }
+
+    /// Whether the client forgets the partitions of a name that has an error in a Metadata response.
+    pub fn forgets_partitions_after_error(&self, metadata_version: i16) -> bool {
+        self.library == ClientLibrary::Java
+            || self.is_kafka_python
+            || self.is_aiokafka(metadata_version)
+    }
+
+    /// Whether a producer starts a new epoch when it gives up on a batch. aiokafka, kafkajs and old
+    /// releases of sarama do not, and would never get past the gap.
+    pub fn starts_new_epochs(produce_version: i16) -> bool {
+        produce_version >= MIN_EPOCH_STARTING_PRODUCE_VERSION
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn software_fields_select_the_library_and_the_bound_fork() {
+        use ClientLibrary::*;
+        for (name, version, client_id, library, fork_id, forgets_partitions) in [
+            ("apache-kafka-java", "4.0.0", "rdkafka", Java, None, true),
+            ("kafka-python", "fork-7", "", Other, None, true),
+            ("sarama", "1.45.0", "", Sarama, None, false),
+            ("confluent-kafka-go", "2.8.0", "", Librdkafka, None, false),
+            ("", "", "rdkafka", Librdkafka, None, false),
+            ("forklog-python", "fork-7", "", Librdkafka, Some(7), false),
+        ] {
+            let mut profile = ClientProfile::default();
+            profile.record_software(name, version, client_id);
+            assert!(profile.get_library() == library, "{name}");
+            assert_eq!(profile.get_bound_fork_id(), fork_id, "{name}");
+            assert_eq!(profile.forgets_partitions_after_error(12), forgets_partitions, "{name}");
+        }
+    }
+
+    #[test]
+    fn versions_distinguish_aiokafka_from_forklog_client() {
+        let mut profile = ClientProfile::default();
+        profile.record_request(ApiKey::ApiVersions, 0);
+        profile.record_request(ApiKey::Fetch, 16);
+        assert!(profile.is_forklog_metadata_request(12) && !profile.is_forklog_metadata_request(5));
+        profile.record_request(ApiKey::Fetch, 11);
+        assert!(!profile.is_forklog_client());
+        assert!(profile.is_aiokafka_lookup(5) && !profile.is_aiokafka_lookup(6));
+        assert!(profile.may_be_aiokafka_consumer(5, "aiokafka-0.12.0"));
+        assert!(!profile.may_be_aiokafka_consumer(5, "aiokafka-producer-1"));
+    }
+}

@@ -1,0 +1,64 @@
+//! Passes a connection's group request to this node's coordinator, or to the proxy.
+
+use std::io;
+use std::sync::Arc;
+
+use forklog_access::OriginTracker;
+use forklog_groups::{ConnectionFlag, ConnectionFlags};
+use forklog_kafka::protocol::messages::ApiKey;
+
+use crate::client::Client;
+use crate::client_profile::ClientLibrary;
+use crate::group_caller::GroupCaller;
+use crate::group_listing::check_broker_list;
+use crate::group_proxy::{ProxiedRequest, proxy_request};
+
+/// Call it before the request is decoded.
+pub(crate) fn prepare_group_request(
+    client: &Client,
+    connection_flags: &ConnectionFlags,
+    key: ApiKey,
+) -> io::Result<()> {
+    if client.profile.is_forklog_client() {
+        connection_flags.set_flag(ConnectionFlag::RetriesRefusals);
+    }
+    if key == ApiKey::ListGroups {
+        check_broker_list(client)?;
+    }
+    Ok(())
+}
+
+pub(crate) async fn answer_group_request<R: ProxiedRequest>(
+    client: &Client,
+    connection_flags: &Arc<ConnectionFlags>,
+    origin_tracker: &mut OriginTracker,
+    version: i16,
+    request: R,
+) -> R::Response {
+    let send_bound = origin_tracker.get_send_bound();
+    let caller = GroupCaller {
+        broker: &client.broker,
+        principal: &client.principal,
+        client_id: &client.client_id,
+        remote_address: &client.remote_address,
+        origin: origin_tracker.get_origin(),
+        connection_id: origin_tracker.get_connection_id(),
+        min_send_instant: send_bound.instant,
+        connection_flags,
+        is_forklog_client: client.profile.is_forklog_client(),
+        version,
+    };
+    // Java's Admin repeats only the request that failed, and merges the responses by group ID.
+    let lists_all_groups =
+        R::KEY == ApiKey::ListGroups as i16 && client.profile.get_library() == ClientLibrary::Java;
+    if !lists_all_groups && !client.access.cluster.config.is_replay_node() {
+        return request.coordinate(&caller).await;
+    }
+    let proxy =
+        proxy_request(client, &caller, send_bound.time_since_boot, request, lists_all_groups);
+    let (response, is_settled) = Box::pin(proxy).await;
+    if !is_settled {
+        origin_tracker.change_connection_id();
+    }
+    response
+}

@@ -1,0 +1,54 @@
+//! The second stage: the refusals that depend on the request and the connection, and not on a batch's
+//! records. A fork's entries are admitted by their size when they are proposed.
+
+use forklog_cluster::{RequestError, Result};
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::ProduceRequest;
+use forklog_kafka::records::BatchHeader;
+
+use crate::client::Client;
+use crate::discovery::{check_metadata_age, check_route};
+
+pub(super) struct Admission {
+    /// Its error refuses all batches.
+    request_check: Result<()>,
+    /// It refuses one batch, so that the client refreshes its metadata.
+    refresh_error: Option<RequestError>,
+}
+
+impl Admission {
+    pub fn new(client: &mut Client, request: &ProduceRequest) -> Self {
+        let request_check = check_request(request.acks, request.transactional_id.is_some());
+        // Without a response, a refusal would lose the records.
+        if request.acks == 0 {
+            return Self { request_check, refresh_error: None };
+        }
+        Self {
+            request_check: request_check.and(check_route(client)),
+            refresh_error: check_metadata_age(client).err(),
+        }
+    }
+
+    pub fn admit_batch(&mut self, header: Option<BatchHeader>) -> Result<()> {
+        self.request_check.clone()?;
+        // Only an idempotent producer keeps its order across a retry.
+        let is_idempotent = header.is_some_and(|header| header.producer_id >= 0);
+        self.refresh_error.take_if(|_| is_idempotent).map_or(Ok(()), Err)
+    }
+}
+
+fn check_request(acks: i16, is_transactional: bool) -> Result<()> {
+    if is_transactional {
+        return Err(RequestError::new(
+            ResponseError::TransactionalIdAuthorizationFailed,
+            "transactions are not supported",
+        ));
+    }
+    if !(-1..=1).contains(&acks) {
+        return Err(RequestError::new(
+            ResponseError::InvalidRequiredAcks,
+            format!("acks must be -1, 0 or 1, but is {acks}"),
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,197 @@
+//! Reads a connection's requests. A large request stays in the socket until the node has memory for
+//! it, so a backlog waits in its clients.
+
+use std::io;
+
+use bytes::{Buf, Bytes};
+use forklog_access::OriginTracker;
+use forklog_admission::{MAX_UNRESERVED_BYTES, MIN_PROGRESS_BYTES, MemoryPermit, MemoryUse};
+use forklog_cluster::TrafficClass;
+use forklog_env::Environment;
+use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
+use forklog_kafka::wire::{FrameReader, decode_request_header};
+use forklog_logs::FORK_WORK_TIMEOUT;
+use tokio::io::AsyncRead;
+use tokio::time::{Instant, timeout};
+
+use crate::client::Client;
+use crate::deadlines::FORK_ADMISSION_TIMEOUT;
+use crate::decoding::create_protocol_error;
+
+pub(crate) const MAX_REQUEST_SIZE: usize = 64 << 20;
+/// Twice the default limit of librdkafka and the Java client.
+const MIN_LARGE_REQUEST_SIZE: usize = 2 << 20;
+/// The API key, its version, the correlation ID and the length of the client ID.
+const FIXED_HEADER_SIZE: usize = 10;
+
+pub(crate) struct RawRequest {
+    pub header: RequestHeader,
+    pub body: Bytes,
+}
+
+impl RawRequest {
+    pub fn has_key(&self, key: ApiKey) -> bool {
+        self.header.request_api_key == key as i16
+    }
+}
+
+pub(crate) struct RequestReader {
+    frames: FrameReader,
+    pub origin_tracker: OriginTracker,
+    /// No request after the handshake was sent before this catalog index.
+    handshake_index: Option<u64>,
+    /// The memory of the frame that is being read, or of the last one until its request starts.
+    pub permit: Option<MemoryPermit>,
+}
+
+impl RequestReader {
+    /// `catalog_index` is from before the connection.
+    pub fn new(environment: &Environment, catalog_index: u64) -> Self {
+        Self {
+            frames: FrameReader::new(MAX_REQUEST_SIZE),
+            origin_tracker: OriginTracker::new(environment, catalog_index),
+            handshake_index: None,
+            permit: None,
+        }
+    }
+
+    pub fn set_max_request_size(&mut self, max_size: usize) {
+        self.frames.set_max_frame_size(max_size);
+    }
+
+    pub fn record_handshake(&mut self) {
+        self.handshake_index = Some(self.origin_tracker.get_origin().catalog_index);
+    }
+
+    /// Call it before the response is written.
+    pub fn record_response(&mut self, client: &Client) {
+        self.origin_tracker.record_response(client.access.cluster.get_catalog_index());
+    }
+
+    /// Call it before a request that has been read may wait for fork work.
+    pub fn release_production_memory(&mut self) {
+        self.permit.take_if(|permit| permit.memory_use.get_class() == TrafficClass::Production);
+    }
+
+    pub fn has_buffered_request(&self) -> bool {
+        self.frames.has_buffered_frame()
+    }
+
+    /// Waits for the start of the next frame, or for the end of `stream`.
+    pub async fn is_at_end(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> bool {
+        !matches!(self.frames.peek_frame_size(stream).await, Ok(Some(_)))
+    }
+
+    /// Takes the client ID from the header of a large frame, so that its sender's budget pays for it.
+    pub async fn peek_client_id(
+        &mut self,
+        client: &mut Client,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<()> {
+        let frames = &mut self.frames;
+        let peek = async {
+            if frames.peek_frame_size(stream).await?.is_some_and(|size| size > MAX_UNRESERVED_BYTES)
+            {
+                let header = frames.peek_frame_start(stream, FIXED_HEADER_SIZE).await?;
+                let length = (&header[FIXED_HEADER_SIZE - 2..]).get_i16().max(0) as usize;
+                let header_size = (FIXED_HEADER_SIZE + length).min(MAX_UNRESERVED_BYTES);
+                let header = frames.peek_frame_start(stream, header_size).await?;
+                client.set_client_id(
+                    str::from_utf8(&header[FIXED_HEADER_SIZE..]).unwrap_or_default(),
+                );
+            }
+            Ok(())
+        };
+        self.origin_tracker.observe_read(peek).await
+    }
+
+    /// Reads a frame without a request header. It reserves no memory.
+    pub async fn read_frame(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
+        Ok(self.frames.read_frame(stream).await?.ok_or(io::ErrorKind::UnexpectedEof)?)
+    }
+
+    /// Cancel-safe. It sets the request's client ID and origin in `client`.
+    pub async fn read_request(
+        &mut self,
+        client: &mut Client,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<RawRequest> {
+        let Self { frames, origin_tracker, permit, handshake_index } = self;
+        // A wait for memory does not show that the socket is empty, so the tracker does not see it.
+        let frame = match origin_tracker.observe_read(frames.peek_frame_size(stream)).await? {
+            Some(frame_size) if frame_size > MAX_UNRESERVED_BYTES => {
+                Box::pin(read_large_frame(client, frames, frame_size, permit, stream)).await?
+            }
+            _ => origin_tracker.observe_read(frames.read_frame(stream)).await?,
+        };
+        let mut body = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let header = decode_request_header(&mut body).map_err(create_protocol_error)?;
+        client.set_client_id(header.client_id.as_deref().unwrap_or_default());
+        client.principal.attempt.origin = Some(origin_tracker.get_origin());
+        client.principal.attempt.handshake_index =
+            handshake_index.filter(|_| is_log_administration(&header));
+        Ok(RawRequest { header, body })
+    }
+}
+
+/// Whether the request alters or deletes a log, so that its refusal as late ends the connection.
+fn is_log_administration(header: &RequestHeader) -> bool {
+    use ApiKey::*;
+    matches!(
+        ApiKey::try_from(header.request_api_key),
+        Ok(DeleteTopics
+            | DeleteRecords
+            | AlterConfigs
+            | IncrementalAlterConfigs
+            | CreatePartitions)
+    )
+}
+
+/// A request that was not read cannot be answered, so a timeout ends an agent's connection.
+async fn reserve_request_memory(client: &Client, byte_count: usize) -> io::Result<MemoryPermit> {
+    let memory_use = match client.get_class() {
+        TrafficClass::Fork if client.principal.is_agent() => MemoryUse::AgentRequest,
+        TrafficClass::Fork => MemoryUse::ServiceForkRequest,
+        _ if byte_count >= MIN_LARGE_REQUEST_SIZE => MemoryUse::LargeProductionRequest,
+        _ => MemoryUse::ProductionRequest,
+    };
+    let reservation = client.access.reserve_memory(&client.principal, memory_use, byte_count);
+    if memory_use != MemoryUse::AgentRequest {
+        return Ok(reservation.await);
+    }
+    timeout(FORK_ADMISSION_TIMEOUT, reservation).await.map_err(|_| {
+        client.refuse_for_memory(format!(
+            "a fork request of {byte_count} bytes got no memory within {FORK_ADMISSION_TIMEOUT:?}"
+        ))
+    })
+}
+
+async fn read_large_frame(
+    client: &Client,
+    frames: &mut FrameReader,
+    frame_size: usize,
+    permit: &mut Option<MemoryPermit>,
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<Option<Bytes>> {
+    let memory_use = match permit {
+        Some(permit) => permit.memory_use,
+        None => permit.insert(reserve_request_memory(client, frame_size).await?).memory_use,
+    };
+    let _use = (client.principal.is_agent() || client.has_fork_traffic)
+        .then(|| client.access.track_own_forks(&client.principal));
+    let (start_time, interval) = (Instant::now(), memory_use.get_progress_interval());
+    loop {
+        let min_received_size = frames.get_received_size() + MIN_PROGRESS_BYTES;
+        if let Ok(result) = timeout(interval, frames.read_frame(stream)).await {
+            return result;
+        }
+        let (received_size, elapsed) = (frames.get_received_size(), start_time.elapsed());
+        let is_slow = received_size < min_received_size
+            || (memory_use == MemoryUse::AgentRequest && elapsed >= FORK_WORK_TIMEOUT);
+        if is_slow && client.access.admission.memory.get_budget(memory_use).has_waiters() {
+            return Err(client.refuse_for_memory(format!(
+                "only {received_size} of a request's {frame_size} bytes arrived in {elapsed:?}, and others wait for its memory"
+            )));
+        }
+    }
+}
