@@ -55,7 +55,7 @@ def roll_back_volume(cluster: Cluster, is_control: bool) -> None:
 def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     api = cluster.open_failover_http()
     roll_back_volume(cluster, is_control)
-    offset = api.append_values("orders", ["later"])
+    offset = api.append_values("orders", ["later"])["base_offset"]
     lost_count = len(set(EXPECTED_VALUES) - set(api.read_values("orders")))
     return lost_count, f"{lost_count} of 20 records are lost; the next one has the offset {offset}"
 
