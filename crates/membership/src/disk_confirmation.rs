@@ -9,7 +9,9 @@ use futures::future::try_join_all;
 use crate::membership::Membership;
 
 pub(crate) async fn confirm_local_disk(membership: &Membership) -> Result<()> {
-    membership.shards.host.confirm_disk().await.map_err(SegmentError::Io)?;
+    for host in membership.shards.router.iter_hosts() {
+        host.confirm_disk().await.map_err(SegmentError::Io)?;
+    }
     if let Some(controller) = membership.controller.get_replica() {
         controller.host.confirm_disk().await.map_err(SegmentError::Io)?;
     }

@@ -39,8 +39,11 @@ async fn summarize_host<M: StateMachine>(host: &Host<M>) -> Vec<(GroupId, Replic
 }
 
 pub(crate) async fn summarize_replicas(membership: &Membership) -> Vec<(Group, ReplicaSummary)> {
-    let shards = summarize_host(&membership.shards.host).await.into_iter();
-    let mut summaries: Vec<_> = shards.map(|(id, summary)| (Group::Shard(id), summary)).collect();
+    let mut summaries = Vec::new();
+    for host in membership.shards.router.iter_hosts() {
+        let shards = summarize_host(host).await.into_iter();
+        summaries.extend(shards.map(|(id, summary)| (Group::Shard(id), summary)));
+    }
     if let Some(controller) = membership.controller.get_replica() {
         let replicas = summarize_host(&controller.host).await.into_iter();
         summaries.extend(replicas.map(|(_, summary)| (Group::Controller, summary)));
@@ -49,16 +52,18 @@ pub(crate) async fn summarize_replicas(membership: &Membership) -> Vec<(Group, R
 }
 
 pub(crate) async fn get_seen_counters(membership: &Membership) -> SeenCounters {
-    let (cluster, host) = (&membership.cluster, &membership.shards.host);
-    let group_ids: Vec<_> = host.get_status().keys().copied().collect();
-    let last_id = host.call(Priority::High, |replicas| {
-        let find_last_id = |id| {
-            let shard = &replicas.get_mut(id).ok()?.get_machine().shard;
-            shard.iter_owners(0).next_back().map(|(owner_id, _)| owner_id)
-        };
-        group_ids.into_iter().filter_map(find_last_id).max()
-    });
-    let last_id = last_id.await.unwrap_or(0);
+    let (cluster, mut last_id) = (&membership.cluster, 0);
+    for host in membership.shards.router.iter_hosts() {
+        let group_ids: Vec<_> = host.get_status().keys().copied().collect();
+        let host_last_id = host.call(Priority::High, |replicas| {
+            let find_last_id = |id| {
+                let shard = &replicas.get_mut(id).ok()?.get_machine().shard;
+                shard.iter_owners(0).next_back().map(|(owner_id, _)| owner_id)
+            };
+            group_ids.into_iter().filter_map(find_last_id).max()
+        });
+        last_id = host_last_id.await.unwrap_or(0).max(last_id);
+    }
     let (map, view) = (cluster.map.load(), cluster.gossip.get_view());
     let shard_ids = map.topology.iter_groups().filter_map(|(group, _)| group.get_shard_id());
     let shard_terms = shard_ids.map(|id| (id, view.get_shard(id).term)).collect();
@@ -69,15 +74,18 @@ pub(crate) async fn list_end_offsets(
     shards: &ShardService,
     shard_id: ShardId,
 ) -> Result<Vec<(LogId, i64)>> {
-    let read = shards.host.read_forced_state(shard_id, |ShardMachine { shard, .. }| {
-        let list_ends = |(owner_id, _)| {
-            let logs = shard.get_logs(owner_id).iter();
-            logs.map(move |(partition, log)| {
-                (LogId { owner_id, partition: *partition }, log.get_end_offset())
-            })
-        };
-        shard.iter_owners(0).flat_map(list_ends).collect()
-    });
+    let read = shards.router.host_for(shard_id).read_forced_state(
+        shard_id,
+        |ShardMachine { shard, .. }| {
+            let list_ends = |(owner_id, _)| {
+                let logs = shard.get_logs(owner_id).iter();
+                logs.map(move |(partition, log)| {
+                    (LogId { owner_id, partition: *partition }, log.get_end_offset())
+                })
+            };
+            shard.iter_owners(0).flat_map(list_ends).collect()
+        },
+    );
     Ok(read.await?)
 }
 
@@ -94,7 +102,12 @@ pub(crate) async fn force_sole_voter(
 ) -> Result<()> {
     let is_forced = match (group, membership.controller.get_replica()) {
         (Group::Shard(shard_id), _) => {
-            membership.shards.host.force_sole_voter(shard_id, version_and_term, replacement).await
+            membership
+                .shards
+                .router
+                .host_for(shard_id)
+                .force_sole_voter(shard_id, version_and_term, replacement)
+                .await
         }
         (Group::Controller, Some(controller)) => {
             let host = &controller.host;

@@ -9,13 +9,15 @@ use forklog_cluster::protocol::{LOAD_SAMPLE_INTERVAL, LoadReport, ShardLoad};
 use forklog_core::ShardId;
 use forklog_replication::Priority;
 use forklog_shards::ShardMachine;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep_until};
 
 use crate::membership::Membership;
 
-/// It takes as long as an append waits for the shard host, so the caller's clock measures that too.
+/// It takes as long as an append waits for the slowest shard host, so the caller's clock measures that too.
 pub(crate) async fn create_load_report(membership: &Membership) -> LoadReport {
-    membership.shards.host.call(Priority::High, |_| ()).await;
+    let hosts = membership.shards.router.iter_hosts();
+    join_all(hosts.map(|host| host.call(Priority::High, |_| ()))).await;
     let (report, disk) = (membership.load.lock().clone(), membership.shards.disk_report.load());
     let pending = membership.sync_monitor.get_current_sync_duration().unwrap_or_default();
     LoadReport {
@@ -51,7 +53,7 @@ pub(crate) async fn measure_load(membership: Arc<Membership>) {
         let take_sample = |machine: &mut ShardMachine| {
             (std::mem::take(&mut machine.applied_bytes), machine.shard.get_segment_bytes())
         };
-        let status = membership.shards.host.get_status();
+        let status = membership.shards.router.get_status();
         for (shard_id, (applied_bytes, disk_bytes)) in
             membership.shards.access_local_shards(take_sample).await
         {

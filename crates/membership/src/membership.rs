@@ -64,7 +64,7 @@ impl Membership {
 }
 
 pub(crate) fn list_replica_statuses(membership: &Membership) -> Vec<(Group, GroupStatus)> {
-    let shards = membership.shards.host.get_status();
+    let shards = membership.shards.router.get_status();
     let controller = membership.controller.get_status();
     (shards.iter().map(|(&shard_id, status)| (Group::Shard(shard_id), status.clone())))
         .chain(controller.values().map(|status| (Group::Controller, status.clone())))

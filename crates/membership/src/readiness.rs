@@ -31,7 +31,7 @@ pub fn check_readiness(membership: &Membership) -> Result<(), String> {
     let (map, view, status) = (
         membership.cluster.map.load(),
         membership.cluster.gossip.get_view(),
-        membership.shards.host.get_status(),
+        membership.shards.router.get_status(),
     );
     if map.topology.shards.is_empty() {
         return Err(explain_missing_map(membership).into());

@@ -77,7 +77,9 @@ impl Reconciler {
         let is_sweep_due = self.last_sweep_time.is_none_or(|time| time.elapsed() >= SWEEP_INTERVAL);
         let mut stored_shards = BTreeSet::new();
         if is_sweep_due {
-            stored_shards.extend(membership.shards.host.list_stored_groups().await?);
+            for host in membership.shards.router.iter_hosts() {
+                stored_shards.extend(host.list_stored_groups().await?);
+            }
             stored_shards.extend(membership.shards.segments.list_shards().await?);
             self.last_sweep_time = Some(Instant::now());
         }
@@ -85,7 +87,7 @@ impl Reconciler {
             let (group, has_files) = (Group::Shard(shard_id), stored_shards.contains(&shard_id));
             self.reconcile_group(
                 membership,
-                (&membership.shards.host, shard_id),
+                (membership.shards.router.host_for(shard_id), shard_id),
                 (group, assignment),
                 has_files,
             )
@@ -128,7 +130,7 @@ fn apply_addresses(
         if let Some(controller) = membership.controller.get_replica() {
             controller.host.set_peer_addresses(addresses.clone());
         }
-        membership.shards.host.set_peer_addresses(addresses);
+        membership.shards.router.set_peer_addresses(&addresses);
     }
 }
 

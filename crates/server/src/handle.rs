@@ -131,13 +131,13 @@ impl NodeHandle {
 }
 
 async fn hand_over_leaderships(storage: &StorageServices) {
-    storage.shards.host.start_shutdown();
+    storage.shards.router.start_shutdown();
     let controller_host = storage.controller.get_replica().map(|controller| &controller.host);
     controller_host.inspect(|host| host.start_shutdown());
     let deadline = Instant::now() + HANDOVER_TIMEOUT;
     let can_hand_over = || {
         let tables =
-            [Some(storage.shards.host.get_status()), controller_host.map(Host::get_status)];
+            [Some(storage.shards.router.get_status()), controller_host.map(Host::get_status)];
         tables
             .iter()
             .flatten()
@@ -154,7 +154,9 @@ async fn hand_over_leaderships(storage: &StorageServices) {
 async fn record_clean_stop(storage: &StorageServices) {
     let controller_host = storage.controller.get_replica().map(|controller| &controller.host);
     let record_stops = async {
-        storage.shards.host.record_stop().await?;
+        for host in storage.shards.router.iter_hosts() {
+            host.record_stop().await?;
+        }
         OptionFuture::from(controller_host.map(Host::record_stop)).await.unwrap_or(Ok(()))
     };
     let result = timeout(STOP_RECORD_TIMEOUT, record_stops).await;

@@ -15,7 +15,7 @@ fn list_cache_sizes(storage: &StorageServices) -> Vec<(&'static str, u64)> {
     let controller_statistics =
         storage.controller.get_replica().map(|replica| replica.host.get_statistics());
     vec![
-        ("write_cache", storage.shards.host.get_statistics().memory_bytes.load(Relaxed)),
+        ("write_cache", storage.shards.router.sum_statistic(|host| &host.memory_bytes)),
         ("catch_up_cache", catch_up_bytes),
         ("replay_cache", replay_bytes),
         (

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use forklog_admission::{CacheUsage, ElasticCaches};
@@ -22,17 +21,17 @@ use crate::services::StorageServices;
 
 impl ElasticCaches for StorageServices {
     fn get_usage(&self) -> CacheUsage {
-        let statistics = self.shards.host.get_statistics();
+        let router = &self.shards.router;
         let [_, replay_bytes] = self.shards.segments.get_cache_bytes();
         CacheUsage {
-            write_bytes: statistics.memory_bytes.load(Relaxed),
-            unflushed_bytes: statistics.unflushed_bytes.load(Relaxed),
+            write_bytes: router.sum_statistic(|host| &host.memory_bytes),
+            unflushed_bytes: router.sum_statistic(|host| &host.unflushed_bytes),
             replay_bytes,
         }
     }
 
     fn set_limits(&self, withheld_write_bytes: u64, replay_capacity: u64) {
-        self.shards.host.get_statistics().withheld_bytes.store(withheld_write_bytes, Relaxed);
+        self.shards.router.set_withheld_bytes(withheld_write_bytes);
         self.shards.segments.set_fork_cache_capacity(replay_capacity);
     }
 }
@@ -59,7 +58,7 @@ impl ClusterControl for StorageServices {
 #[async_trait]
 impl LocalReplicas for StorageServices {
     fn has_replica(&self, shard_id: ShardId) -> bool {
-        self.shards.host.get_status().contains_key(&shard_id)
+        self.shards.router.host_for(shard_id).get_status().contains_key(&shard_id)
     }
 
     fn list_led_shards(&self) -> Vec<ShardId> {
@@ -73,12 +72,12 @@ impl LocalReplicas for StorageServices {
 
 impl GroupStorage for StorageServices {
     fn get_leader_term(&self, shard_id: ShardId) -> Option<u64> {
-        let statuses = self.shards.host.get_status();
+        let statuses = self.shards.router.host_for(shard_id).get_status();
         Some(statuses.get(&shard_id).filter(|status| status.is_established_leader)?.term)
     }
 
     fn read_confirmed(&self, class: TrafficClass, shard_id: ShardId, term: u64, read: GroupRead) {
-        self.shards.host.run(class.get_priority(), move |replicas| {
+        self.shards.router.host_for(shard_id).run(class.get_priority(), move |replicas| {
             if let Ok(replica) = replicas.get_mut(shard_id) {
                 replica.read_confirmed(move |machine, current_term| {
                     if current_term == term {
@@ -90,7 +89,7 @@ impl GroupStorage for StorageServices {
     }
 
     fn read_local(&self, class: TrafficClass, shard_id: ShardId, read: GroupRead) {
-        self.shards.host.run(class.get_priority(), move |replicas| {
+        self.shards.router.host_for(shard_id).run(class.get_priority(), move |replicas| {
             if let Ok(replica) = replicas.get_mut(shard_id) {
                 read(&replica.get_machine().shard);
             }
@@ -108,8 +107,12 @@ impl GroupStorage for StorageServices {
         term: u64,
         command: &ShardCommand,
     ) -> BoxFuture<'static, Result<(), BackendError>> {
-        let result =
-            self.shards.host.propose(class.get_priority(), shard_id, Some(term), encode(command));
+        let result = self.shards.router.host_for(shard_id).propose(
+            class.get_priority(),
+            shard_id,
+            Some(term),
+            encode(command),
+        );
         Box::pin(async move {
             result.await.map(drop).map_err(|error| match error {
                 ReplicaError::NotLeader => BackendError::NotCoordinator,

@@ -62,6 +62,6 @@ pub(crate) async fn report_cut_links(storage: Arc<StorageServices>) {
         if let Some(controller) = storage.controller.get_replica() {
             controller.host.set_cut_links(peers.clone());
         }
-        storage.shards.host.set_cut_links(peers);
+        storage.shards.router.set_cut_links(&peers);
     }
 }

@@ -41,7 +41,9 @@ impl ShardService {
             false => MAX_UNFLUSHED_PERCENT[TrafficClass::Fork as usize],
         };
         let priority = TrafficClass::Fork.get_priority();
-        self.host.call(priority, move |replicas| replicas.is_backlogged(shard_id, percent))
+        self.router
+            .host_for(shard_id)
+            .call(priority, move |replicas| replicas.is_backlogged(shard_id, percent))
     }
 }
 
@@ -148,7 +150,7 @@ fn queue_append(
     let entry = encode_with_batches(&command, &append.batches);
     let (reply, proposal) = oneshot::channel();
     let end_leases = (class == TrafficClass::Fork).then(|| service.end_leases.clone());
-    service.host.run(class.get_priority(), move |replicas| {
+    service.router.host_for(shard_id).run(class.get_priority(), move |replicas| {
         if let Some(end_leases) = end_leases
             && let Some(lease) =
                 replicas.get_mut(shard_id).ok().and_then(|replica| replica.get_lease())

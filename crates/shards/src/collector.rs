@@ -194,9 +194,13 @@ async fn resolve_merged_pins(
     let mut ranges = Vec::new();
     while pins.peek().is_some() {
         let page = Vec::from_iter(pins.by_ref().take(ITEMS_PER_ENTRY));
-        let read = service.host.read_confirmed(Priority::Low, shard_id, move |machine, _| {
-            Vec::from_iter(page.iter().flat_map(|pin| pin.list_ranges(&machine.shard)))
-        });
+        let read = service.router.host_for(shard_id).read_confirmed(
+            Priority::Low,
+            shard_id,
+            move |machine, _| {
+                Vec::from_iter(page.iter().flat_map(|pin| pin.list_ranges(&machine.shard)))
+            },
+        );
         ranges.extend(read.await?);
     }
     ranges.sort_unstable_by_key(|(_, range)| range.start);

@@ -30,8 +30,7 @@ impl DirectorySize {
         loop {
             let (start_time, appended_bytes) =
                 (Instant::now(), self.appended_bytes.load(Ordering::Relaxed));
-            let unflushed_bytes =
-                service.host.get_statistics().unflushed_bytes.load(Ordering::Relaxed);
+            let unflushed_bytes = service.router.sum_statistic(|host| &host.unflushed_bytes);
             let unsealed_bytes = self.unsealed_bytes.load(Ordering::Relaxed).min(unflushed_bytes);
             match service
                 .cluster

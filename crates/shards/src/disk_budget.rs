@@ -129,8 +129,8 @@ impl DiskMeter {
         let sample = move |machine: &mut ShardMachine| sample_shard(&machine.shard, &sampled_map);
         let samples = service.access_local_shards(sample).await;
         self.add_samples(&samples, directory, forked_ids);
-        let (statistics, now) = (service.host.get_statistics(), Instant::now());
-        let (mut used_bytes, mut held_bytes) = (statistics.wal_bytes.load(Ordering::Relaxed), 0);
+        let (router, now) = (&service.router, Instant::now());
+        let (mut used_bytes, mut held_bytes) = (router.sum_statistic(|host| &host.wal_bytes), 0);
         let unsealed_bytes = samples.iter().map(|(_, sample)| sample.unsealed_bytes).sum();
         directory.unsealed_bytes.store(unsealed_bytes, Ordering::Relaxed);
         for (_, sample) in samples {
@@ -138,7 +138,7 @@ impl DiskMeter {
             used_bytes += sample.segment_bytes;
             held_bytes += sample.held_bytes;
         }
-        let unflushed_bytes = statistics.unflushed_bytes.load(Ordering::Relaxed);
+        let unflushed_bytes = router.sum_statistic(|host| &host.unflushed_bytes);
         let flushed_size = directory.estimate_flushed_size().max(used_bytes + unsealed_bytes);
         let used_bytes = flushed_size.saturating_sub(unflushed_bytes);
         let space = service
@@ -179,10 +179,10 @@ fn publish_report(
 ) {
     let DiskForecast { limit_bytes, held_bytes: fork_held_bytes, .. } = *forecast;
     let is_over_fork_budget =
-        !service.host.get_status().is_empty() && !forecast.can_pin(forked_ids.iter());
+        !service.router.get_status().is_empty() && !forecast.can_pin(forked_ids.iter());
     let (is_full, is_about_to_fill) = (trend.is_full(limit_bytes), trend.is_about_to_fill());
-    service.host.set_impairment(Impairment::FullDisk, is_full);
-    service.host.set_impairment(Impairment::LowSpace, trend.is_low(limit_bytes));
+    service.router.set_impairment(Impairment::FullDisk, is_full);
+    service.router.set_impairment(Impairment::LowSpace, trend.is_low(limit_bytes));
     let report = DiskReport {
         used_bytes,
         limit_bytes,

@@ -1,4 +1,4 @@
-//! The part of a fetch that runs on the Raft host's task.
+//! The part of a fetch that runs on a Raft host's task.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -50,18 +50,20 @@ impl SlotReader {
         })
     }
 
+    /// Returns `results` with those of `reads`, whose shards must all belong to `host`.
     pub async fn read_slots(
         &mut self,
         host: &Host<ShardMachine>,
         class: TrafficClass,
         meter: CallMeter,
         reads: Vec<SlotRead>,
+        mut results: Vec<SlotResult>,
     ) -> Vec<SlotResult> {
         let mut slot_reader = self.clone();
         let read_all = move |replicas: &mut Replicas<ShardMachine>| {
             let _timer = meter.start_timer();
             let now = replicas.get_time_since_boot();
-            let (mut results, mut unconfirmed) = (Vec::with_capacity(reads.len()), Vec::new());
+            let mut unconfirmed = Vec::new();
             for read in reads {
                 match slot_reader.read_under_lease(replicas, &read, now) {
                     Some(result) => results.push((read, result)),

@@ -17,7 +17,8 @@ pub(crate) async fn read_group_offsets(
 ) -> Result<CommittedOffsets> {
     let read =
         move |machine: &mut ShardMachine, _| machine.shard.get_groups().get_group(&key).cloned();
-    let group = service.host.read_confirmed(Priority::Low, shard_id, read).await?;
+    let group =
+        service.router.host_for(shard_id).read_confirmed(Priority::Low, shard_id, read).await?;
     Ok(group.unwrap_or_default().iter_offsets().collect())
 }
 
@@ -48,9 +49,11 @@ pub(crate) async fn list_committed_offsets(
     patterns: Vec<String>,
 ) -> Result<GroupOffsets> {
     let read_page = |key| {
-        service.host.read_confirmed(Priority::Low, shard_id, move |machine, _| {
-            machine.shard.get_groups().list_groups_from(&key)
-        })
+        service.router.host_for(shard_id).read_confirmed(
+            Priority::Low,
+            shard_id,
+            move |machine, _| machine.shard.get_groups().list_groups_from(&key),
+        )
     };
     let groups =
         list_stored_groups(&namespace, |key| key.namespace == namespace, read_page).await?;

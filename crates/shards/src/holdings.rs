@@ -79,7 +79,7 @@ pub async fn measure_logs(
     owner_ids: Arc<[TopicId]>,
 ) -> BTreeMap<(TopicId, u32), u64> {
     let mut sizes = BTreeMap::new();
-    let shard_ids = Vec::from_iter(service.host.get_status().keys().copied());
+    let shard_ids = Vec::from_iter(service.router.get_status().keys().copied());
     for page in owner_ids.chunks(OWNERS_PER_CALL) {
         for &shard_id in &shard_ids {
             let owner_ids = page.to_vec();

@@ -1,7 +1,5 @@
 //! The metrics of this node's shard replicas and their files.
 
-use std::sync::atomic::Ordering;
-
 use forklog_cluster::{Label, register_constants};
 use forklog_storage::SyncMonitor;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -49,8 +47,8 @@ fn register_segment_statistics(registry: &mut Registry, service: &ShardService) 
 }
 
 fn register_gauges(registry: &mut Registry, service: &ShardService) {
-    let (status, statistics, disk) =
-        (service.host.get_status(), service.host.get_statistics(), service.disk_report.load());
+    let (status, router, disk) =
+        (service.router.get_status(), &service.router, service.disk_report.load());
     let gauges = [
         ("replicas", "Shard replicas on this node", status.len() as u64),
         ("leaders", "Shards that this node leads", service.list_led_shards().len() as u64),
@@ -62,14 +60,14 @@ fn register_gauges(registry: &mut Registry, service: &ShardService) {
         (
             "write_cache_bytes",
             "Memory of recent entries",
-            statistics.memory_bytes.load(Ordering::Relaxed),
+            router.sum_statistic(|host| &host.memory_bytes),
         ),
         (
             "unflushed_bytes",
             "Applied entries that are not in segments yet",
-            statistics.unflushed_bytes.load(Ordering::Relaxed),
+            router.sum_statistic(|host| &host.unflushed_bytes),
         ),
-        ("wal_bytes", "WAL files, spares included", statistics.wal_bytes.load(Ordering::Relaxed)),
+        ("wal_bytes", "WAL files, spares included", router.sum_statistic(|host| &host.wal_bytes)),
         (
             "disk_used_bytes",
             "The files in data_dir, also those that wait to be freed",

@@ -155,7 +155,7 @@ pub(crate) async fn answer_point_query(
             };
             partitions.iter().map(read_partition).collect::<Result<Option<Vec<_>>>>().transpose()
         };
-        let read = service.host.read_leased_or_confirmed(
+        let read = service.router.host_for(shard_id).read_leased_or_confirmed(
             TrafficClass::Fork.get_priority(),
             shard_id,
             read_shard,

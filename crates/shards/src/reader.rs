@@ -25,7 +25,11 @@ const MAX_LOGS_PER_READ: usize = 256;
 #[async_trait]
 impl LogReader for ShardService {
     fn serves_shard(&self, shard_id: ShardId) -> bool {
-        self.host.get_status().get(&shard_id).is_some_and(|status| status.is_established_leader)
+        self.router
+            .host_for(shard_id)
+            .get_status()
+            .get(&shard_id)
+            .is_some_and(|status| status.is_established_leader)
     }
 
     async fn read_slots(
@@ -37,8 +41,12 @@ impl LogReader for ShardService {
         let mut slot_reader =
             SlotReader { context: context.clone(), notifier: self.notifier.clone() };
         let principal_key = reads.first().map_or(0, |read| read.address.principal_key);
-        let meter = CallMeter::new(&self.admission, class, principal_key);
-        let results = slot_reader.read_slots(&self.host, class, meter, reads).await;
+        let mut results = Vec::with_capacity(reads.len());
+        // The hosts read one after another, since they share the response's byte budget.
+        for (host, reads) in self.router.group_by_host(reads, |read| read.address.shard_id) {
+            let meter = CallMeter::new(&self.admission, class, principal_key);
+            results = slot_reader.read_slots(host, class, meter, reads, results).await;
+        }
         *context = slot_reader.context;
         results
     }
@@ -65,7 +73,11 @@ impl LogReader for ShardService {
                 };
                 reads.push((
                     indexes,
-                    self.host.read_confirmed(class.get_priority(), shard_id, read_page),
+                    self.router.host_for(shard_id).read_confirmed(
+                        class.get_priority(),
+                        shard_id,
+                        read_page,
+                    ),
                 ));
             }
         }
@@ -88,7 +100,11 @@ impl LogReader for ShardService {
             let is_stopped = machine.shard.find_stop_offset(&source).is_some();
             machine.shard.get_offsets(&source, catalog_index).map(|offsets| (offsets, is_stopped))
         };
-        Ok(self.host.read_confirmed(class.get_priority(), shard_id, get_offsets).await??)
+        Ok(self
+            .router
+            .host_for(shard_id)
+            .read_confirmed(class.get_priority(), shard_id, get_offsets)
+            .await??)
     }
 
     async fn run_query(&self, address: &PartitionAddress, query: ShardQuery) -> Result<()> {

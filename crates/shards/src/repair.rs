@@ -19,7 +19,7 @@ const SCRUB_START_DELAY: Duration = Duration::from_secs(1);
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 fn list_local_shards(service: &ShardService) -> Vec<ShardId> {
-    service.host.get_status().keys().copied().collect()
+    service.router.get_status().keys().copied().collect()
 }
 
 /// Returns whether the segment may have chunks to free.
@@ -56,7 +56,7 @@ pub async fn scrub_files(service: &ShardService) {
     for (position, (shard_id, seal_index)) in (1..).zip(files) {
         sleep_until(start_time + interval / file_count * position).await;
         let Some(seal_index) = seal_index else {
-            service.host.verify_checkpoint(shard_id).await;
+            service.router.host_for(shard_id).verify_checkpoint(shard_id).await;
             continue;
         };
         let segment_id = SegmentId { shard_id, seal_index };

@@ -1,4 +1,4 @@
-//! This node's shard replicas, and calls to their Raft host.
+//! This node's shard replicas, and calls to their Raft hosts.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,7 +11,7 @@ use forklog_core::shard::{ShardCommand, ShardOutput};
 use forklog_core::{ShardId, encode};
 use forklog_logs::{LogDirectory, PartitionReader, WatchNotifier};
 use forklog_objects::MISSING_URL_MESSAGE;
-use forklog_replication::{Host, Priority};
+use forklog_replication::Priority;
 use forklog_storage::{SegmentError, SegmentId, SegmentStore};
 use prometheus_client::metrics::counter::Counter;
 
@@ -19,12 +19,13 @@ use crate::end_leases::EndLeases;
 use crate::files::ShardFiles;
 use crate::machine::ShardMachine;
 use crate::promotion_resources::PromotionResources;
+use crate::router::ShardRouter;
 use crate::subscriptions::ShardCacheClients;
 use crate::tail_meter::TailMeter;
 use crate::tiering::Tiering;
 
 pub struct ShardService {
-    pub host: Host<ShardMachine>,
+    pub router: ShardRouter,
     pub segments: Arc<SegmentStore>,
     pub disk_report: ArcSwap<DiskReport>,
     pub(crate) cluster: Arc<Cluster>,
@@ -45,7 +46,7 @@ pub struct ShardService {
 impl ShardService {
     /// The shards whose local replica has the leader role.
     pub fn list_led_shards(&self) -> Vec<ShardId> {
-        let status = self.host.get_status();
+        let status = self.router.get_status();
         status
             .iter()
             .filter(|(_, status)| status.is_established_leader)
@@ -85,22 +86,22 @@ impl ShardService {
         shard_id: ShardId,
         access: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
-        self.host.call(priority, move |replicas| {
+        self.router.host_for(shard_id).call(priority, move |replicas| {
             Ok(access(replicas.get_mut(shard_id)?.get_machine_mut()))
         })
     }
 
     /// Runs `access` on each local replica at low priority. The calls are queued together, so a
-    /// periodic task wakes the replication thread once and not once for each shard.
+    /// periodic task wakes each host once and not once for each shard.
     pub async fn access_local_shards<T: Send + 'static>(
         &self,
         access: impl FnOnce(&mut ShardMachine) -> T + Clone + Send + 'static,
     ) -> Vec<(ShardId, T)> {
         let start_call =
             |&shard_id| (shard_id, self.access_shard(Priority::Low, shard_id, access.clone()));
-        let calls: Vec<_> = self.host.get_status().keys().map(start_call).collect();
+        let calls: Vec<_> = self.router.get_status().keys().map(start_call).collect();
         let mut results = Vec::with_capacity(calls.len());
-        // They finish in order, so waiting for the last one first saves this task's wake-ups too.
+        // A host finishes them in order, so waiting for the last one first saves this task's wake-ups too.
         for (shard_id, call) in calls.into_iter().rev() {
             results.extend(call.await.ok().map(|result| (shard_id, result)));
         }
@@ -115,6 +116,10 @@ impl ShardService {
         shard_id: ShardId,
         command: &ShardCommand,
     ) -> Result<ShardOutput> {
-        Ok(self.host.propose(priority, shard_id, None, encode(command)).await?)
+        Ok(self
+            .router
+            .host_for(shard_id)
+            .propose(priority, shard_id, None, encode(command))
+            .await?)
     }
 }

@@ -89,7 +89,7 @@ async fn collect_records(
             }
             Ok(Piece { location, offset, end_offset, max_bytes })
         };
-        let piece = service.host.call(Priority::Low, locate_piece).await?;
+        let piece = service.router.host_for(shard_id).call(Priority::Low, locate_piece).await?;
         for batch in reader.read_piece(piece).await? {
             if batch.base_offset < offsets.end {
                 batch.encode(&mut records);

@@ -41,26 +41,44 @@ async fn sync_shard_caches(
         remaining_items: MAX_SYNC_ITEM_COUNT,
         remaining_record_bytes: MAX_SYNC_RECORD_BYTES,
     };
-    let (process_id, sent_bytes) =
-        (service.shard_caches.process_id, service.shard_caches.sent_bytes.clone());
-    let end_leases = service.end_leases.clone();
-    let create_deltas = move |replicas: &mut Replicas<ShardMachine>| {
+    if shards.is_empty() {
         context.signal.set_raised(false);
-        let now = replicas.get_time_since_boot();
-        let create_delta = |changes: SubscriptionChanges| {
-            let replica = replicas.get_mut(changes.shard_id).ok()?;
-            let history_id = HistoryId { process_id, term: replica.get_leader_term()? };
-            changes.leased_fork_ids.iter().for_each(|&id| end_leases.grant_lease(id, now));
-            let leadership = (history_id, replica.get_lease()?.is_valid(now));
-            let ShardMachine { shard, durable_index, subscriptions, .. } =
-                replica.get_machine_mut();
-            subscriptions.create_delta((shard, *durable_index), leadership, &mut context, changes)
+    }
+    let mut deltas = Vec::from_iter(shards.iter().map(|_| None));
+    let shards = Vec::from_iter(shards.into_iter().enumerate());
+    for (host, shards) in service.router.group_by_host(shards, |(_, changes)| changes.shard_id) {
+        let (process_id, end_leases) =
+            (service.shard_caches.process_id, service.end_leases.clone());
+        let create_deltas = move |replicas: &mut Replicas<ShardMachine>| {
+            // Only the first host clears it, or a later one would hide a change since the first one's deltas.
+            if matches!(shards.first(), Some((0, _))) {
+                context.signal.set_raised(false);
+            }
+            let now = replicas.get_time_since_boot();
+            let mut create_delta = |changes: SubscriptionChanges| {
+                let replica = replicas.get_mut(changes.shard_id).ok()?;
+                let history_id = HistoryId { process_id, term: replica.get_leader_term()? };
+                changes.leased_fork_ids.iter().for_each(|&id| end_leases.grant_lease(id, now));
+                let leadership = (history_id, replica.get_lease()?.is_valid(now));
+                let ShardMachine { shard, durable_index, subscriptions, .. } =
+                    replica.get_machine_mut();
+                subscriptions.create_delta(
+                    (shard, *durable_index),
+                    leadership,
+                    &mut context,
+                    changes,
+                )
+            };
+            for (position, changes) in shards {
+                deltas[position] = create_delta(changes);
+            }
+            (context, deltas)
         };
-        let deltas = shards.into_iter().map(create_delta).collect();
-        sent_bytes.inc_by((MAX_SYNC_RECORD_BYTES - context.remaining_record_bytes) as u64);
-        deltas
-    };
-    Ok(service.host.call(Priority::Low, create_deltas).await)
+        (context, deltas) = host.call(Priority::Low, create_deltas).await;
+    }
+    let sent_bytes = MAX_SYNC_RECORD_BYTES - context.remaining_record_bytes;
+    service.shard_caches.sent_bytes.inc_by(sent_bytes as u64);
+    Ok(deltas)
 }
 
 async fn confirm_leadership(
@@ -69,7 +87,11 @@ async fn confirm_leadership(
 ) -> Result<Vec<Option<HistoryId>>> {
     let process_id = service.shard_caches.process_id;
     let confirm_shard = |shard_id| async move {
-        let round = service.host.read_confirmed(Priority::Low, shard_id, |_, term| term);
+        let round =
+            service
+                .router
+                .host_for(shard_id)
+                .read_confirmed(Priority::Low, shard_id, |_, term| term);
         Some(HistoryId { process_id, term: timeout(QUORUM_TIMEOUT, round).await.ok()?.ok()? })
     };
     Ok(join_all(shard_ids.into_iter().map(confirm_shard)).await)

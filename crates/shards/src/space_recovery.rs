@@ -79,14 +79,15 @@ pub(crate) async fn free_deleted_chunks(
 pub(crate) async fn free_space_of_lagging_replicas(service: Arc<ShardService>) {
     loop {
         tokio::time::sleep(PASS_INTERVAL).await;
-        for (&shard_id, status) in service.host.get_status().iter() {
+        for (&shard_id, status) in service.router.get_status().iter() {
             let view = service.cluster.gossip.get_view().clone();
             let (shard, node_id) = (view.get_shard(shard_id), service.cluster.config.node_id);
             if service.disk_report.load().is_full
                 && !status.is_diverged
                 && !shard.in_sync_replicas.contains(&node_id)
                 && let Some(leader) = shard.leader.filter(|&leader| leader != node_id)
-                && let Ok(snapshot) = service.host.fetch_peer_state(leader, shard_id).await
+                && let Ok(snapshot) =
+                    service.router.host_for(shard_id).fetch_peer_state(leader, shard_id).await
                 && let Ok(durable_index) = service
                     .access_shard(Priority::Low, shard_id, |machine| machine.durable_index)
                     .await
@@ -95,7 +96,7 @@ pub(crate) async fn free_space_of_lagging_replicas(service: Arc<ShardService>) {
                     0 => 0..0,
                     _ => durable_index + 1..u64::MAX,
                 };
-                let ShardService { host, segments, .. } = &*service;
+                let (host, segments) = (service.router.host_for(shard_id), &service.segments);
                 free_deleted_chunks(host, segments, shard_id, &snapshot, kept_indexes).await;
             }
         }

@@ -10,7 +10,7 @@ use forklog_cluster::Cluster;
 use forklog_env::Pool;
 use forklog_logs::{LogDirectory, WatchNotifier};
 use forklog_objects::ObjectService;
-use forklog_replication::{Host, HostOptions};
+use forklog_replication::HostOptions;
 use forklog_storage::{SegmentId, SegmentStore};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -26,6 +26,7 @@ use crate::promotion_resources::PromotionResources;
 use crate::reclamation::free_dead_chunks;
 use crate::repair::repair_segments;
 use crate::retention::enforce_retention;
+use crate::router::ShardRouter;
 use crate::service::ShardService;
 use crate::space_recovery::free_space_of_lagging_replicas;
 use crate::subscriptions::ShardCacheClients;
@@ -60,10 +61,10 @@ impl ShardService {
             moves: Arc::new(MoveTransfers::new(cluster.clone())),
         };
         let objects = ObjectService::open(&cluster)?;
-        let host = Host::open(options, Arc::new(files.clone())).await?;
+        let router = ShardRouter::open(options, files.clone()).await?;
         let service = Self {
-            tiering: objects.map(|objects| Tiering::new(cluster.clone(), objects, host.clone())),
-            host,
+            tiering: objects.map(|objects| Tiering::new(cluster.clone(), objects, router.clone())),
+            router,
             notifier: WatchNotifier::spawn(&cluster.environment),
             end_leases: Arc::new(EndLeases::new()),
             shard_caches: ShardCacheClients::new(&cluster.environment),

@@ -8,7 +8,7 @@ impl LocalNode for Services {
     fn complete_report(&self, report: &mut NodeReport) {
         let Some(storage) = self.get_storage() else { return };
         let (shards, controller) =
-            (storage.shards.host.get_status(), storage.controller.get_status());
+            (storage.shards.router.get_status(), storage.controller.get_status());
         let led_shards = shards.iter().filter(|(_, status)| status.is_established_leader);
         report.led_shards.extend(led_shards.map(|(&shard_id, status)| LedShard {
             shard_id,

@@ -91,7 +91,7 @@ impl Committer<'_> {
     async fn propose_unchecked(&self, entry: Bytes) -> Result<PendingOutput> {
         let (class, shard_id) = (TrafficClass::Fork, self.shard_id);
         let propose = move |replicas: &mut _| propose_entry(replicas, class, shard_id, entry);
-        self.service.host.call(class.get_priority(), propose).await
+        self.service.router.host_for(shard_id).call(class.get_priority(), propose).await
     }
 
     /// Returns the attempt's ID, or `None` at the deadline.

@@ -111,7 +111,11 @@ pub async fn answer_promotion_query(
             };
             Vec::<Result<_>>::from_iter(parents.iter().map(read_partition))
         };
-        service.host.read_confirmed(TrafficClass::Fork.get_priority(), shard_id, read_tails)
+        service.router.host_for(shard_id).read_confirmed(
+            TrafficClass::Fork.get_priority(),
+            shard_id,
+            read_tails,
+        )
     };
     let (pending_bytes, scope_hashes) = (&AtomicU64::new(0), &OnceLock::new());
     let mut answers = Vec::new();

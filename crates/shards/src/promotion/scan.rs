@@ -101,7 +101,7 @@ impl ParentScan<'_> {
             let plan = ReadPlan::new(shard, &source, offset..offsets.end, READ_BYTES)?;
             Ok((offsets, LogPosition { term, index: replica.get_applied_index() }, plan))
         };
-        self.service.host.call(class.get_priority(), plan_read).await
+        self.service.router.host_for(shard_id).call(class.get_priority(), plan_read).await
     }
 
     /// Examines all records that are committed now. Returns their position, or `None` at the deadline.
@@ -183,7 +183,8 @@ impl ParentScan<'_> {
         // The finder comes back, so that the replication thread does not free it.
         let call = move |replicas: &mut _| (take_step(replicas, &finder), finder);
         let step;
-        (step, self.finder) = self.service.host.call(class.get_priority(), call).await;
+        (step, self.finder) =
+            self.service.router.host_for(shard_id).call(class.get_priority(), call).await;
         step
     }
 }

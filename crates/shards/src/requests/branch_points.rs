@@ -22,7 +22,11 @@ pub(crate) async fn list_production_offsets(
             let list = move |machine: &mut ShardMachine, _, _| {
                 Some(machine.shard.get_groups().list_groups_from(&key))
             };
-            service.host.read_leased_or_confirmed(Priority::Low, shard_id, list)
+            service.router.host_for(shard_id).read_leased_or_confirmed(
+                Priority::Low,
+                shard_id,
+                list,
+            )
         };
         list_stored_groups("", |key| key.namespace.is_empty(), read_page)
     };
@@ -49,7 +53,11 @@ pub(crate) async fn read_end_offsets(
                 (is_confirmed || !requires_quorum)
                     .then(|| Vec::from_iter(log_ids.iter().filter_map(get_end)))
             };
-            reads.push(service.host.read_leased_or_confirmed(Priority::Low, shard_id, read));
+            reads.push(service.router.host_for(shard_id).read_leased_or_confirmed(
+                Priority::Low,
+                shard_id,
+                read,
+            ));
         }
     }
     Ok(try_join_all(reads).await?.concat())

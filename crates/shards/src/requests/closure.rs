@@ -14,7 +14,7 @@ pub(crate) async fn read_topic_end(service: &ShardService, request: GetTopicEnd)
         let logs = machine.shard.get_logs(topic_id).iter();
         logs.map(|(_, log)| log.get_end_offset()).fold(0, i64::max)
     };
-    Ok(service.host.read_confirmed(Priority::High, shard_id, find_end).await?)
+    Ok(service.router.host_for(shard_id).read_confirmed(Priority::High, shard_id, find_end).await?)
 }
 
 pub(crate) async fn close_fork(service: &ShardService, request: CloseFork) -> Result<i64> {
@@ -28,5 +28,5 @@ pub(crate) async fn close_fork(service: &ShardService, request: CloseFork) -> Re
             Ok(machine.shard.get_offsets(source, u64::MAX)?.end.max(end))
         })
     };
-    service.host.read_confirmed(priority, shard_id, find_end).await?
+    service.router.host_for(shard_id).read_confirmed(priority, shard_id, find_end).await?
 }

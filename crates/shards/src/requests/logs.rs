@@ -39,9 +39,13 @@ pub(super) async fn list_inherited_extents(
     service: &ShardService,
     ListInheritedExtents { shard_id, sources }: ListInheritedExtents,
 ) -> ResponseTo<ListInheritedExtents> {
-    let read = service.host.read_confirmed(Priority::Low, shard_id, move |machine, _| {
-        sources.iter().map(|source| machine.shard.list_inherited_extents(source)).collect()
-    });
+    let read = service.router.host_for(shard_id).read_confirmed(
+        Priority::Low,
+        shard_id,
+        move |machine, _| {
+            sources.iter().map(|source| machine.shard.list_inherited_extents(source)).collect()
+        },
+    );
     Ok(read.await?)
 }
 
@@ -49,7 +53,7 @@ pub(super) async fn find_lost_forks(
     service: &ShardService,
     FindLostForks { shard_id, mut sources }: FindLostForks,
 ) -> ResponseTo<FindLostForks> {
-    let read = service.host.read_forced_state(shard_id, move |machine| {
+    let read = service.router.host_for(shard_id).read_forced_state(shard_id, move |machine| {
         sources.retain(|source| machine.shard.lacks_inherited_records(source));
         sources.iter().map(|source| source.log_id.owner_id).collect()
     });

@@ -18,7 +18,7 @@ pub(super) async fn read_snapshot(
     service: &ShardService,
     GetShardSnapshot { shard_id }: GetShardSnapshot,
 ) -> ResponseTo<GetShardSnapshot> {
-    let snapshot = service.host.read_snapshot(shard_id).await;
+    let snapshot = service.router.host_for(shard_id).read_snapshot(shard_id).await;
     snapshot.ok_or_else(|| RequestError::timed_out("no checkpoint is readable"))
 }
 
@@ -34,7 +34,8 @@ pub(super) async fn read_segment(service: &ShardService, request: ReadSegment) -
     let moves = &service.files.moves;
     moves.admit_transfer(Direction::Outbound, paced_length.min(MAX_TRANSFER_LENGTH)).await;
     if class == TransferClass::Repair {
-        let rate_limit = service.host.get_statistics().copy_rate_limit.load(Ordering::Relaxed);
+        let statistics = service.router.host_for(segment_id.shard_id).get_statistics();
+        let rate_limit = statistics.copy_rate_limit.load(Ordering::Relaxed);
         moves.yield_to_congestion(length.min(MAX_TRANSFER_LENGTH), rate_limit).await;
     }
     let result = service.segments.read_segment_range(class, segment_id, position, length).await;

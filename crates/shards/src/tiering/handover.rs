@@ -74,7 +74,7 @@ pub(super) async fn report_store_failures(tiering: Arc<Tiering>) {
             is_impaired = failure_time.is_some_and(|time| time.elapsed() >= HANDOVER_DELAY);
         }
         if is_impaired != was_impaired {
-            tiering.host.set_impairment(Impairment::ObjectStore, is_impaired);
+            tiering.router.set_impairment(Impairment::ObjectStore, is_impaired);
         }
     }
 }

@@ -95,7 +95,7 @@ impl ShardLeader {
     /// Tries the followers that are in sync, and then this node, whose link also serves the clients.
     async fn upload_on_any_replica(&self, epoch: u32, chunks: PlannedObject) -> Result<()> {
         let (cluster, shard_id) = (&self.tiering.cluster, self.shard_id);
-        let status = self.tiering.host.get_status().get(&shard_id).cloned();
+        let status = self.tiering.router.host_for(shard_id).get_status().get(&shard_id).cloned();
         let mut followers = status.map_or(Vec::new(), |status| status.in_sync_replicas);
         followers.retain(|&node_id| node_id != cluster.config.node_id);
         let rotation = cluster.environment.generate_random_u64() as usize % followers.len().max(1);

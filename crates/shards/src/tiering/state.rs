@@ -2,20 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use forklog_cluster::protocol::UploadProgress;
 use forklog_cluster::{Cluster, DiskReport, RequestError, Result};
 use forklog_core::shard::{ObjectCommand, Shard, ShardCommand};
 use forklog_core::{ShardId, encode};
 use forklog_objects::ObjectService;
-use forklog_replication::{Host, Priority};
+use forklog_replication::Priority;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::move_checks::MoveChecks;
-use crate::machine::ShardMachine;
+use crate::router::ShardRouter;
 
 /// Above this share of the disk, copies are evicted before `local.retention.ms`.
 const DISK_PRESSURE_PERCENT: u64 = 75;
@@ -30,7 +29,7 @@ pub(crate) fn is_under_disk_pressure(disk: &DiskReport) -> bool {
 pub(crate) struct Tiering {
     pub objects: Arc<ObjectService>,
     pub(super) cluster: Arc<Cluster>,
-    pub(super) host: Host<ShardMachine>,
+    pub(super) router: ShardRouter,
     pub(super) upload_memory_bytes: u64,
     pub(super) upload_memory: Semaphore,
     /// When the last complete scan of the data directory began.
@@ -50,14 +49,14 @@ impl Tiering {
     pub fn new(
         cluster: Arc<Cluster>,
         objects: Arc<ObjectService>,
-        host: Host<ShardMachine>,
+        router: ShardRouter,
     ) -> Arc<Self> {
         let upload_memory_bytes = ((cluster.config.memory_limit_mb << 20) / UPLOAD_MEMORY_DIVISOR)
             .clamp(UPLOAD_MEMORY_BYTES[0], UPLOAD_MEMORY_BYTES[1]);
         Arc::new(Self {
             objects,
             cluster,
-            host,
+            router,
             upload_memory_bytes,
             upload_memory: Semaphore::new(upload_memory_bytes as usize),
             scan_time: Mutex::new(Instant::now()),
@@ -71,7 +70,7 @@ impl Tiering {
     }
 
     pub fn get_incarnation(&self) -> u64 {
-        self.host.get_statistics().incarnation.load(Relaxed)
+        self.router.get_incarnation()
     }
 
     pub(super) fn check_ownership(&self) -> Result<()> {
@@ -99,7 +98,7 @@ impl Tiering {
         shard_id: ShardId,
         query: impl FnOnce(&Shard) -> T + Send + 'static,
     ) -> Result<T> {
-        let call = self.host.call(Priority::Low, move |replicas| {
+        let call = self.router.host_for(shard_id).call(Priority::Low, move |replicas| {
             Ok(query(&replicas.get_mut(shard_id)?.get_machine().shard))
         });
         call.await
@@ -111,6 +110,11 @@ impl Tiering {
         command: ObjectCommand,
     ) -> Result<()> {
         let entry = encode(&ShardCommand::Object(command));
-        Ok(self.host.propose(Priority::Low, shard_id, None, entry).await.map(drop)?)
+        Ok(self
+            .router
+            .host_for(shard_id)
+            .propose(Priority::Low, shard_id, None, entry)
+            .await
+            .map(drop)?)
     }
 }

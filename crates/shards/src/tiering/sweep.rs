@@ -129,7 +129,7 @@ async fn remove_unreadable_chunks(
 /// Returns the epochs whose objects can be of a lost state of the shard that no claim has given up.
 /// `first_epoch` is that of its present state.
 fn get_lost_epochs(tiering: &Tiering, shard_id: ShardId, first_epoch: u32) -> Range<u32> {
-    let (takeover_epoch, statuses) = (tiering.get_takeover_epoch(), tiering.host.get_status());
+    let (takeover_epoch, statuses) = (tiering.get_takeover_epoch(), tiering.router.get_status());
     let can_be_forced = statuses
         .get(&shard_id)
         .is_none_or(|status| status.configuration.version >= TERM_AND_VERSION_STEP);
