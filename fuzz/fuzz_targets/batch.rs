@@ -1,4 +1,4 @@
-//! Every batch that `validate_batch` accepts can be read, searched and truncated.
+//! Every batch that `validate_batch` accepts can be read, searched and sliced.
 
 #![no_main]
 
@@ -40,8 +40,11 @@ libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
     assert_eq!(found.unwrap().timestamp, header.max_timestamp);
 
     let kept_count = 1 + usize::from(kept_count) % header.record_count as usize;
-    let truncated = batch.truncate(100 + kept_count as i64).unwrap();
+    let truncated = batch.slice_offsets(0..100 + kept_count as i64).unwrap().remove(0);
     assert_eq!(validate_batch(truncated.bytes.clone()).unwrap().1, truncated.bytes);
     let (original, truncated) = (batch.decode().unwrap(), truncated.decode().unwrap());
     assert!(original.iter().take(kept_count).eq(truncated.iter()));
+    for suffix in batch.slice_offsets(100 + kept_count as i64..i64::MAX).unwrap() {
+        assert!(original.iter().skip(kept_count).eq(suffix.decode().unwrap().iter()));
+    }
 });

@@ -31,6 +31,19 @@ impl LogAccess {
         let (header, batch) = validate_batch(batch)
             .map_err(|error| RequestError::new(error.get_error_code(), error))?;
         target.check_timestamp(&self.cluster, header.max_timestamp)?;
+        self.append_trusted_batch(principal, target, partition, batch, condition).await
+    }
+
+    /// Like [`Self::append_batch`], for a batch that the node has built, which can be sparse or a
+    /// gap. It checks neither `batch` nor `partition`.
+    pub async fn append_trusted_batch(
+        &self,
+        principal: &Principal,
+        target: &Target,
+        partition: u32,
+        batch: Bytes,
+        condition: AppendCondition,
+    ) -> Result<AppendResult> {
         let address = principal.create_address(target, target.get_source(partition).into());
         let PartitionAddress { class, shard_id, .. } = address;
         let append = DirectAppend { address, batch, condition };

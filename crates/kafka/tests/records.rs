@@ -106,10 +106,10 @@ proptest! {
     fn truncates_at_each_offset(records in generate_records()) {
         for compression in Compression::ALL {
             let batch = build_stored(&records, compression);
-            prop_assert!(batch.truncate(BASE_OFFSET).is_err());
+            prop_assert!(batch.slice_offsets(0..BASE_OFFSET).unwrap().is_empty());
             for count in 1..=records.len() {
                 let end_offset = BASE_OFFSET + count as i64;
-                let truncated = batch.truncate(end_offset).unwrap();
+                let [truncated] = <[_; 1]>::try_from(batch.slice_offsets(0..end_offset).unwrap()).unwrap();
                 prop_assert_eq!(&decode_with_reference(&truncated)[..], &records[..count]);
                 prop_assert_eq!(truncated.get_end_offset(), end_offset);
                 let max_timestamp = records[..count].iter().map(|record| record.timestamp).max();
@@ -195,7 +195,9 @@ fn reads_each_form_of_a_multi_block_payload() {
     let expected = decode_with_reference(&StoredBatch::from_encoded(batch.clone()));
     for bytes in foreign_batches.into_iter().chain(own_batches) {
         let stored = StoredBatch::from_encoded(validate_batch(bytes).unwrap().1);
-        assert!(decode_with_reference(&stored.truncate(2999).unwrap()) == expected[..2999]);
+        assert!(
+            decode_with_reference(&stored.slice_offsets(0..2999).unwrap()[0]) == expected[..2999]
+        );
     }
 }
 
@@ -253,7 +255,7 @@ fn bounds_decompression() {
 fn truncation_does_not_hide_corruption() {
     let mut bytes = build_batch(3, b"value", Compression::None).to_vec();
     bytes[70] ^= 1;
-    let result = StoredBatch::from_encoded(bytes.into()).truncate(2);
+    let result = StoredBatch::from_encoded(bytes.into()).slice_offsets(0..2);
     assert!(matches!(result, Err(BatchError::CrcMismatch { .. })), "{result:?}");
 }
 

@@ -113,11 +113,13 @@ impl PartitionReader<'_> {
                 batches
             }
         };
-        if let Some(last) =
-            batches.last_mut().filter(|batch| batch.get_end_offset() > piece.end_offset)
-        {
+        if let Some(last) = batches.pop_if(|batch| batch.get_end_offset() > piece.end_offset) {
             let start_time = Instant::now();
-            *last = last.truncate(piece.end_offset).map_err(convert_batch_error)?;
+            let slices = last.slice_offsets(last.base_offset..piece.end_offset);
+            let slices = slices.map_err(convert_batch_error)?.into_iter();
+            // A read that starts after the last remaining record must begin with the gap, or a limit
+            // of one batch would keep it from advancing.
+            batches.extend(slices.filter(|batch| batch.get_end_offset() > piece.offset));
             let work = ForkWork::Computation { duration: start_time.elapsed() };
             self.admission.pacer.charge_work(self.address.principal_key, work);
         }

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_access::{Listener, Principal, PrincipalSlot};
+use bytes::Bytes;
+use forklog_access::{Listener, Permission, Principal, PrincipalSlot};
 use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
 use forklog_api::{AdminError, AdminRequest, AdminResponse};
 use forklog_cluster::protocol::TopicKey;
-use forklog_cluster::{Cluster, TrafficClass};
+use forklog_cluster::{Cluster, RequestError, TrafficClass};
 use forklog_core::membership::NodeState;
+use forklog_core::shard::AppendCondition;
 use forklog_logs::Target;
 use forklog_membership::check_readiness;
 use forklog_operations::execute_admin;
@@ -81,6 +83,25 @@ impl NodeHandle {
         request: AdminRequest,
     ) -> Result<AdminResponse, AdminError> {
         execute_admin(&self.0.operations, principal, request).await
+    }
+
+    /// Appends `batch` at `expected_offset` without validating it. No listener calls this: it lets the
+    /// simulator append gaps and sparse batches.
+    pub async fn append_trusted_batch(
+        &self,
+        name: &str,
+        partition: u32,
+        expected_offset: i64,
+        batch: Bytes,
+    ) -> Result<(), AdminError> {
+        let (access, principal) = (&self.0.access, &Principal::create_local_admin());
+        let target = access.names.resolve_request_target(principal, name, Permission::Use).await?;
+        let partition = target.check_partition(partition)?;
+        let condition =
+            AppendCondition { expected_offset: Some(expected_offset), idempotency_key: None };
+        let append = access.append_trusted_batch(principal, &target, partition, batch, condition);
+        append.await?.map_err(RequestError::from)?;
+        Ok(())
     }
 
     /// Returns a committed index, for a [`RequestOrigin`](crate::RequestOrigin).

@@ -35,18 +35,25 @@ impl RecordTime {
     }
 }
 
+/// All records in a range of offsets.
+#[derive(Default)]
+struct Window {
+    offsets: Range<i64>,
+    records: Vec<RecordTime>,
+}
+
 pub(crate) struct TimeSearch<'a> {
     reader: &'a PartitionReader<'a>,
     prefix: &'a Prefix,
     scanned_bytes: usize,
-    /// The consecutive records that were read last.
-    window: Vec<RecordTime>,
+    /// The records that were read last.
+    window: Window,
 }
 
 impl<'a> TimeSearch<'a> {
     /// `prefix` is resolved.
     pub fn new(reader: &'a PartitionReader<'a>, prefix: &'a Prefix) -> Self {
-        Self { reader, prefix, scanned_bytes: 0, window: Vec::new() }
+        Self { reader, prefix, scanned_bytes: 0, window: Window::default() }
     }
 
     /// Returns the offset of the first record that counts as at or after `time_ms`, or the end.
@@ -68,7 +75,7 @@ impl<'a> TimeSearch<'a> {
     /// Returns the time with which the first record from `offset` that has a timestamp counts.
     pub async fn find_time(&mut self, offset: i64) -> Result<Option<i64>> {
         let Some(offset) = self.find_timestamp(offset, 0).await? else { return Ok(None) };
-        let record = self.read_record(offset).await?;
+        let record = self.read_next_record(offset).await?.ok_or(ReadError::Unavailable)?;
         if !record.is_postdated() {
             return Ok(Some(record.timestamp));
         }
@@ -78,19 +85,21 @@ impl<'a> TimeSearch<'a> {
 
     /// Returns the first record from `offset` that is not postdated.
     async fn skip_postdated_records(&mut self, mut offset: i64) -> Result<Option<RecordTime>> {
-        while offset < self.prefix.end {
-            let record = self.read_record(offset).await?;
+        while let Some(record) = self.read_next_record(offset).await? {
             if !record.is_postdated() {
                 return Ok(Some(record));
             }
-            offset += 1;
+            offset = record.offset + 1;
         }
         Ok(None)
     }
 
     fn get_window_from(&self, offset: i64) -> &[RecordTime] {
-        let index = self.window.binary_search_by_key(&offset, |record| record.offset);
-        index.map_or(&[], |index| &self.window[index..])
+        let Window { offsets, records } = &self.window;
+        match offsets.contains(&offset) {
+            true => &records[records.partition_point(|record| record.offset < offset)..],
+            false => &[],
+        }
     }
 
     async fn find_timestamp(&self, offset: i64, timestamp: i64) -> Result<Option<i64>> {
@@ -158,20 +167,35 @@ impl<'a> TimeSearch<'a> {
         Ok(marks)
     }
 
-    /// `offset` is in the prefix.
-    async fn read_record(&mut self, offset: i64) -> Result<RecordTime> {
-        if self.get_window_from(offset).is_empty() {
-            if self.scanned_bytes >= MAX_SCANNED_BYTES {
-                return Err(self.create_limit_error());
+    /// Returns the first record of the prefix from `offset`.
+    async fn read_next_record(&mut self, mut offset: i64) -> Result<Option<RecordTime>> {
+        while offset < self.prefix.end {
+            if !self.window.offsets.contains(&offset) {
+                self.load_window(offset).await?;
             }
-            let byte_count;
-            (self.window, byte_count) = self.read_window(offset).await?;
-            if self.window.iter().any(RecordTime::is_postdated) {
-                self.scanned_bytes += byte_count.max(MIN_WINDOW_BYTES);
-                tokio::task::yield_now().await;
+            if let Some(record) = self.get_window_from(offset).first() {
+                return Ok(Some(*record));
             }
+            offset = self.window.offsets.end;
         }
-        Ok(*self.get_window_from(offset).first().ok_or(ReadError::Unavailable)?)
+        Ok(None)
+    }
+
+    async fn load_window(&mut self, offset: i64) -> Result<()> {
+        if self.scanned_bytes >= MAX_SCANNED_BYTES {
+            return Err(self.create_limit_error());
+        }
+        let byte_count;
+        (self.window, byte_count) = self.read_window(offset).await?;
+        let Window { offsets, records } = &self.window;
+        if offsets.is_empty() {
+            return Err(ReadError::Unavailable.into());
+        }
+        if records.is_empty() || records.iter().any(RecordTime::is_postdated) {
+            self.scanned_bytes += byte_count.max(MIN_WINDOW_BYTES);
+            tokio::task::yield_now().await;
+        }
+        Ok(())
     }
 
     fn create_limit_error(&self) -> RequestError {
@@ -184,7 +208,7 @@ impl<'a> TimeSearch<'a> {
 
     /// Reads the records from `offset` in one cached batch, or in about one block. Also returns their
     /// size after decompression.
-    async fn read_window(&self, offset: i64) -> Result<(Vec<RecordTime>, usize)> {
+    async fn read_window(&self, offset: i64) -> Result<(Window, usize)> {
         let (offsets, candidate) = self.find_candidate(offset, i64::MIN).await?;
         let (location, last_append_time_ms) = candidate.ok_or(ReadError::Unavailable)?;
         let marks = match &location {
@@ -195,7 +219,8 @@ impl<'a> TimeSearch<'a> {
         };
         let piece =
             Piece { location, offset, end_offset: offsets.end, max_bytes: MAX_BLOCK_LENGTH };
-        let (mut window, mut byte_count) = (Vec::new(), 0);
+        let mut window = Window { offsets: offset..offset, records: Vec::new() };
+        let mut byte_count = 0;
         for batch in self.reader.read_piece(piece).await? {
             let mark = marks.get(marks.partition_point(|m| m.end_offset <= batch.base_offset));
             let append_time_ms = mark.map_or(last_append_time_ms, |mark| mark.max_append_time_ms);
@@ -205,13 +230,15 @@ impl<'a> TimeSearch<'a> {
                 let record = record.map_err(convert_batch_error)?;
                 if record.offset >= offset {
                     let (offset, timestamp) = (record.offset, record.timestamp);
-                    window.push(RecordTime { offset, timestamp, append_time_ms });
+                    window.records.push(RecordTime { offset, timestamp, append_time_ms });
                 }
-                if window.len() == MAX_WINDOW_LENGTH {
+                if window.records.len() == MAX_WINDOW_LENGTH {
+                    window.offsets.end = record.offset + 1;
                     return Ok((window, byte_count));
                 }
             }
-            if byte_count >= MAX_BLOCK_LENGTH && !window.is_empty() {
+            window.offsets.end = batch.get_end_offset();
+            if byte_count >= MAX_BLOCK_LENGTH && !window.offsets.is_empty() {
                 break;
             }
         }

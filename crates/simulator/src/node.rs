@@ -145,7 +145,7 @@ impl Node {
     }
 
     /// Runs `call` as a task of the node, so that a pause or a kill applies to it.
-    async fn call_server<F>(&self, call: impl FnOnce(NodeHandle) -> F) -> Result<F::Output>
+    pub async fn call_server<F>(&self, call: impl FnOnce(NodeHandle) -> F) -> Result<F::Output>
     where
         F: Future<Output: Send> + Send + 'static,
     {

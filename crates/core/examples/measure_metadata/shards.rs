@@ -33,6 +33,7 @@ const DAY_MS: i64 = 24 * HOUR_MS;
 const FIRST_TIME_MS: i64 = 1_800_000_000_000;
 const FIRST_PRODUCER_ID: i64 = 1 << 60;
 const RECORD_COUNT_FIELD: Range<usize> = 57..61;
+const LAST_OFFSET_DELTA_FIELD: Range<usize> = 23..27;
 
 #[derive(Default)]
 struct Replica {
@@ -63,6 +64,8 @@ impl Append {
             .expect("the batch is valid");
         let mut batch = batch.to_vec();
         batch[RECORD_COUNT_FIELD].copy_from_slice(&(self.record_count as i32).to_be_bytes());
+        batch[LAST_OFFSET_DELTA_FIELD]
+            .copy_from_slice(&(self.record_count as i32 - 1).to_be_bytes());
         let tail_origin = (self.log_id.owner_id != TOPIC_ID).then_some(TailOrigin {
             inherited: 1 << 31..1 << 32,
             catalog_index: 0,

@@ -237,8 +237,9 @@ impl Log {
         }
         batch.base_offset = base_offset;
         let has_postdated_record = is_postdated(batch.get_max_timestamp(), append_time_ms);
+        let end_offset = batch.get_end_offset();
         state.open_chunk.push(batch, append_time_ms);
-        self.end_offset += i64::from(produced.header.record_count);
+        self.end_offset = end_offset;
         if has_postdated_record {
             self.postdated_offsets.get_or_insert_default().add_range(base_offset..self.end_offset);
         }

@@ -6,7 +6,7 @@ mod append_times;
 use std::ops::Range;
 
 use forklog_encoding::wire_format;
-use forklog_kafka::records::StoredBatch;
+use forklog_kafka::records::{GAP_TIMESTAMP, StoredBatch};
 
 use super::cache::{find_batch_by_timestamp, get_batches_from};
 use super::log::LogState;
@@ -70,6 +70,14 @@ impl Location {
                 (batch.base_offset..batch.get_end_offset(), batch.get_max_timestamp())
             }),
         }
+    }
+
+    /// Whether a record in `offsets` is certain to have the maximum timestamp. That record can lie
+    /// outside a part of a chunk, and a gap has a timestamp but no record.
+    fn has_max_timestamp_in(&self, offsets: &Range<i64>) -> bool {
+        self.get_summary().is_some_and(|(whole_offsets, max_timestamp)| {
+            *offsets == whole_offsets && max_timestamp != GAP_TIMESTAMP
+        })
     }
 }
 
@@ -311,9 +319,10 @@ impl Shard {
             else {
                 break;
             };
-            let Some((whole_offsets, _)) = location.get_summary() else { break };
-            // In a chunk that the prefix covers in part, the matching record may lie outside it.
-            if offsets == whole_offsets {
+            if offsets.is_empty() {
+                break;
+            }
+            if location.has_max_timestamp_in(&offsets) {
                 prefix.restrict(prefix.start..offsets.end);
                 break;
             }

@@ -234,8 +234,8 @@ impl Replica {
             let mut batches = self.load_batches(location);
             batches.retain(|b| b.get_end_offset() > offset && b.base_offset < end_offset);
             assert!(batches[0].base_offset <= offset, "the first batch has offset {offset}");
-            for batch in batches {
-                let batch = batch.truncate(end_offset).unwrap();
+            for batch in batches.iter().flat_map(|b| b.slice_offsets(i64::MIN..end_offset).unwrap())
+            {
                 batch.check_crc().unwrap();
                 let decoded = batch.decode().unwrap();
                 let unread = decoded.iter().map(Result::unwrap).filter(|r| r.offset >= offset);

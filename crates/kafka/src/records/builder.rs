@@ -28,6 +28,8 @@ pub struct BatchBuilder {
     /// Space for the header, then the uncompressed records.
     buffer: Vec<u8>,
     record_count: i32,
+    last_offset_delta: i32,
+    next_offset_delta: i32,
     base_timestamp: i64,
     max_timestamp: i64,
 }
@@ -47,7 +49,14 @@ impl BatchBuilder {
     pub fn with_capacity(capacity: usize) -> Self {
         let mut buffer = Vec::with_capacity(BATCH_HEADER_SIZE + capacity);
         buffer.resize(BATCH_HEADER_SIZE, 0);
-        Self { buffer, record_count: 0, base_timestamp: -1, max_timestamp: -1 }
+        Self {
+            buffer,
+            record_count: 0,
+            last_offset_delta: -1,
+            next_offset_delta: 0,
+            base_timestamp: -1,
+            max_timestamp: -1,
+        }
     }
 
     pub fn get_record_count(&self) -> i32 {
@@ -66,6 +75,22 @@ impl BatchBuilder {
     /// Whether the delta from the first record's timestamp to `timestamp` fits in an `i64`.
     pub fn accepts_timestamp(&self, timestamp: i64) -> bool {
         self.is_empty() || timestamp.checked_sub(self.base_timestamp).is_some()
+    }
+
+    /// Leaves `count` offsets without a record before the next one. A broker refuses a produced batch
+    /// with such a hole.
+    ///
+    /// # Panics
+    /// If `count` is negative, or the batch would cover more than `i32::MAX` offsets.
+    pub fn skip_offsets(&mut self, count: i32) {
+        let is_valid = (0..i32::MAX - self.next_offset_delta).contains(&count);
+        assert!(is_valid, "cannot skip {count} offsets at offset delta {}", self.next_offset_delta);
+        self.next_offset_delta += count;
+    }
+
+    /// Whether an offset before the last record has no record.
+    pub fn has_holes(&self) -> bool {
+        self.last_offset_delta != self.record_count - 1
     }
 
     /// A broker refuses the batch unless it [accepts](Self::accepts_timestamp) `timestamp`.
@@ -97,7 +122,7 @@ impl BatchBuilder {
         });
         let size = 1
             + varint::get_signed_size(timestamp_delta)
-            + varint::get_signed_size(self.record_count.into())
+            + varint::get_signed_size(self.next_offset_delta.into())
             + get_field_size(key)
             + get_field_size(value)
             + varint::get_signed_size(header_count)
@@ -108,7 +133,7 @@ impl BatchBuilder {
         varint::put_signed(output, size as i64);
         output.put_u8(0); // attributes
         varint::put_signed(output, timestamp_delta);
-        varint::put_signed(output, self.record_count.into());
+        varint::put_signed(output, self.next_offset_delta.into());
         put_field(output, key);
         put_field(output, value);
         varint::put_signed(output, header_count);
@@ -117,6 +142,8 @@ impl BatchBuilder {
             put_field(output, header.value);
         }
         self.record_count += 1;
+        self.last_offset_delta = self.next_offset_delta;
+        self.next_offset_delta += 1;
         self.max_timestamp = self.max_timestamp.max(timestamp);
     }
 
@@ -131,7 +158,12 @@ impl BatchBuilder {
         MAGIC.set(&mut batch, MAGIC_V2);
         ATTRIBUTES.set(&mut batch, compression as i16);
         BASE_TIMESTAMP.set(&mut batch, self.base_timestamp);
-        set_record_summary(&mut batch, self.record_count, self.max_timestamp);
+        set_record_summary(
+            &mut batch,
+            self.record_count,
+            self.last_offset_delta,
+            self.max_timestamp,
+        );
         write_stamp(&mut batch, stamp);
         batch.into()
     }

@@ -29,8 +29,6 @@ pub enum BatchError {
     Decompression { compression: Compression, reason: String },
     #[error("records exceed {MAX_DECOMPRESSED_BATCH_SIZE} bytes after decompression")]
     TooLarge,
-    #[error("end_offset {end_offset} leaves no record of the batch at base_offset {base_offset}")]
-    EmptyTruncation { base_offset: i64, end_offset: i64 },
 }
 
 impl BatchError {
@@ -44,7 +42,6 @@ impl BatchError {
             Self::UnsupportedMagic(_) => ResponseError::UnsupportedForMessageFormat,
             Self::UnknownCompression(_) => ResponseError::UnsupportedCompressionType,
             Self::TooLarge => ResponseError::MessageTooLarge,
-            Self::EmptyTruncation { .. } => ResponseError::OffsetOutOfRange,
             Self::TrailingBytes(_)
             | Self::Transactional
             | Self::InvalidHeaderField { .. }

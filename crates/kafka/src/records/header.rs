@@ -42,6 +42,7 @@ pub(super) const RECORD_COUNT: Field<i32> = Field(57, PhantomData);
 pub(super) const MAGIC_V2: i8 = 2;
 pub(super) const COMPRESSION_MASK: i16 = 0x07;
 pub(super) const LOG_APPEND_TIME_FLAG: i16 = 0x08;
+pub(super) const CONTROL_FLAG: i16 = 0x20;
 /// The transactional flag and the control flag.
 pub(super) const TRANSACTION_FLAGS: i16 = 0x30;
 
@@ -124,9 +125,14 @@ pub(super) fn seal_batch(batch: &mut [u8]) {
     CRC.set(batch, crc);
 }
 
-/// Sets the fields that summarize the records, which must have dense offsets.
-pub(super) fn set_record_summary(batch: &mut [u8], record_count: i32, max_timestamp: i64) {
+/// Sets the fields that summarize the records.
+pub(super) fn set_record_summary(
+    batch: &mut [u8],
+    record_count: i32,
+    last_offset_delta: i32,
+    max_timestamp: i64,
+) {
     RECORD_COUNT.set(batch, record_count);
-    LAST_OFFSET_DELTA.set(batch, record_count - 1);
+    LAST_OFFSET_DELTA.set(batch, last_offset_delta);
     MAX_TIMESTAMP.set(batch, max_timestamp);
 }

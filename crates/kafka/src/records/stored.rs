@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::{BufMut, Bytes};
 
 use super::header::{
-    ATTRIBUTES, BASE_OFFSET, LAST_OFFSET_DELTA, LEADER_EPOCH, LENGTH, LOG_APPEND_TIME_FLAG, MAGIC,
-    MAX_TIMESTAMP, check_crc, seal_batch, set_record_summary,
+    ATTRIBUTES, BASE_OFFSET, CONTROL_FLAG, LAST_OFFSET_DELTA, LEADER_EPOCH, LENGTH,
+    LOG_APPEND_TIME_FLAG, MAGIC, MAX_TIMESTAMP, check_crc,
 };
 use super::{BATCH_HEADER_SIZE, BatchError, BatchHeader, Compression, Records};
 
@@ -51,6 +51,11 @@ impl StoredBatch {
         MAX_TIMESTAMP.get(&self.bytes)
     }
 
+    /// Whether it is a gap or a transaction marker, whose record is not a user's.
+    pub fn is_control(&self) -> bool {
+        ATTRIBUTES.get(&self.bytes) & CONTROL_FLAG != 0
+    }
+
     pub fn check_crc(&self) -> Result<(), BatchError> {
         check_crc(&self.bytes)
     }
@@ -69,40 +74,6 @@ impl StoredBatch {
         MAGIC.0
     }
 
-    /// Re-encodes the batch, with the same codec, with only the records below `end_offset`.
-    /// It is an error if no record is below `end_offset`.
-    pub fn truncate(&self, end_offset: i64) -> Result<StoredBatch, BatchError> {
-        let header = self.parse_header()?;
-        if end_offset >= self.get_end_offset() {
-            return Ok(self.clone());
-        }
-        if end_offset <= self.base_offset {
-            return Err(BatchError::EmptyTruncation { base_offset: self.base_offset, end_offset });
-        }
-        // A new CRC must not hide corruption of the source.
-        self.check_crc()?;
-        let record_count = (end_offset - self.base_offset) as i32;
-        let (encoded_header, payload) = self.bytes.split_at(BATCH_HEADER_SIZE);
-        let mut batch = encoded_header.to_vec();
-        header.compression.with_decompressed(payload, |input| {
-            let mut records = Records::new(&header, self.get_log_append_time(), input);
-            let mut max_timestamp = i64::MIN;
-            for actual in 0..record_count {
-                let expected = header.record_count;
-                let record = records
-                    .next()
-                    .ok_or(BatchError::RecordCountMismatch { expected, actual })??;
-                max_timestamp = max_timestamp.max(record.timestamp);
-            }
-            set_record_summary(&mut batch, record_count, max_timestamp);
-            let kept_size = input.len() - records.get_remaining_size();
-            header.compression.compress(&input[..kept_size], &mut batch);
-            Ok(())
-        })?;
-        seal_batch(&mut batch);
-        Ok(Self { bytes: batch.into(), ..*self })
-    }
-
     /// Returns the first record with an offset in `offsets` and a timestamp at or after `timestamp`.
     pub fn find_timestamp(
         &self,
@@ -111,7 +82,7 @@ impl StoredBatch {
     ) -> Result<Option<RecordPosition>, BatchError> {
         let header = self.parse_header()?;
         let overlaps = offsets.start < self.get_end_offset() && self.base_offset < offsets.end;
-        if !overlaps || header.max_timestamp < timestamp {
+        if !overlaps || header.max_timestamp < timestamp || self.is_control() {
             return Ok(None);
         }
         header.compression.with_decompressed(&self.bytes[BATCH_HEADER_SIZE..], |input| {
@@ -142,10 +113,11 @@ impl StoredBatch {
                 Ok(Bytes::copy_from_slice(input))
             })?,
         };
-        Ok(DecodedBatch { header, log_append_time: self.get_log_append_time(), records })
+        let (is_control, log_append_time) = (self.is_control(), self.get_log_append_time());
+        Ok(DecodedBatch { header, is_control, log_append_time, records })
     }
 
-    fn get_log_append_time(&self) -> Option<i64> {
+    pub(super) fn get_log_append_time(&self) -> Option<i64> {
         (ATTRIBUTES.get(&self.bytes) & LOG_APPEND_TIME_FLAG != 0).then(|| self.get_max_timestamp())
     }
 }
@@ -154,13 +126,17 @@ impl StoredBatch {
 #[derive(Clone, Debug)]
 pub struct DecodedBatch {
     pub header: BatchHeader,
+    is_control: bool,
     log_append_time: Option<i64>,
     records: Bytes,
 }
 
 impl DecodedBatch {
+    /// Iterates over the users' records, of which a control batch has none. Their offsets can have
+    /// holes, so continue a read at [`StoredBatch::get_end_offset`].
     pub fn iter(&self) -> Records<'_> {
-        Records::new(&self.header, self.log_append_time, &self.records)
+        let input = if self.is_control { &[] } else { &self.records[..] };
+        Records::new(&self.header, self.log_append_time, input)
     }
 
     /// The bytes of the records after decompression.

@@ -9,7 +9,7 @@ use super::header::{
 };
 use super::{BATCH_HEADER_SIZE, BatchContent, BatchError, BatchHeader, Records};
 
-/// Checks one partition's `records` of a Produce request, so that no later truncation, lookup or
+/// Checks one partition's `records` of a Produce request, so that no later slice, lookup or
 /// read of the batch can fail.
 ///
 /// `records` must be exactly one v2 batch with a correct CRC, outside any transaction, with at

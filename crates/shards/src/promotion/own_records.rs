@@ -1,4 +1,5 @@
-//! Reads the records that a promotion would append.
+//! Reads the records that a promotion would append. They keep their holes, so a promotion takes as
+//! many offsets in the parent as in the fork.
 
 use std::ops::Range;
 
@@ -8,7 +9,8 @@ use forklog_api::{MAX_PROMOTED_PARTITION_BYTES, MAX_PROMOTED_PARTITION_RECORDS};
 use forklog_cluster::{RequestError, Result, convert_batch_error};
 use forklog_core::shard::{OwnRun, ReadError};
 use forklog_kafka::records::{
-    BatchBuilder, Compression, ProducerStamp, Record, StoredBatch, validate_batch,
+    BatchBuilder, Compression, ProducerStamp, Record, StoredBatch, create_gap_batches,
+    validate_batch,
 };
 use forklog_logs::{PartitionReader, ReadPlan, Target};
 
@@ -31,6 +33,8 @@ pub(crate) struct OwnRecords {
     /// Each with the codec of the fork's batch that had its first record.
     builders: Vec<(BatchBuilder, Compression)>,
     byte_count: u64,
+    /// The own offsets after the last record in `builders`.
+    uncovered_offsets: Range<i64>,
     pub finder: ConflictFinder,
     /// The fork had the parent's records below this offset when it wrote the first record.
     pub parent_offset: Option<i64>,
@@ -72,7 +76,7 @@ impl OwnRecords {
         if offsets.end - offsets.start > MAX_PROMOTED_PARTITION_RECORDS {
             return Err(create_size_error(format!("{} records", offsets.end - offsets.start)));
         }
-        let mut records = Self::default();
+        let mut records = Self { uncovered_offsets: offsets.clone(), ..Self::default() };
         while !offsets.is_empty() {
             let (source, Range { start, end }) = (reader.address.source.clone(), offsets.clone());
             let plan_read = move |machine: &mut ShardMachine| {
@@ -126,10 +130,14 @@ impl OwnRecords {
     }
 
     fn add_record(&mut self, record: Record, codec: Compression, parent: &Target) -> Result<()> {
-        let Record { timestamp, key, value, headers, .. } = record;
+        let Record { offset, timestamp, key, value, headers } = record;
+        // `read` has limited the number of offsets.
+        let hole_length = (offset - self.uncovered_offsets.start) as i32;
+        self.uncovered_offsets.start = offset + 1;
         let max_size = parent.get_max_batch_size().saturating_sub(MAX_CODEC_OVERHEAD_BYTES);
         let max_size = max_size.min(BATCH_BYTES);
         let mut single = BatchBuilder::new();
+        single.skip_offsets(hole_length);
         single.append_record_from(timestamp, key, value, headers.clone());
         match self.builders.last_mut() {
             Some((builder, _))
@@ -137,6 +145,7 @@ impl OwnRecords {
                     && builder.accepts_timestamp(timestamp) =>
             {
                 let earlier_size = builder.get_size();
+                builder.skip_offsets(hole_length);
                 builder.append_record_from(timestamp, key, value, headers);
                 self.byte_count += (builder.get_size() - earlier_size) as u64;
             }
@@ -158,11 +167,17 @@ impl OwnRecords {
     /// The batches have no producer ID: the fork's producers can also write to the parent.
     pub fn take_batches(&mut self) -> Result<Vec<Bytes>> {
         let finish_batch = |(builder, codec): (BatchBuilder, Compression)| {
-            let result = validate_batch(builder.finish(codec, ProducerStamp::NONE));
-            result.map(|(_, batch)| batch).map_err(|error| {
+            let has_holes = builder.has_holes();
+            let batch = builder.finish(codec, ProducerStamp::NONE);
+            // `validate_batch` accepts only what a client may produce.
+            if has_holes {
+                return Ok(batch);
+            }
+            validate_batch(batch).map(|(_, batch)| batch).map_err(|error| {
                 RequestError::refused(format!("the fork's records form an invalid batch: {error}"))
             })
         };
-        self.builders.drain(..).map(finish_batch).collect()
+        let gaps = create_gap_batches(std::mem::take(&mut self.uncovered_offsets), 0);
+        self.builders.drain(..).map(finish_batch).chain(gaps.map(|gap| Ok(gap.bytes))).collect()
     }
 }

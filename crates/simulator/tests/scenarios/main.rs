@@ -20,6 +20,7 @@ mod fork_times;
 mod fork_trees;
 mod forks;
 mod formats;
+mod gaps;
 mod groups;
 mod isolation;
 mod lag;

@@ -208,7 +208,10 @@ impl Log {
             end = (end + 1).min(self.end);
         }
         let prefix = self.batches.iter().take_while(|(batch, _)| batch.base_offset < end);
-        let batches = prefix.map(|(batch, time)| (batch.truncate(end).unwrap(), *time)).collect();
+        let slice_batch = |(batch, time): &(StoredBatch, _)| {
+            (batch.slice_offsets(0..end).unwrap().remove(0), *time)
+        };
+        let batches = prefix.map(slice_batch).collect();
         Ok(Self { start: self.start, end, fork_point: end, batches, producers: BTreeMap::new() })
     }
 

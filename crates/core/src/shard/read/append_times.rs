@@ -105,11 +105,11 @@ impl Shard {
             for _ in 0..MAX_TIGHTENING_STEP_COUNT {
                 let candidate = self.find_timestamp_candidate(source, prefix, offset, timestamp)?;
                 let Some((offsets, location)) = candidate else { return Ok(false) };
-                let Some((whole_offsets, max_timestamp)) = location.get_summary() else { break };
+                let Some((_, max_timestamp)) = location.get_summary() else { break };
                 if self.may_hold_postdated_record(source, prefix, offsets.start, max_timestamp)? {
                     break;
                 }
-                if offsets == whole_offsets {
+                if location.has_max_timestamp_in(&offsets) {
                     return Ok(false);
                 }
                 offset = offsets.end;
