@@ -10,8 +10,9 @@ use forklog_core::TopicId;
 use forklog_storage::ChunkCache;
 use tokio::time::sleep;
 
-/// A fork that reads the records of a dropped ancestor fetches them again after each pass.
-const PASS_INTERVAL: Duration = Duration::from_secs(240);
+/// Of `erasure_deadline_ms`. A fork that reads the records of a dropped ancestor fetches them again
+/// after each pass.
+const PASS_INTERVAL_PERCENT: u64 = 40;
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 const OWNERS_PER_REQUEST: usize = 16_384;
 
@@ -28,11 +29,12 @@ async fn find_dropped_owners(cluster: &Cluster, cache: &ChunkCache) -> Result<BT
 }
 
 pub(crate) async fn erase_dropped_records(cluster: Arc<Cluster>, cache: ChunkCache) {
+    let pass_interval_ms = cluster.config.erasure_deadline_ms * PASS_INTERVAL_PERCENT / 100;
     loop {
         match find_dropped_owners(&cluster, &cache).await {
             Ok(owner_ids) => {
                 cache.erase_entries(&owner_ids).await;
-                sleep(PASS_INTERVAL).await;
+                sleep(Duration::from_millis(pass_interval_ms)).await;
             }
             Err(_) => sleep(RETRY_DELAY).await,
         }

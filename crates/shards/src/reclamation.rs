@@ -20,8 +20,8 @@ const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const SEGMENTS_PER_PAGE: usize = 4096;
 /// A restart at once reads the indexes of at least this many of a shard's newest segments.
 const RECONCILED_SEGMENT_COUNT: usize = 16;
-/// The others follow after the node has had time to catch up.
-const DEFERRED_RECONCILIATION_DELAY: Duration = Duration::from_secs(120);
+/// The others follow after this part of `erasure_deadline_ms`, in which the node can catch up.
+const DEFERRED_DELAY_PERCENT: u64 = 20;
 const DEFERRED_SEGMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// Indexes and summaries, relative to the batches.
 const MAX_OVERHEAD_PERCENT: u64 = 5;
@@ -141,7 +141,8 @@ async fn reconcile_shard(service: Arc<ShardService>, shard_id: ShardId) {
         }
         shrink_segment(&service, segment_id).await;
     }
-    sleep(DEFERRED_RECONCILIATION_DELAY).await;
+    let delay_ms = service.cluster.config.erasure_deadline_ms * DEFERRED_DELAY_PERCENT / 100;
+    sleep(Duration::from_millis(delay_ms)).await;
     for segment_id in deferred_ids {
         shrink_segment(&service, segment_id).await;
         sleep(DEFERRED_SEGMENT_INTERVAL).await;

@@ -77,6 +77,8 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
     if options.has_object_store {
         enable_object_store(&mut cluster_settings.node_config, &mut random);
     }
+    cluster_settings.node_config.erasure_deadline_ms =
+        choose_value(&mut random, &[1000, 4000, 15_000, 600_000]);
     if let Some(replay_node_count) = options.replay_node_count {
         cluster_settings.replay_node_count = replay_node_count;
         cluster_settings.spare_replay_node_count = replay_node_count.min(2);

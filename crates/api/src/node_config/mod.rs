@@ -98,6 +98,8 @@ pub struct NodeConfig {
     pub max_protocol_version: Option<u32>,
     pub max_fork_lease_ms: i64,
     pub scrub_interval_ms: u64,
+    /// The time within which dropped records leave all files.
+    pub erasure_deadline_ms: u64,
     /// For tests on one machine: it is added to this node's wall clock.
     pub clock_offset_ms: Option<i32>,
     /// For consumers with `group.protocol=consumer`, which cannot choose these themselves.
@@ -167,6 +169,7 @@ impl Default for NodeConfig {
             max_protocol_version: None,
             max_fork_lease_ms: 24 * HOUR_MS as i64,
             scrub_interval_ms: 7 * 24 * HOUR_MS,
+            erasure_deadline_ms: 600_000,
             clock_offset_ms: None,
             group_consumer_heartbeat_interval_ms: 3_000,
             group_consumer_session_timeout_ms: 45_000,

@@ -63,6 +63,7 @@ impl NodeConfig {
             1000..=MAX_DURATION_MS,
         )?;
         check_range("max_fork_lease_ms", self.max_fork_lease_ms, 1..=MAX_DURATION_MS as i64)?;
+        check_range("erasure_deadline_ms", self.erasure_deadline_ms, 1000..=MAX_DURATION_MS)?;
         check_range("scrub_interval_ms", self.scrub_interval_ms, 1..=MAX_DURATION_MS)
     }
 

@@ -40,6 +40,8 @@ pub struct HostOptions {
     pub is_only_node: bool,
     pub directory: PathBuf,
     pub election_timeout: Duration,
+    /// The time within which deleted data leaves the WAL.
+    pub erasure_deadline: Duration,
     /// The budget for the entries of all replicas.
     pub memory_bytes: u64,
     /// Applied bytes between a group's checkpoints. The default divides the budget among replicas.

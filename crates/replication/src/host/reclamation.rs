@@ -1,7 +1,6 @@
 //! Keeps a host's memory and WAL within their limits, whatever state its groups are in.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use tokio::time::Instant;
 
@@ -15,9 +14,11 @@ const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
 const MIN_SHARE_COUNT: usize = 4;
 
 const MIN_CATCH_UP_BYTES: u64 = 4 << 20;
-/// One erasure of the WAL covers the deletions of this time, since it takes checkpoints of slow
-/// groups. It has as long again to finish within the 10 minutes that the manual states.
-const ERASURE_DELAY: Duration = Duration::from_secs(270);
+/// One erasure of the WAL covers the deletions of this part of `erasure_deadline`, since it takes
+/// checkpoints of slow groups. It has as long again to finish.
+const ERASURE_DELAY_PERCENT: u32 = 45;
+/// Within this part a busy WAL reuses all of its files, so its erasure takes no additional write.
+const REUSE_TIMEOUT_PERCENT: u32 = 15;
 
 /// The flushed entries that one replica has in memory.
 #[derive(Clone)]
@@ -111,7 +112,8 @@ impl<M: StateMachine> Replicas<M> {
     }
 
     pub(super) fn schedule_erasure(&mut self) {
-        self.erasure_time.get_or_insert(self.context.now + ERASURE_DELAY);
+        let delay = self.host.0.options.erasure_deadline * ERASURE_DELAY_PERCENT / 100;
+        self.erasure_time.get_or_insert(self.context.now + delay);
     }
 
     pub(super) fn start_due_erasure(&mut self) {
@@ -120,7 +122,8 @@ impl<M: StateMachine> Replicas<M> {
         }
         if self.erasure_time.take_if(|time| *time <= self.context.now).is_some() {
             self.replicas.values_mut().for_each(Replica::start_erasure);
-            self.context.wal.start_erasure();
+            let reuse_timeout = self.host.0.options.erasure_deadline * REUSE_TIMEOUT_PERCENT / 100;
+            self.context.wal.start_erasure(reuse_timeout);
         }
     }
 

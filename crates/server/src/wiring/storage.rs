@@ -35,6 +35,7 @@ fn create_host_options(
         is_only_node: is_only_node(config, topology),
         directory: config.data_dir.join(directory),
         election_timeout: Duration::from_millis(config.election_timeout_ms),
+        erasure_deadline: Duration::from_millis(config.erasure_deadline_ms),
         memory_bytes,
         checkpoint_bytes: None,
         wal_file_size: config

@@ -11,8 +11,6 @@ use super::allocator::{ZERO_FILL_PAUSE, iter_zero_writes};
 use super::manifest::FileEntry;
 use super::{Shared, State};
 
-/// Within this time a busy log reuses all of its files, so its erasure takes no additional write.
-const REUSE_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 impl State {
@@ -49,7 +47,8 @@ pub(super) async fn erase_spare_files(shared: Arc<Shared>) {
                 sleep_unless_closed(&shared, RETRY_DELAY).await;
             }
         } else if let Some(end_generation) = new_end_generation {
-            sleep_unless_closed(&shared, REUSE_TIMEOUT).await;
+            let reuse_timeout = shared.state.lock().reuse_timeout;
+            sleep_unless_closed(&shared, reuse_timeout).await;
             shared.state.lock().overdue_end_generation = end_generation;
             shared.writer_event.notify_one();
         } else {

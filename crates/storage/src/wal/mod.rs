@@ -126,6 +126,8 @@ struct State {
     last_generation: u64,
     /// [`Wal::start_erasure`] has covered the generations below it.
     erasure_end_generation: u64,
+    /// The argument of the last [`Wal::start_erasure`].
+    reuse_timeout: Duration,
     /// Released records of the generations below it no longer wait for the reuse of their files.
     overdue_end_generation: u64,
     /// That of the spare file with a write of the eraser in progress.
@@ -284,9 +286,11 @@ impl Wal {
     }
 
     /// Has all records that are durable now overwritten once they are released. For that, the writer
-    /// pads the active file to its end, within half a minute.
-    pub fn start_erasure(&mut self) {
+    /// pads the active file to its end, within half a minute. Files that it has not reused after
+    /// `reuse_timeout` are zero-filled.
+    pub fn start_erasure(&mut self, reuse_timeout: Duration) {
         let mut state = self.shared.state.lock();
+        state.reuse_timeout = reuse_timeout;
         state.erasure_end_generation = state.last_generation + 1;
         self.shared.writer_event.notify_one();
         self.shared.eraser_event.notify_one();

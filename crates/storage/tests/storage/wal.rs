@@ -332,7 +332,7 @@ fn erasure_overwrites_released_records_and_keeps_all_others() {
             let (mut wal, _) = Wal::open(&environment, options, |_, _| ()).await.unwrap();
             let sequence = append_durably(&mut wal, MARKER.repeat(400_000).into()).await;
             wal.release_before(sequence + 1);
-            wal.start_erasure();
+            wal.start_erasure(Duration::from_secs(90));
             sleep_ms(90_000 - random.random_range(0..30)).await;
             let (max_length, mut expected) = (random.random_range(1000..400_000), Vec::new());
             for index in 0..random.random_range(1..40) {
