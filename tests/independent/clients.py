@@ -34,7 +34,8 @@ SOCKET_OPTIONS = [
     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10),
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5),
 ]
-CLIENT_ERRORS = (KafkaException, kafka.errors.KafkaError)
+# kafka-python does not wrap the reset of a TLS handshake by a killed node.
+CLIENT_ERRORS = (KafkaException, kafka.errors.KafkaError, ConnectionResetError)
 
 
 class Session:
