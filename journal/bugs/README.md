@@ -246,6 +246,7 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [`EMFILE` and `EINTR` stopped a node](replication/transient-errors-stop-node.md)
 - [`min.insync.replicas=1` was accepted and not applied](replication/min-insync-replicas-ignored.md)
 - [A `chown` made a node distrust its intact disk](replication/chown-distrusts-disk.md)
+- [A crash after a late write made nodes distrust their intact disks](replication/late-write-distrusts-disk.md)
 - [A follower across a cut link fell behind without limit](replication/follower-lags-across-cut-link.md)
 - [A follower counted segments that it had not written yet as damaged](replication/false-damaged-segments.md)
 - [A hung `file://` store stopped production's appends](replication/hung-directory-stalls-appends.md)

@@ -37,3 +37,10 @@ debug build on a host with a load of about 80 on 32 cores, so a cost below a few
 
 Removing each region that has a dropped fork's entry would empty the cache under constant drops (not measured). The owner's ID instead
 raises an entry's memory from 44 to 60 bytes. Offset ranges would also cover retention, for at least 12 bytes more, and were left out.
+
+## Faults during an erasure
+
+No seed of the simulator ran for the 270 s that precede an erasure. So its delays are parts of `erasure_deadline_ms`, which three quarters of the seeds
+shorten. Peers would repair what an erasure destroys, so `faults_during_erasures_destroy_no_live_record` uses one node.
+
+The eraser first retried a failed sync. It now stops the node, as every other failed sync of the WAL does.

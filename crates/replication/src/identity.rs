@@ -225,6 +225,7 @@ impl DiskIdentity {
             None => change_time.with_links_ms,
         };
         let directory_identity = environment.disk.get_file_identity(directory).await?;
+        let write_time_ms = contents.last_wall_time_ms.max(wal.last_commit_time_ms);
         let mismatch = match &stored {
             _ if wal.corruption.is_some() => wal.corruption.as_deref(),
             _ if is_new_restore => Some("the directory was restored from a backup"),
@@ -236,8 +237,7 @@ impl DiskIdentity {
                 Some("the WAL is shorter than at an earlier start")
             }
             Some(history)
-                if change_time_ms
-                    > history.boot_time_ms.max(contents.last_wall_time_ms) + MAX_UNRECORDED_MS =>
+                if change_time_ms > history.boot_time_ms.max(write_time_ms) + MAX_UNRECORDED_MS =>
             {
                 Some("the WAL's files were changed after its last record")
             }

@@ -13,7 +13,7 @@ use crate::process::Process;
 use crate::{DiskImage, SchedulingProfile, SimulatedDisk, SimulatedNetwork};
 
 /// 2030-01-01T00:00:00Z.
-const START_WALL_TIME_MS: i64 = 1_893_456_000_000;
+pub(crate) const START_WALL_TIME_MS: i64 = 1_893_456_000_000;
 
 #[derive(Default)]
 struct HostState {
@@ -80,6 +80,7 @@ impl Host {
     /// Sets the difference between this host's wall clock and the true time.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
         self.state.lock().clock_offset_ms = offset_ms;
+        self.disk.set_clock_offset_ms(offset_ms);
     }
 
     /// Sets the result of [`Runtime::read_memory_usage`].

@@ -13,6 +13,7 @@ use rand::Rng;
 use super::content::{Change, FileData};
 use super::file_system::{InodeId, create_path_error};
 use super::{DiskState, INJECTED_SYNC_ERROR, SimulatedDisk};
+use crate::host::START_WALL_TIME_MS;
 use crate::process::Process;
 
 #[derive(Clone)]
@@ -118,9 +119,12 @@ impl Disk for ProcessDisk {
         .await
     }
 
-    /// Only a restore in place sets the change time. A process's own writes do not.
-    async fn get_change_time(&self, _path: &Path) -> io::Result<ChangeTime> {
-        let time_ms = self.access_state(|state| state.file_system.change_time_ms)?;
+    /// A restore in place sets the change time. See also [`SimulatedDisk::track_write_times`].
+    async fn get_change_time(&self, path: &Path) -> io::Result<ChangeTime> {
+        let time_ms = self.access_state(|state| {
+            let write_time_ms = state.write_times_ms.as_ref().and_then(|times| times.get(path));
+            state.file_system.change_time_ms.max(write_time_ms.copied().unwrap_or(0))
+        })?;
         Ok(ChangeTime { with_links_ms: time_ms, without_links_ms: time_ms })
     }
 
@@ -212,8 +216,13 @@ impl File for OpenFile {
         if !data.is_empty() {
             self.check_alignment("buffer address", data.as_ptr().addr())?;
         }
+        let elapsed_ms = self.disk.disk.context.get_elapsed_time().as_millis() as i64;
+        let offset_ms = self.disk.disk.state.lock().clock_offset_ms;
         let write = |state: &mut DiskState| {
             state.check_write(&self.path)?;
+            if let Some(times_ms) = &mut state.write_times_ms {
+                times_ms.insert(self.path.clone(), START_WALL_TIME_MS + elapsed_ms + offset_ms);
+            }
             self.disk.disk.context.record_event((position, &data[..]));
             let range = position..position + data.len() as u64;
             let required_bytes = self.get_data(state).visible.count_unallocated_bytes(range);

@@ -4,7 +4,7 @@ mod content;
 mod file_system;
 mod handles;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -37,6 +37,10 @@ struct DiskState {
     is_sync_failure_pending: bool,
     write_failure: Option<WriteFailure>,
     are_descriptors_exhausted: bool,
+    /// See [`SimulatedDisk::track_write_times`].
+    write_times_ms: Option<BTreeMap<PathBuf, i64>>,
+    /// That of the host.
+    clock_offset_ms: i64,
 }
 
 struct WriteFailure {
@@ -86,6 +90,8 @@ impl SimulatedDisk {
             is_sync_failure_pending: false,
             write_failure: None,
             are_descriptors_exhausted: false,
+            write_times_ms: None,
+            clock_offset_ms: 0,
         };
         Self { context, state: Arc::new(Mutex::new(state)), hang_end: Arc::default() }
     }
@@ -110,6 +116,15 @@ impl SimulatedDisk {
 
     pub(crate) fn set_change_time_ms(&self, time_ms: i64) {
         self.state.lock().file_system.change_time_ms = time_ms;
+    }
+
+    pub(crate) fn set_clock_offset_ms(&self, offset_ms: i64) {
+        self.state.lock().clock_offset_ms = offset_ms;
+    }
+
+    /// From now on, a write sets its file's change time to the wall time of its call.
+    pub fn track_write_times(&self) {
+        self.state.lock().write_times_ms.get_or_insert_default();
     }
 
     /// Each operation waits for one sample before it takes effect, and for another after.

@@ -1,11 +1,12 @@
 //! Deleted records leave every file of every node within the time that the manual states.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
 use forklog_client::FetchOptions;
-use forklog_simulator::{ClusterSettings, Node};
+use forklog_simulator::{ClusterSettings, Fault, FaultSettings, Nemesis, Node, NodeFault};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -157,5 +158,63 @@ fn slow_shard_with_another_leader_does_not_delay_the_erasure() {
         sleep(Duration::from_secs(200)).await;
         assert_eq!(list_marked_files(follower), [""; 0]);
         scenario.check_records(TOPIC, 0..500).await
+    });
+}
+
+/// The cluster has one node, because a peer would repair what an erasure has destroyed.
+#[test]
+fn faults_during_erasures_destroy_no_live_record() {
+    let mut settings = ClusterSettings { node_count: 1, ..ClusterSettings::default() };
+    settings.node_config.erasure_deadline_ms = 1000;
+    settings.node_config.segment_size_kb = Some(256);
+    // A batch of 3 or more records is a blob.
+    settings.node_config.blob_min_batch_bytes = 600;
+    settings.node_config.blob_min_rate_mb_s = 0;
+    let faults = FaultSettings {
+        enabled_faults: NodeFault::ALL.map(Fault::Node).into(),
+        injection_duration: Duration::from_secs(60),
+        // A dead blob is punched after 4 s.
+        max_interval_ms: 8000,
+        max_fault_duration_ms: 3000,
+        node_lane_count: 1,
+    };
+    run_scenario_with(&settings, async |scenario| {
+        let is_injecting = Cell::new(true);
+        let inject_faults = async {
+            Nemesis::new(&scenario.cluster, &faults).inject_faults().await?;
+            is_injecting.set(false);
+            anyhow::Ok(())
+        };
+        let append_with_retries = async {
+            let mut end_offset = 0;
+            for record_count in (1..=5).cycle().take_while(|_| is_injecting.get()) {
+                let batch = scenario.prepare_batch(end_offset..end_offset + record_count).await?;
+                for _ in 0..2 {
+                    let offset = scenario.append_batch(&get_partition(TOPIC), &batch).await?;
+                    assert_eq!(offset, end_offset);
+                }
+                end_offset += record_count;
+                sleep(Duration::from_millis(50)).await;
+            }
+            Ok(end_offset)
+        };
+        let drop_forks = async {
+            for index in (0..).take_while(|_| is_injecting.get()) {
+                let name = format!("{FORK}-{index}");
+                // A full disk refuses forks.
+                if scenario.create_fork(&name, TOPIC).await.is_ok() {
+                    scenario.append_records(&name, MARKED_IDS).await?;
+                    scenario.client.delete_topic(&name).await?;
+                }
+                sleep(Duration::from_millis(200)).await;
+            }
+            Ok(())
+        };
+        let ((), end_offset, ()) =
+            futures::try_join!(inject_faults, append_with_retries, drop_forks)?;
+        assert!(end_offset > 300, "only {end_offset} records were appended");
+        sleep(Duration::from_secs(10)).await;
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 0..end_offset).await
     });
 }

@@ -5,6 +5,7 @@ mod backups;
 mod branch_points;
 mod branches;
 mod capacity;
+mod change_times;
 mod client_problems;
 mod collection;
 mod consumer_protocol;

@@ -4,12 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_env::File;
+use forklog_env::{Environment, File};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::allocator::{ZERO_FILL_PAUSE, iter_zero_writes};
 use super::manifest::FileEntry;
 use super::{Shared, State};
+use crate::files::is_disk_full;
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -27,7 +28,7 @@ async fn sleep_unless_closed(shared: &Shared, duration: Duration) {
     {}
 }
 
-pub(super) async fn erase_spare_files(shared: Arc<Shared>) {
+pub(super) async fn erase_spare_files(environment: Environment, shared: Arc<Shared>) {
     loop {
         let (new_end_generation, spare) = {
             let state = shared.state.lock();
@@ -38,11 +39,15 @@ pub(super) async fn erase_spare_files(shared: Arc<Shared>) {
             (
                 Some(state.erasure_end_generation)
                     .filter(|&end| end > state.overdue_end_generation),
-                spare.map(|spare| (spare.entry, spare.file.clone())),
+                spare.map(|spare| (spare.entry, spare.file.clone(), spare.path.clone())),
             )
         };
-        if let Some((entry, file)) = spare {
+        if let Some((entry, file, path)) = spare {
             if let Err(error) = erase_file(&shared, entry, file).await {
+                if !is_disk_full(&error) && error.kind() != io::ErrorKind::Interrupted {
+                    let reason = format!("write or sync of {} failed: {error}", path.display());
+                    return environment.stop_node(&reason).await;
+                }
                 tracing::warn!(%error, "cannot zero-fill a recycled WAL file; retrying");
                 sleep_unless_closed(&shared, RETRY_DELAY).await;
             }

@@ -9,8 +9,16 @@ use crate::commit::CommitEncoder;
 use crate::format::create_corruption_error;
 
 const FRAGMENT_HEADER_LENGTH: usize = 13;
+/// Sequence 0, and the wall time.
+pub(super) const TRAILER_LENGTH: usize = 16;
 const FIRST_FLAG: u8 = 1;
 const LAST_FLAG: u8 = 2;
+
+/// Ends the fragments of a commit.
+pub(super) fn encode_trailer(encoder: &mut CommitEncoder, wall_time_ms: i64) {
+    encoder.put_payload(&0u64.to_le_bytes());
+    encoder.put_payload(&wall_time_ms.to_le_bytes());
+}
 
 /// The part of a record that is not yet in a commit.
 pub(super) struct PendingRecord {
@@ -66,6 +74,7 @@ impl PendingRecord {
 /// Joins fragments into records.
 pub(super) struct RecordAssembler<F> {
     pub next_sequence: u64,
+    pub last_commit_time_ms: i64,
     /// The fragments so far of record `next_sequence`.
     fragments: Vec<Bytes>,
     on_record: F,
@@ -73,7 +82,12 @@ pub(super) struct RecordAssembler<F> {
 
 impl<F: FnMut(u64, Bytes)> RecordAssembler<F> {
     pub fn new(first_sequence: u64, on_record: F) -> Self {
-        Self { next_sequence: first_sequence, fragments: Vec::new(), on_record }
+        Self {
+            next_sequence: first_sequence,
+            last_commit_time_ms: 0,
+            fragments: Vec::new(),
+            on_record,
+        }
     }
 
     /// Returns the first sequence of which no fragment is in use.
@@ -83,11 +97,12 @@ impl<F: FnMut(u64, Bytes)> RecordAssembler<F> {
 
     pub fn add_commit(&mut self, mut payload: Bytes) -> io::Result<()> {
         while payload.len() >= FRAGMENT_HEADER_LENGTH {
-            let (sequence, length) = (payload.get_u64_le(), payload.get_u32_le() as usize);
-            let flags = payload.get_u8();
+            let sequence = payload.get_u64_le();
             if sequence == 0 {
+                self.last_commit_time_ms = payload.try_get_i64_le().unwrap_or(0);
                 break;
             }
+            let (length, flags) = (payload.get_u32_le() as usize, payload.get_u8());
             if sequence > self.next_sequence || length > payload.len() {
                 return Err(create_corruption_error(format!(
                     "a fragment has sequence {sequence} and length {length}; expected sequence {}",

@@ -53,6 +53,8 @@ pub struct WalOptions {
 pub struct WalRecovery {
     /// The next `append` returns this plus 1.
     pub last_sequence: u64,
+    /// The wall time just before the last commit's write. Releases up to 0.3 leave it 0.
+    pub last_commit_time_ms: i64,
     /// Set if synced records after `last_sequence` may have been lost. Each `open` reports it until
     /// a record is appended.
     pub corruption: Option<String>,
@@ -201,7 +203,10 @@ impl Wal {
         let writer =
             Writer::new(environment.clone(), shared.clone(), sync_monitor, log.active_file);
         environment.spawn(pool, writer.run());
-        environment.spawn(Pool::Background, eraser::erase_spare_files(shared.clone()));
+        environment.spawn(
+            Pool::Background,
+            eraser::erase_spare_files(environment.clone(), shared.clone()),
+        );
         let allocator = Allocator {
             environment: environment.clone(),
             shared: shared.clone(),
@@ -222,7 +227,8 @@ impl Wal {
         if log.corruption.is_none() {
             wal.start_allocator();
         }
-        Ok((wal, WalRecovery { last_sequence, corruption: log.corruption }))
+        let last_commit_time_ms = log.last_commit_time_ms;
+        Ok((wal, WalRecovery { last_sequence, last_commit_time_ms, corruption: log.corruption }))
     }
 
     /// Queues one record, the concatenation of `parts`, and returns its sequence. The caller

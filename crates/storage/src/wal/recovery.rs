@@ -27,6 +27,7 @@ pub(super) struct RecoveredLog {
     pub active_file: Option<ActiveFile>,
     pub spare_files: VecDeque<OpenFile>,
     pub next_sequence: u64,
+    pub last_commit_time_ms: i64,
     pub corruption: Option<String>,
     is_read_only: bool,
 }
@@ -68,6 +69,7 @@ pub(super) async fn recover_log(
         result => result?,
     }
     log.next_sequence = assembler.next_sequence;
+    log.last_commit_time_ms = assembler.last_commit_time_ms;
     // The fragments of an incomplete last record must not keep their files.
     let active_end = log.active_file.iter_mut().map(|file| &mut file.end_sequence);
     for end in log.sealed_files.iter_mut().map(|file| &mut file.end_sequence).chain(active_end) {

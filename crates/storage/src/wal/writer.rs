@@ -12,7 +12,7 @@ use forklog_env::{Environment, allocate_aligned};
 use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep_until};
 
-use super::fragment::PendingRecord;
+use super::fragment::{PendingRecord, TRAILER_LENGTH, encode_trailer};
 use super::{
     DISK_FULL_RETRY_DELAY, FIRST_COMMIT_POSITION, OpenFile, QueuedRecord, RecordParts, SealedFile,
     Shared,
@@ -182,10 +182,12 @@ impl Writer {
             let length = active_file.file.entry.length.div_ceil(PADDED_COMMITS_PER_FILE);
             min_page_count = (length as usize).div_ceil(PAGE_SIZE);
         }
-        let mut capacity =
-            queued_length.max(min_page_count * PAYLOAD_PER_PAGE).min(page_limit * PAYLOAD_PER_PAGE);
+        let payload_length = (queued_length + TRAILER_LENGTH)
+            .max(min_page_count * PAYLOAD_PER_PAGE)
+            .min(page_limit * PAYLOAD_PER_PAGE);
+        let mut capacity = payload_length - TRAILER_LENGTH;
         let generation = active_file.file.entry.get_sector_generation();
-        let tag = CommitTag::new(generation, self.nonce, active_file.position, capacity);
+        let tag = CommitTag::new(generation, self.nonce, active_file.position, payload_length);
 
         let mut buffer = std::mem::take(&mut self.buffer);
         buffer.clear();
@@ -203,6 +205,7 @@ impl Writer {
                 self.records.pop_front();
             }
         }
+        encode_trailer(&mut encoder, self.environment.get_wall_time_ms());
         (encoder.finish(), completed_sequence)
     }
 

@@ -209,7 +209,7 @@ fn does_not_join_sectors_of_two_torn_commits() {
         let mut pages = Vec::new();
         for attempt in 0..2 {
             let (mut wal, recovery, _) = open_wal(&environment).await;
-            assert_eq!(recovery, WalRecovery { last_sequence: 1, corruption: None });
+            assert_eq!((recovery.last_sequence, recovery.corruption), (1, None));
             append_durably(&mut wal, generate_bytes(attempt, 7000)).await;
             environment = restart_after_power_loss(&host);
             pages.push(host.get_disk().read_file(&path).unwrap().slice(3 * 4096..4 * 4096));
@@ -220,7 +220,7 @@ fn does_not_join_sectors_of_two_torn_commits() {
             }
         }
         let (_wal, recovery, _) = open_wal(&environment).await;
-        assert_eq!(recovery, WalRecovery { last_sequence: 1, corruption: None });
+        assert_eq!((recovery.last_sequence, recovery.corruption), (1, None));
     });
 }
 
@@ -351,4 +351,19 @@ fn erasure_overwrites_released_records_and_keeps_all_others() {
             assert!(records == expected);
         });
     }
+}
+
+#[test]
+fn stops_the_node_after_a_failed_sync_of_an_erasure() {
+    run_test(1, async |simulation| {
+        let host = simulation.add_host("node");
+        let (mut wal, ..) = open_wal(&write_small_records(&host, 1).await).await;
+        wal.release_before(2);
+        wal.start_erasure(Duration::from_secs(10));
+        sleep_ms(9000).await;
+        host.get_disk().set_sync_failure(true);
+        sleep_ms(2000).await;
+        assert!(!host.get_disk().is_sync_failure_pending());
+        assert!(host.get_stop_reason().unwrap().contains("sync of /wal/"));
+    });
 }
