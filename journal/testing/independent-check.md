@@ -345,3 +345,16 @@ The attempt at a manifest that overlaps a mirror's chunks passed, on a build tha
 `disk_limit` exhausted the pin budget, which [stops](../../docs/guide/continuous-forks.md#stopped-forks) the continuous forks. The checker did not know stops, and reported them as
 missing records. Since `9173b39` it accepts a missing suffix of the topic, if the fork reports the stop and nothing is missing from before a full-disk fault.
 A second reader accepted that change, and the same seed then passed. One earlier run ended without a result, because `rsync` was not installed.
+
+## Check of release 0.4
+
+These were debug builds of `ac19334f` with `erasure_deadline_ms`, on a host with a load of 100 to 280 on 32 cores.
+
+| Run | Faults | Acknowledged | Result |
+| --- | --- | --- | --- |
+| As in `scripts/test` | 5 | 92,888 records | No violation |
+| Seed 150 for 180 s, with TLS, 2 replay nodes, a store, blobs and erasures every 5 s | 7 | 344,821 records | `progress` failed. No other check reported a violation, but the final reads did not run. |
+| `forklog verify`, seed 150 for 150 s, with 2 replay nodes and erasures every 5 s | 25 | 30,591 appends | No violation |
+
+In the second run, an erased node was still copying segments for its 48 shards after 60 s. That resembles finding 6. The host's load and the
+frequent checkpoints are the probable causes, which was not traced.

@@ -3,7 +3,7 @@
 **Found by** a review of the rule that a majority of suspect disks [waits for the operator](../../decisions/restores.md), and reproduced in the simulator.
 Its disks had hidden the bug, because their own writes moved no change time.
 
-**Symptom.** Nodes that were killed while their disks were slow, or just after a forward clock step or a pause, served nothing until `cluster confirm-disks`.
+**Symptom.** Nodes that were killed while their disks were slow, or just after a forward clock step, served nothing until `cluster confirm-disks`.
 
 **Cause.** A change time over 2 s after the WAL's last wall time counts as a restore in place. That wall time was taken once a second, when its record was queued,
 and no further one was queued until it was durable. A commit could therefore be written long after it.
@@ -20,6 +20,7 @@ and no further one was queued until it was durable. A commit could therefore be 
 The creation, recycling and zero-filling of files carry no time either, so a kill after one of those and before the next commit has the same effect.
 Ignoring the change times of spare files would narrow that, and was not built. How often real file systems keep the time of a lost write was not measured.
 
-**Tests.** `scenarios::change_times`. Its `power_loss_on_slow_disks_needs_no_confirmation` is an expected failure.
+**Tests.** `scenarios::change_times`. Its `power_loss_on_slow_disks_needs_no_confirmation` is an expected failure. The tests with slow disks and a
+clock step fail without the fix. The one with a pause passes either way, since that window lasts only one commit.
 
 **Cost.** 16 bytes and one clock read for each commit. Not measured.
