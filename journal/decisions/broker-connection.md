@@ -21,7 +21,8 @@ These were reasoned about, not measured.
 ## Result
 
 `Connection` has 11 fields, and is private to a module of three files. `Client` is implemented in one file. A Produce request
-still boxes one future, and a fetch from pushed batches none.
+still boxes one future, and a fetch from pushed batches none. The CPU cost was not measured. With the broker from before and
+after the split, the simulator's `--history` of the seeds 1, 3, 4, 5 and 6 was identical byte for byte: 31,973 lines in all.
 
 The flag `has_produced` was deleted. It was meant to identify an aiokafka producer with a `client_id` of its own, but was set
 only in the dispatch of requests that are not pipelined, which Produce never reaches. Such a producer is still treated like

@@ -16,6 +16,12 @@ These were reasoned about, not measured.
 | How does a fetch read from several hosts? | In parallel; or one after another | One after another, starting with the host of the first partition. The reads share the response's byte budget. With one host, the grouping allocates nothing. |
 | Is the number of hosts a setting? | Yes; or a constant | A constant of 1, until the items below are done. The methods that depend on it match an array of one element, so they fail to compile with another value. |
 
+## A trial with two hosts
+
+A build that changed only `router.rs` gave a cluster of one storage node two hosts, which then need no links. It passed 104 of the
+106 tests of Fetch, Produce, forks and continuous forks. The other two look for a second storage node. The trial covered no
+replication, and was not kept.
+
 ## What several hosts still need
 
 In `shards/src/router.rs`:
