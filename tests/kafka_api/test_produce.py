@@ -196,6 +196,26 @@ def test_acks_zero_refusal_of_a_fork_drops_no_record_of_a_topic(
     assert connection.receive_frame() is None
 
 
+def test_acks_zero_error_that_no_metadata_cures_keeps_the_connection_of_a_topic(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    confluent.create_fork(fork, topic)
+    connection = raw.connect_leader(topic)
+    # A gap in the sequence gets the error code of a throttled fork.
+    early_batch = build_batch([b"early"], raw.allocate_producer_id(), 5)
+    wait_until(
+        lambda: (
+            connection.produce_batch(fork, early_batch).error_code == ErrorCode.NOT_ENOUGH_REPLICAS
+        ),
+        "the fork's refusal",
+    )
+    connection.produce_batch(topic, build_batch([b"value"], raw.allocate_producer_id()))
+    early_batch = build_batch([b"early"], raw.allocate_producer_id(), 5)
+    connection.send_requests(build_produce(fork, early_batch, acks=0))
+    for _ in range(2):
+        assert connection.list_offset(topic, LATEST_TIMESTAMP).offset == 1
+
+
 @pytest.mark.storage_only
 def test_acks_zero_append_to_a_fork_of_another_leader_ends_the_connection_of_a_topic(
     confluent: ConfluentClient, raw: RawClient, name: str, fork: str

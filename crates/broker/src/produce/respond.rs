@@ -101,7 +101,8 @@ impl<'a> ResponseBuilder<'a> {
                 {
                     self.add_leader_hint(target, &mut partition);
                 }
-                self.needs_reconnection |= error.is_retriable()
+                let is_throttled = error.is(ResponseError::NotEnoughReplicas);
+                self.needs_reconnection |= (error.is_retriable() && !is_throttled)
                     || (target.is_ok() && self.last_class == TrafficClass::Production);
                 self.first_error.get_or_insert(error);
             }
@@ -136,7 +137,7 @@ impl<'a> ResponseBuilder<'a> {
     }
 
     /// The end of its connection is the only signal that a client with `acks=0` gets, and makes it
-    /// refresh its metadata. That cannot cure a fork's final refusal, which therefore ends no
+    /// refresh its metadata. That cannot cure a fork's throttling or final refusal, which end no
     /// connection that a topic has used. The node reads on, because records for other topics can be
     /// among those already sent.
     pub fn signal_refusal(self, shutdown: &mut Shutdown) -> io::Result<()> {
