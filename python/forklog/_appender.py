@@ -24,6 +24,8 @@ from forklog.errors import (
 )
 
 _METADATA_INTERVAL_S = 5
+# Each attempt to read the configs without the controller blocks the appends until its timeout.
+_CONFIG_RETRY_INTERVAL_S = 60
 # A topic can gain partitions. librdkafka would derive a `metadata.max.age.ms` of 15 s from this
 # interval, and then stop sending while a Metadata request hangs.
 _TOPIC_CONFIG = {
@@ -52,6 +54,7 @@ class Appender:
         self._api = api
         self._name = name
         # A topic can gain partitions or be created again, unlike the fork `fork_id`.
+        self._is_bound = fork_id is not None
         self._cached_error_codes = _METADATA_ERROR_CODES if fork_id is None else ()
         self._config = {
             "message.timeout.ms": int(settings.timeout_s * 1000),
@@ -66,6 +69,7 @@ class Appender:
         self._lock = threading.Lock()
         self._producer: TrackedProducer | None = None
         self._log_configs: LogConfigs | None = None
+        self._config_expiry_time = 0.0
         # That of `_producer`.
         self._partitioner: str | None = None
         self._partition_count = 0
@@ -130,12 +134,22 @@ class Appender:
     def _start_producer(self) -> TrackedProducer:
         # It raises the errors of the login and of the name, which `fetch_log_configs` ignores.
         producer = self._create_producer({})
-        self._log_configs = fetch_log_configs(self._settings, self._name) or self._log_configs
+        self._refresh_log_configs()
         self._partitioner = self._log_configs.partitioner if self._log_configs else None
         if overrides := self._select_properties(self._partitioner):
             producer = self._create_producer(overrides)
         self._producer = producer
         return producer
+
+    def _refresh_log_configs(self) -> None:
+        """Without an answer, the known configs stay in use."""
+        deadline = time.monotonic() + DESCRIPTION_TIMEOUT_S / 2
+        configs = fetch_log_configs(self._settings, self._name)
+        self._log_configs = configs or self._log_configs
+        # The request for a topic that is about to be recreated fails at once.
+        has_timed_out = configs is None and time.monotonic() > deadline
+        interval_s = _CONFIG_RETRY_INTERVAL_S if has_timed_out else _METADATA_INTERVAL_S
+        self._config_expiry_time = time.monotonic() + interval_s
 
     def _select_properties(self, partitioner: str | None) -> dict[str, Any]:
         properties: dict[str, Any] = {}
@@ -175,6 +189,8 @@ class Appender:
 
     def _select_partitioner(self, producer: TrackedProducer, named: str | None) -> str | None:
         """Returns `None` if the log has no partitioner and one partition."""
+        if not self._is_bound and time.monotonic() >= self._config_expiry_time:
+            self._refresh_log_configs()
         configured = self._log_configs.partitioner if self._log_configs else None
         if named is not None and named not in _PARTITIONERS:
             raise InvalidArgumentError(f"partitioner must be murmur2, crc32 or fnv1a: {named!r}")

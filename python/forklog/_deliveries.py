@@ -45,7 +45,8 @@ class TrackedProducer:
         on_delivery = functools.partial(self._record_outcome, failures, future)
         with self._lock:
             if not self._is_polling:
-                poller = threading.Thread(target=self._poll_until_idle, daemon=True)
+                # A child of `multiprocessing` runs no `atexit` function, but joins such a thread.
+                poller = threading.Thread(target=self._poll_until_idle, daemon=False)
                 poller.start()
                 self._poller, self._is_polling = poller, True
             self.client.produce(self._name, value, on_delivery=on_delivery, **fields)

@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import forklog
 import pytest
@@ -616,3 +617,20 @@ def test_handle_appends_to_a_topic_that_its_producer_has_seen_missing(
         confluent.create_topic(topic, 1)
         handle.append_record("new")
         assert list_values(handle) == [b"new"]
+
+
+def test_multiprocessing_child_delivers_its_queued_records_before_it_exits(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    script = f"""
+import multiprocessing, forklog
+client = forklog.Client({cluster.bootstrap_servers!r}, client_id="service")
+target = client.get_topic({topic!r}).append_record
+child = multiprocessing.get_context("fork").Process(target=target, args=["queued"])
+child.start()
+child.join()
+"""
+    package_directory = Path(forklog.__file__).parents[1]
+    command = [sys.executable, "-c", script]
+    subprocess.run(command, cwd=package_directory, check=True, timeout=TIMEOUT_S)
+    assert api.read_values(topic) == ["queued"]

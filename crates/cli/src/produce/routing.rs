@@ -13,9 +13,10 @@ pub struct RecordRouter<'a> {
     arguments: &'a ProduceArguments,
     client: &'a Client,
     producer: &'a Producer,
+    topic_id: u128,
     partition_count: u32,
     metadata_time: Instant,
-    /// It is resolved for the first key that needs it.
+    /// It is resolved for the first key that needs it, and again for a recreated topic.
     partitioner: Option<Partitioner>,
 }
 
@@ -25,10 +26,16 @@ impl<'a> RecordRouter<'a> {
         client: &'a Client,
         producer: &'a Producer,
     ) -> anyhow::Result<Self> {
-        let partition_count =
-            client.get_topic_metadata(&arguments.name).await?.partitions.len() as u32;
-        let metadata_time = Instant::now();
-        Ok(Self { arguments, client, producer, partition_count, metadata_time, partitioner: None })
+        let metadata = client.get_topic_metadata(&arguments.name).await?;
+        Ok(Self {
+            arguments,
+            client,
+            producer,
+            topic_id: metadata.topic_id.as_u128(),
+            partition_count: metadata.partitions.len() as u32,
+            metadata_time: Instant::now(),
+            partitioner: None,
+        })
     }
 
     /// `partition` is the record's own. Returns `None` if any partition will do.
@@ -41,7 +48,11 @@ impl<'a> RecordRouter<'a> {
         if self.metadata_time.elapsed() >= METADATA_INTERVAL {
             // Without an answer, the known partitions stay in use.
             let refresh = self.client.refresh_topic_metadata(name);
-            if let Ok(Ok(_)) = timeout(DESCRIPTION_TIMEOUT, refresh).await {
+            if let Ok(Ok(metadata)) = timeout(DESCRIPTION_TIMEOUT, refresh).await {
+                let topic_id = metadata.topic_id.as_u128();
+                if std::mem::replace(&mut self.topic_id, topic_id) != topic_id {
+                    self.partitioner = None;
+                }
                 self.partition_count = self.producer.prepare_topic(name).await? as u32;
             }
             self.metadata_time = Instant::now();
