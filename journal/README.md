@@ -59,6 +59,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Placing replicas and leaders](decisions/placement.md)
 - [Positions under a reused name](decisions/reused-names.md)
 - [Promotion](decisions/promotion.md)
+- [A promotion states which records it means](decisions/promotion-record-limits.md)
 - [Reading objects](decisions/object-reads.md)
 - [Reads on replay nodes](decisions/replay-reads.md)
 - [Recovery of a replica that has forgotten something](decisions/replica-recovery.md)
@@ -92,7 +93,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Whether catch-up needs a congestion controller](decisions/catch-up-limits.md)
 - [Which replica serves forks](decisions/fork-serving.md)
 - [Who owns a prefix](decisions/prefix-ownership.md)
-- [With `acks=0`, every retriable error closes the connection](decisions/acks-zero-errors.md)
+- [With `acks=0`, every routing error closes the connection](decisions/acks-zero-errors.md)
 - [Writing large batches once](decisions/write-once.md)
 
 ## Measurements
@@ -113,6 +114,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 ## Testing and reviews
 
 - [An independent fault test with stock clients](testing/independent-check.md)
+- [Recreated topics, keys and late requests on real processes](testing/recreated-topics.md)
 - [Bugs found by reading](testing/code-reviews.md)
 - [Design review](testing/design-review.md)
 - [Faults on separate machines](testing/fault-campaign.md)

@@ -13,7 +13,7 @@ from forklog._values import (
     decode_model,
     encode_duration_ms,
 )
-from forklog.errors import NotFoundError, PromotionError
+from forklog.errors import NotFoundError, PermissionDeniedError, PromotionError
 from forklog.models import ConflictCheck, ForkDiff, ForkSummary, PromotionReport
 from forklog.topic import Topic
 
@@ -75,8 +75,17 @@ class Fork(Topic):
                 status of its report says whether records entered the parent.
         """
         self.flush()
-        body = {"check": check, "dry_run": dry_run, "expected_record_count": expected_record_count}
+        body: dict[str, Any] = {
+            "check": check,
+            "dry_run": dry_run,
+            "expected_record_count": expected_record_count,
+        }
         deadline = time.monotonic() + self._settings.timeout_s
+        if not dry_run and expected_record_count is None:
+            # The promotion gets such a refusal too, and only its own stops earlier attempts.
+            with contextlib.suppress(NotFoundError, PermissionDeniedError):
+                if (limits := self._send_request("GET").get("record_limits")) is not None:
+                    body["record_limits"] = limits
         while True:
             expected_id = None if dry_run else self._reviewed_id
             result = self._send_request("POST", "/promote", body, expected_id=expected_id)

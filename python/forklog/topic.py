@@ -81,19 +81,21 @@ class Topic(Resource):
             follow: Also yields later records, and never ends. Without `partitions`, it includes
                 the partitions that are added meanwhile.
         """
-        topic_id, ranges = self._describe_log()
+        description, ranges = self._describe_log()
+        topic_id = description.get("topic_id")
         selected = list(ranges if partitions is None else partitions)
         for index in [*selected, *(offsets or {})]:
             if index not in ranges:
                 raise InvalidArgumentError(f"{self.name} has no partition {index!r}")
         for index, offset in (offsets or {}).items():
             start, end = ranges[index].start, ranges[index].stop
-            if not start <= offset <= end:
+            lowest_offset = 0 if start == description.get("first_offset") else start
+            if not lowest_offset <= offset <= end:
                 raise InvalidArgumentError(
                     f"offset {offset} is outside partition {index} of {self.name}, "
                     f"which starts at {start} and ends at {end}"
                 )
-            ranges[index] = range(offset, end)
+            ranges[index] = range(max(offset, start), end)
         ranges = {index: ranges[index] for index in selected}
 
         def read_page(index: int, **query: Any) -> Any:
@@ -217,15 +219,15 @@ class Topic(Resource):
         path = build_path("topics", self.name, f"/partitions/{index}/records")
         return self._api.send_request("GET", path, topic_id=topic_id, **query)
 
-    def _describe_log(self) -> tuple[int | None, dict[int, range]]:
-        """Returns the ID, which a node of release 0.1 omits, and the readable offsets."""
+    def _describe_log(self) -> tuple[dict[str, Any], dict[int, range]]:
+        """Returns the description and the readable offsets."""
         self._flush_before_read()
         description = self._api.send_request(
             "GET", build_path("topics", self.name), expected_id=self._id
         )
         entries = description["partitions"]
         ranges = {e["partition"]: range(e["start_offset"], e["end_offset"]) for e in entries}
-        return description.get("topic_id"), ranges
+        return description, ranges
 
     def _stop_appender(self, *, includes_unbound: bool = False) -> None:
         self._queue.discard_records(includes_unbound=includes_unbound)

@@ -24,7 +24,7 @@ from confluent_kafka.admin import (
     ConfigResource,
     NewTopic,
 )
-from kafka.protocol.admin import DeleteTopicsRequest
+from kafka.protocol.admin import AlterConfigsRequest, DeleteTopicsRequest
 from kafka.protocol.metadata import ApiVersionsRequest, MetadataRequest
 
 from support.clients import ConfluentClient
@@ -260,6 +260,26 @@ def test_request_after_a_response_counts_as_recent(
     assert is_retriable(idle_connection.produce_batch(fork, batch).error_code)
     answered_connection.call(build_metadata(fork))
     assert answered_connection.produce_batch(fork, batch).error_code == 0
+
+
+def test_config_change_is_refused_after_its_clients_change_on_another_connection(
+    cluster: Cluster, topic: str
+) -> None:
+    entry_type = AlterConfigsRequest.AlterConfigsResource
+    resource = entry_type(resource_type=2, resource_name=topic, configs=[])
+
+    def change_configs(connection: Connection) -> int:
+        request = AlterConfigsRequest(version=1, resources=[resource])
+        return connection.call(request).responses[0].error_code
+
+    address = cluster.get_node().kafka_address
+    with (
+        contextlib.closing(Connection(address)) as first,
+        contextlib.closing(Connection(address)) as second,
+    ):
+        second.call(build_metadata(topic))
+        assert [change_configs(first), change_configs(first)] == [0, 0]
+        assert is_retriable(change_configs(second))
 
 
 def test_administrator_reuses_its_own_name_without_any_refusal(

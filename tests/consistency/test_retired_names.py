@@ -115,6 +115,18 @@ def test_only_its_owner_or_an_administrator_reuses_a_name(
     api.create_fork(fork, topic, reuse_name=True)
 
 
+def test_service_reuses_the_name_of_an_agents_fork_for_a_topic(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    agent = connect_client(cluster, api, "agent-planner")
+    agent.create_topic(fork, -1, {"fork.parent": topic})
+    agent.delete_topic(fork)
+    user = cluster.run_command("user", "create", topic, "--role=service", f"--manage={topic}*")
+    service = Namespace(cluster.get_kafka_config(user), api)
+    service.check_refused(fork, {})
+    service.create_topic(fork, 1, REUSE)
+
+
 def call_tool(api: HttpClient, tool: str, **arguments: object) -> None:
     request = {
         "jsonrpc": "2.0",

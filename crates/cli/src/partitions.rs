@@ -59,18 +59,51 @@ pub async fn select_partitions(
     }
 }
 
-/// Returns `offset` if a consumer can start at it.
-pub fn check_offset_range(
-    partition: &TopicPartition,
-    offset: i64,
-    range: &Range<i64>,
-) -> anyhow::Result<i64> {
-    let Range { start, end } = *range;
-    ensure!(
-        (start..=end).contains(&offset),
-        "offset {offset} is outside {partition}, which starts at {start} and ends at {end}"
-    );
-    Ok(offset)
+/// Finds where a consumer of one topic or fork starts. Only an offset below a partition's start needs
+/// the controller.
+pub struct OffsetResolver<'a> {
+    client: &'a Client,
+    name: &'a str,
+    first_offset: Option<i64>,
+}
+
+impl<'a> OffsetResolver<'a> {
+    pub fn new(client: &'a Client, name: &'a str) -> Self {
+        Self { client, name, first_offset: None }
+    }
+
+    /// Raises `offset` to the first record of a recreated topic, if `range` still starts there.
+    pub async fn find_read_offset(
+        &mut self,
+        offset: i64,
+        range: &Range<i64>,
+    ) -> anyhow::Result<i64> {
+        if !(0..range.start).contains(&offset) {
+            return Ok(offset);
+        }
+        if self.first_offset.is_none() {
+            let description =
+                execute_admin!(self.client, DescribeTopic { name: self.name.into() })?;
+            self.first_offset = Some(description.first_offset);
+        }
+        Ok(if self.first_offset == Some(range.start) { range.start } else { offset })
+    }
+
+    /// Like [`Self::find_read_offset`], but fails if the result is outside `range`.
+    pub async fn resolve_offset(
+        &mut self,
+        partition: &TopicPartition,
+        offset: i64,
+        range: &Range<i64>,
+    ) -> anyhow::Result<i64> {
+        let offset = self.find_read_offset(offset, range).await?;
+        let Range { start, end } = *range;
+        ensure!(
+            (start..=end).contains(&offset),
+            "offset {offset} is outside {partition}, which starts at {start} and ends at {end}"
+        );
+        Ok(offset)
+    }
 }
 
 /// Returns the start and end offset of each of `partitions`.

@@ -10,7 +10,7 @@ use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, enforce_map,
     find_side_without_map, wait_for_map_everywhere,
 };
-use forklog_core::catalog::{CatalogCommand, CatalogError, TopicConfig};
+use forklog_core::catalog::{CatalogCommand, CatalogError, NameReuse, TopicConfig};
 use forklog_core::{Feature, NodeId, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
@@ -90,7 +90,11 @@ pub async fn create_topic(
     }
     check_partition_count(partition_count)?;
     let mut config = TopicConfig::default();
-    let name_reuse = parse_name_reuse(&access.cluster, principal, configs)?;
+    let name_reuse = match parse_name_reuse(&access.cluster, principal, configs)? {
+        // The principal manages this name, so no agent's dropped fork may keep it from production.
+        NameReuse::OwnName if principal.get_branch().is_none() => NameReuse::AnyName,
+        name_reuse => name_reuse,
+    };
     let mut stored_configs = configs.iter().filter(|(name, _)| *name != NAME_REUSE);
     stored_configs.try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
     check_config_version(access, &config)?;

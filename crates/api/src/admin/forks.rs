@@ -1,5 +1,7 @@
 //! Descriptions of forks.
 
+use std::collections::BTreeMap;
+
 use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -74,6 +76,9 @@ pub struct ForkDescription {
     pub partitions: Vec<ForkPartition>,
     pub usage: ForkUsage,
     pub throttle: ThrottleState,
+    /// The `record_limits` with which a promotion takes no later record. Null below protocol version 6.
+    #[serde(default)]
+    pub record_limits: Option<BTreeMap<u32, u64>>,
 }
 
 /// Whether work on a fork is now delayed or refused to protect production.

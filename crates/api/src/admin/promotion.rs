@@ -1,5 +1,7 @@
 //! The request to append a fork's own records to its parent, and its report.
 
+use std::collections::BTreeMap;
+
 use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -46,6 +48,10 @@ pub struct PromotionRequest {
     /// The `fork_id` of the dry run. A newer fork of the same name counts as not found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expected_fork_id: Option<u64>,
+    /// From the fork's description: how many of each partition's first own records can be promoted.
+    /// Later records stay in the fork, however long this request is delayed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub record_limits: Option<BTreeMap<u32, u64>>,
 }
 
 #[wire_format(json)]

@@ -32,6 +32,10 @@ pub struct TopicDescription {
     pub has_initial_partition_count: bool,
     /// The config `partitioner`, which selects the partition of a key.
     pub partitioner: Option<crate::Partitioner>,
+    /// Above 0 for a recreated topic and its forks. A partition that starts here also serves lower
+    /// offsets, from its first record.
+    #[serde(default)]
+    pub first_offset: i64,
     /// The readable records of all partitions.
     pub record_count: i64,
     pub partitions: Vec<PartitionOffsets>,

@@ -21,8 +21,7 @@ use tokio::time::sleep;
 
 use crate::output::Output;
 use crate::partitions::{
-    METADATA_INTERVAL, check_offset_range, confirm_partitions, fetch_offset_ranges,
-    select_partitions,
+    METADATA_INTERVAL, OffsetResolver, confirm_partitions, fetch_offset_ranges, select_partitions,
 };
 use crate::progress::Progress;
 use crate::values::{parse_start_offset, parse_time_ms};
@@ -100,7 +99,7 @@ async fn consume_partitions(
     ranges: &BTreeMap<u32, Range<i64>>,
     printer: &mut RecordPrinter<'_>,
 ) -> anyhow::Result<()> {
-    let assignments = create_assignments(arguments, ranges)?;
+    let assignments = create_assignments(client, arguments, ranges).await?;
     // Records on a terminal show the progress themselves.
     let progress = (arguments.until_end && !io::stdout().is_terminal())
         .then(|| Progress::start("records read", count_records(&assignments, ranges)));
@@ -203,7 +202,8 @@ fn count_records(assignments: &[Assignment], ranges: &BTreeMap<u32, Range<i64>>)
     counts.sum()
 }
 
-fn create_assignments(
+async fn create_assignments(
+    client: &Client,
     arguments: &ConsumeArguments,
     ranges: &BTreeMap<u32, Range<i64>>,
 ) -> anyhow::Result<Vec<Assignment>> {
@@ -211,14 +211,17 @@ fn create_assignments(
     for index in offsets.keys() {
         ensure!(ranges.contains_key(index), "--offsets names partition {index}, which is not read");
     }
-    let create_assignment = |(index, range): (&u32, &Range<i64>)| {
+    let (mut resolver, mut assignments) =
+        (OffsetResolver::new(client, &arguments.name), Vec::new());
+    for (index, range) in ranges {
         let partition = TopicPartition::new(&arguments.name, *index as i32);
-        let start =
+        let mut start =
             offsets.get(index).copied().map_or(arguments.get_default_start(), StartOffset::Offset);
         if let StartOffset::Offset(offset) = start {
-            check_offset_range(&partition, offset, range)?;
+            start = StartOffset::Offset(resolver.resolve_offset(&partition, offset, range).await?);
         }
-        Ok(Assignment { partition, start, end_offset: arguments.until_end.then_some(range.end) })
-    };
-    ranges.iter().map(create_assignment).collect()
+        let end_offset = arguments.until_end.then_some(range.end);
+        assignments.push(Assignment { partition, start, end_offset });
+    }
+    Ok(assignments)
 }

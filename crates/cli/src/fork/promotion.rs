@@ -1,9 +1,11 @@
 //! `forklog fork promote`.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, bail};
 use forklog_api::{
     ConflictCheck, PartitionPromotion, PartitionState, PromotionReport, PromotionRequest,
-    PromotionStatus,
+    PromotionStatus, execute_admin,
 };
 use forklog_client::Client;
 
@@ -44,6 +46,18 @@ pub struct PromoteArguments {
     expected_fork_id: Option<u64>,
 }
 
+async fn fetch_record_limits(
+    client: &Client,
+    name: &str,
+) -> forklog_client::Result<Option<BTreeMap<u32, u64>>> {
+    match execute_admin!(client, DescribeFork { name: name.into() }) {
+        Ok(description) => Ok(description.record_limits),
+        Err(error) if error.is_retriable() => Err(error),
+        // The promotion gets that refusal too, and only its own refusal stops earlier attempts.
+        Err(_) => Ok(None),
+    }
+}
+
 /// Fails, after it has printed the report, unless the promotion is complete or the dry run passed.
 pub async fn promote_fork(
     client: &Client,
@@ -57,12 +71,26 @@ pub async fn promote_fork(
         Check::Unchanged => ConflictCheck::Unchanged,
         Check::None => ConflictCheck::None,
     };
-    let request =
-        PromotionRequest { name, check, is_dry_run, expected_record_count, expected_fork_id };
     let progress = Progress::start_waiting("checking and promoting records");
-    let report = client.promote_fork(&request).await;
+    let report = async {
+        let record_limits = match is_dry_run || expected_record_count.is_some() {
+            true => None,
+            false => fetch_record_limits(client, &name).await?,
+        };
+        let name = name.clone();
+        let request = PromotionRequest {
+            name,
+            check,
+            is_dry_run,
+            expected_record_count,
+            expected_fork_id,
+            record_limits,
+        };
+        client.promote_fork(&request).await
+    }
+    .await;
     drop(progress);
-    let report = report.with_context(|| format!("cannot promote fork {}", request.name))?;
+    let report = report.with_context(|| format!("cannot promote fork {name}"))?;
     output.print_result(&report, || format_report(&report))?;
     match report.status {
         PromotionStatus::Promoted | PromotionStatus::Ready => Ok(()),

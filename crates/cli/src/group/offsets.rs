@@ -10,7 +10,7 @@ use serde_json::json;
 use super::explain_error;
 use crate::output::{Output, format_optional, format_table};
 use crate::partitions::{
-    check_offset_range, confirm_partitions, fetch_offset_ranges, select_partitions,
+    OffsetResolver, confirm_partitions, fetch_offset_ranges, select_partitions,
 };
 use crate::values::{parse_start_offset, parse_time_ms};
 
@@ -85,20 +85,22 @@ pub async fn reset_offsets(
     });
     let mut offsets_by_time = client.list_offsets(&Vec::from_iter(time_queries)).await?.into_iter();
 
-    let mut offsets = BTreeMap::new();
+    let (mut resolver, mut offsets) = (OffsetResolver::new(client, topic), BTreeMap::new());
     for (partition, (index, range)) in partitions.into_iter().zip(&ranges) {
         let offset = match position {
             Position { to: Some(StartOffset::Earliest), .. } => range.start,
             Position { to: Some(StartOffset::Offset(offset)), .. } => {
-                check_offset_range(&partition, *offset, range)?
+                resolver.resolve_offset(&partition, *offset, range).await?
             }
             Position { offsets: Some(offsets), .. } => {
-                check_offset_range(&partition, offsets[index], range)?
+                resolver.resolve_offset(&partition, offsets[index], range).await?
             }
-            Position { shift: Some(shift), .. } => (previous_offsets.get(&partition))
-                .with_context(|| format!("{partition} has no committed offset to shift"))?
-                .saturating_add(*shift)
-                .clamp(range.start, range.end),
+            Position { shift: Some(shift), .. } => {
+                let previous = (previous_offsets.get(&partition))
+                    .with_context(|| format!("{partition} has no committed offset to shift"))?;
+                let previous = resolver.find_read_offset(*previous, range).await?;
+                previous.saturating_add(*shift).clamp(range.start, range.end)
+            }
             _ => (offsets_by_time.next().map(|listed| listed.offset))
                 .filter(|offset| *offset >= 0)
                 .unwrap_or(range.end),

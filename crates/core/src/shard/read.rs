@@ -98,6 +98,12 @@ impl LogSource {
         if is_raised { start_offset } else { offset }
     }
 
+    /// No record of the partition has ever had a lower offset. A partition that a fork does not
+    /// inherit starts at 0.
+    pub fn get_lowest_offset(&self) -> i64 {
+        self.first_offset.min(self.prefix.start)
+    }
+
     pub fn is_fork(&self) -> bool {
         self.log_id.owner_id != self.root_id
     }

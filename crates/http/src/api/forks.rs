@@ -1,5 +1,7 @@
 //! Creates, inspects, renews, compares and drops forks.
 
+use std::collections::BTreeMap;
+
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::{Extension, Json};
@@ -93,6 +95,8 @@ pub(super) struct Fork {
     /// The fork's own records.
     tail_bytes: u64,
     throttle: ThrottleState,
+    /// The `record_limits` with which a promotion takes no later record. Null below protocol version 6.
+    record_limits: Option<BTreeMap<u32, u64>>,
 }
 
 /// Create a fork of a topic or of another fork
@@ -134,10 +138,18 @@ pub(super) async fn describe_fork(
     Extension(caller): Extension<Caller>,
     Path(NamePath { name }): Path<NamePath>,
 ) -> ApiResult<Json<Fork>> {
-    let ForkDescription { summary, partitions, usage, throttle } =
+    let ForkDescription { summary, partitions, usage, throttle, record_limits } =
         execute_admin!(caller, DescribeFork { name })?;
     let ForkUsage { pinned_bytes, exclusive_bytes, tail_bytes, .. } = usage;
-    Ok(Json(Fork { summary, partitions, pinned_bytes, exclusive_bytes, tail_bytes, throttle }))
+    Ok(Json(Fork {
+        summary,
+        partitions,
+        pinned_bytes,
+        exclusive_bytes,
+        tail_bytes,
+        throttle,
+        record_limits,
+    }))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,5 +1,7 @@
 //! Promotes a fork.
 
+use std::collections::BTreeMap;
+
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use forklog_api::{
@@ -26,6 +28,9 @@ pub(super) struct PromotionOptions {
     expected_record_count: Option<i64>,
     /// The `fork_id` of the dry run. A newer fork of the same name counts as not found.
     expected_fork_id: Option<u64>,
+    /// From the fork's description: how many of each partition's first own records can be promoted.
+    /// Later records stay in the fork, however long this request is delayed.
+    record_limits: Option<BTreeMap<u32, u64>>,
 }
 
 /// Documents the statuses that come with either body.
@@ -51,10 +56,21 @@ pub(super) async fn promote_fork(
     Path(NamePath { name }): Path<NamePath>,
     JsonBody(options): JsonBody<PromotionOptions>,
 ) -> ApiResult<(StatusCode, Json<PromotionReport>)> {
-    let PromotionOptions { check, dry_run: is_dry_run, expected_record_count, expected_fork_id } =
-        options;
-    let request =
-        PromotionRequest { name, check, is_dry_run, expected_record_count, expected_fork_id };
+    let PromotionOptions {
+        check,
+        dry_run: is_dry_run,
+        expected_record_count,
+        expected_fork_id,
+        record_limits,
+    } = options;
+    let request = PromotionRequest {
+        name,
+        check,
+        is_dry_run,
+        expected_record_count,
+        expected_fork_id,
+        record_limits,
+    };
     let report = execute_admin!(caller, PromoteFork(request))?;
     let status = match report.status {
         PromotionStatus::Promoted | PromotionStatus::Ready => StatusCode::OK,

@@ -227,6 +227,7 @@ impl McpServer {
             is_dry_run: dry_run,
             expected_record_count,
             expected_fork_id,
+            record_limits: None,
         };
         create_result(render_promotion(&execute_admin!(self, PromoteFork(request))?))
     }

@@ -80,6 +80,7 @@ pub(crate) async fn describe_topic(
         partition_count,
         has_initial_partition_count,
         partitioner: target.get_key_placement(&map).partitioner,
+        first_offset: target.get_source(0).first_offset,
         record_count,
         partitions,
     })

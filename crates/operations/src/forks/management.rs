@@ -8,6 +8,7 @@ use forklog_cluster::protocol::{
     FindStoppedForks, GetForkSummary, HasUnfinishedStop, ListForks, MeasureForks, PointRequest,
 };
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
+use forklog_core::Feature;
 use forklog_core::catalog::CatalogCommand;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{Target, get_mode};
@@ -169,8 +170,9 @@ pub(crate) async fn describe_fork(
         query_all(PointRequest::ResolvedForkPoint).await?,
         query_all(PointRequest::ResolvedEnd).await?,
     );
-    let partitions =
-        prefixes.into_iter().zip(contents).filter(|(_, (_, contents))| contents.end > 0);
+    let partitions = prefixes.into_iter().zip(contents).filter(|(_, (partition, contents))| {
+        contents.end > target.get_source(*partition).get_lowest_offset()
+    });
     let partitions = partitions.map(|((partition, prefix), (_, contents))| ForkPartition {
         partition,
         start_offset: prefix.start,
@@ -178,10 +180,16 @@ pub(crate) async fn describe_fork(
         end_offset: contents.end,
         own_record_count: contents.count_own_records(fork_id, &prefix),
     });
+    let partitions = Vec::from_iter(partitions);
+    let record_limits = access.cluster.supports(Feature::RequestOrder).then(|| {
+        let written = partitions.iter().filter(|entry| entry.own_record_count > 0);
+        written.map(|entry| (entry.partition, entry.own_record_count as u64)).collect()
+    });
     let mut usages = measure_forks(&access.cluster, principal, Some(fork_id), 1).await?;
     Ok(ForkDescription {
         summary,
-        partitions: partitions.collect(),
+        partitions,
+        record_limits,
         usage: usages.pop().unwrap_or_default(),
         throttle: get_throttle_state(&access.cluster, target.get_placement().iter_shard_ids())
             .await,

@@ -202,7 +202,28 @@ impl Coordinator<'_> {
                 self.search_other_partitions().await?;
             }
         }
+        self.exclude_later_records();
         Ok(refusal)
+    }
+
+    /// Treats the checked records above `record_limits` like those that are appended after the check.
+    fn exclude_later_records(&mut self) {
+        let Some(limits) = &self.request.record_limits else { return };
+        self.results.retain(|partition, PartitionResult { report, own_end, .. }| {
+            if report.state != PartitionState::Ready {
+                return true;
+            }
+            let limit = limits.get(partition).copied().unwrap_or(0);
+            let remaining_count = limit.saturating_sub(report.count_promoted_records() as u64);
+            let excess =
+                (report.pending_record_count as u64).saturating_sub(remaining_count) as i64;
+            *own_end -= excess;
+            report.pending_record_count -= excess;
+            if report.pending_record_count == 0 {
+                (report.state, report.pending_bytes) = (PartitionState::Promoted, 0);
+            }
+            report.pending_record_count > 0 || !report.promoted_ranges.is_empty()
+        });
     }
 
     /// The previous attempt can have ended between its appends and its last search. This searches

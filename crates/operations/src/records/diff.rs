@@ -145,7 +145,8 @@ pub(crate) async fn diff_fork(
             .then_some(PartitionDiff { partition, fork_offset, fork, parent })
     };
     // The fork has nothing of a partition that its parent has gained.
-    let added = parent_ranges.range(partitions.end..).map(|(index, _)| (*index, Prefix::default()));
+    let added = (parent_ranges.range(partitions.end..))
+        .map(|(index, _)| (*index, Prefix::create_empty(descriptor.first_offset)));
     let rows = prefixes.into_iter().zip(fork_contents).chain(added.clone().zip(added));
     let mut changes: Vec<_> = rows.filter_map(compare).collect();
     let parent_name = access.names.get_visible_parent_name(

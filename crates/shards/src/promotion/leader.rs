@@ -424,6 +424,7 @@ impl<'a> PartitionWork<'a> {
         else {
             return Ok(None);
         };
+        let seen_offset = seen_offset.max(parent.address.source.get_lowest_offset());
         let promoted = tail.promoted_offsets.iter().filter(|range| range.start >= seen_offset);
         let expected_offset =
             seen_offset + promoted.map(|range| range.end - range.start).sum::<i64>();

@@ -124,6 +124,7 @@ impl PartitionWork<'_> {
             // The start of a fork never moves.
             offset = offset.max(if self.task.parent.is_fork() { offsets.start } else { 0 });
         }
+        offset = offset.max(parent.address.source.get_lowest_offset());
         if skip_promoted_offsets(&promoted_offsets, offset) >= offsets.end {
             self.service.promotions.set_scanned_offset(scan_id, offset);
             return Ok(PartitionState::Ready);
