@@ -106,7 +106,7 @@ impl Catalog {
             )));
         }
         branch.has_reused_name = self.check_branch_name(&branch, name_reuse)?;
-        if branch.point_time_ms.is_some() {
+        if branch.point_time_ms.is_some() || self.map.supports(crate::Feature::BranchPoints) {
             self.check_offsets_are_retained(&copied_offsets)?;
         }
         let branch_id = self.allocate_id();

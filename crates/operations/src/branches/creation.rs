@@ -252,8 +252,15 @@ async fn commit_branch(
         ),
     };
     let copied_offsets = encode_copied_offsets(&start.groups)?;
+    let query_forks = || prepare_forks(access, principal, options, &parents, &start, timestamp);
     let prepare_command = || async {
-        let forks = prepare_forks(access, principal, options, &parents, &start, timestamp).await?;
+        let (mut forks, mut copied_offsets) = (query_forks().await?, copied_offsets.clone());
+        // A group can have processed the deleted input after the query of its output's fork point.
+        // The catalog refuses the command if a later deletion passes these offsets too.
+        if let Some(groups) = start.skip_deleted_input(&forks) {
+            copied_offsets = encode_copied_offsets(&groups)?;
+            forks = query_forks().await?;
+        }
         let branch = Branch {
             id: 0,
             has_reused_name: false,
@@ -269,7 +276,7 @@ async fn commit_branch(
             branch,
             lease_ms: forks[0].lease_ms,
             name_reuse: forks[0].name_reuse,
-            copied_offsets: copied_offsets.clone(),
+            copied_offsets,
             forks,
         };
         let action = AuditedAction::new("branch.create", name).with_detail(detail.clone());

@@ -108,6 +108,16 @@ impl BranchStart {
         }
     }
 
+    /// Returns the groups with each offset raised to its start in `forks`, or `None` if none is lower.
+    pub fn skip_deleted_input(&self, forks: &[NewFork]) -> Option<GroupOffsets> {
+        let forks = BTreeMap::from_iter(forks.iter().map(|fork| (fork.parent_id, fork)));
+        let mut groups = self.groups.clone();
+        for (PartitionId { topic_id, index }, offset) in groups.values_mut().flatten() {
+            *offset = forks[topic_id].prefixes.get(*index).start.max(*offset);
+        }
+        (groups != self.groups).then_some(groups)
+    }
+
     /// Refuses `forks`, one for each of `parents`, if the options have cut off a copied offset.
     pub fn check_offsets_are_inherited(
         &self,

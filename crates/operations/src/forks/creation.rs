@@ -296,11 +296,9 @@ pub(crate) async fn commit_creation<F: Future<Output = Result<CatalogCommand>>>(
                 sleep(RETENTION_RACE_DELAY).await;
                 bounds = query_fork_point_bounds(access, principal, &forks).await?;
             }
-            Err(CatalogError::BelowStart { partition, offset, start_offset })
-                if offset >= start_offset =>
-            {
+            Err(CatalogError::BelowStart { partition, .. }) => {
                 return Err(RequestError::timed_out(format!(
-                    "the start of partition {partition} keeps advancing near the fork point; retry"
+                    "the start of partition {partition} keeps advancing near the fork point or a copied offset; retry"
                 )));
             }
             result => {
