@@ -72,6 +72,19 @@ async fn query_formation_state(cluster: &Cluster, address: &str) -> Option<Forma
     timeout(MEMBER_TIMEOUT, cluster.peers.call_address(address, GetFormationState)).await.ok()?.ok()
 }
 
+/// Whether the node at `address` can have joined after a backup from which a contact of this empty
+/// node is restored. That contact is still a member in `topology`, so it can supply the map instead.
+async fn can_be_later_node(cluster: &Cluster, topology: &Topology, address: &str) -> bool {
+    let contacts = list_contacts(&cluster.config);
+    let addresses = topology.iter_members().map(|(_, entry)| entry.peer_address.as_str());
+    let member_contacts = addresses.filter(|address| contacts.contains(address));
+    let probe = |address| timeout(MEMBER_TIMEOUT, cluster.peers.dialer.probe_address(address));
+    let results = join_all(Vec::from_iter(member_contacts.map(probe))).await;
+    results.iter().any(|result| !matches!(result, Ok(Ok(peer)) if peer.cluster_uid == 0))
+        && (query_formation_state(cluster, address).await)
+            .is_none_or(|state| state.initial_node_ids.is_empty())
+}
+
 /// Adopts the map of the node at `address` if it lists this node, and agrees with its settings.
 pub(crate) async fn consider_offer(
     membership: &Membership,
@@ -98,8 +111,9 @@ pub(crate) async fn consider_offer(
             return Ok(());
         }
         // The map of a restore drill has the addresses of the original cluster.
-        let can_be_drill = map.is_restored() && !list_contacts(&cluster.config).contains(address);
-        if can_be_drill || !has_configured_addresses(&map.topology, &cluster.config) {
+        let can_be_foreign = !list_contacts(&cluster.config).contains(address)
+            && (map.is_restored() || can_be_later_node(cluster, &map.topology, address).await);
+        if can_be_foreign || !has_configured_addresses(&map.topology, &cluster.config) {
             if is_first {
                 tracing::warn!(
                     "the cluster at {address} has a member with this node_id, but may not be that of \

@@ -84,20 +84,25 @@ fn later_nodes_stop_before_they_answer_and_change_nothing_in_the_restored_cluste
 }
 
 #[test]
-fn node_without_a_backup_takes_no_map_from_a_later_node() {
-    run_unsupervised(&create_settings(3, 1, 1), async |scenario| {
-        scenario.restore_cluster_without(&back_up_and_grow(scenario, &[]).await?, &[3]).await?;
-        let (cluster, mut empty) = (&scenario.cluster, scenario.cluster.get_node(3).clone());
-        empty.config.seed_addresses.clear();
-        [cluster.get_node(4), &empty].into_iter().try_for_each(Node::start_server)?;
-        sleep(Duration::from_secs(10)).await;
-        cluster.nodes[..2].iter().try_for_each(Node::start_server)?;
-        sleep(Duration::from_secs(10)).await;
-        for node in &cluster.nodes[..3] {
-            check_map_of_backup(node).await?;
-        }
-        expect_superseded(cluster.get_node(4)).await
-    });
+fn erased_node_or_one_without_a_backup_takes_no_map_from_a_later_node() {
+    for is_erased in [false, true] {
+        run_unsupervised(&create_settings(3, 1, 1), async |scenario| {
+            scenario.restore_cluster_without(&back_up_and_grow(scenario, &[]).await?, &[3]).await?;
+            let (cluster, mut empty) = (&scenario.cluster, scenario.cluster.get_node(3).clone());
+            empty.config.seed_addresses.clear();
+            if is_erased {
+                empty.host.erase_disk();
+            }
+            [cluster.get_node(4), &empty].into_iter().try_for_each(Node::start_server)?;
+            sleep(Duration::from_secs(10)).await;
+            cluster.nodes[..2].iter().try_for_each(Node::start_server)?;
+            sleep(Duration::from_secs(10)).await;
+            for node in &cluster.nodes[..3] {
+                check_map_of_backup(node).await?;
+            }
+            expect_superseded(cluster.get_node(4)).await
+        });
+    }
 }
 
 #[test]
