@@ -7,6 +7,7 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [`branch create` dropped a repeated `--offsets` of one topic](forks/branch-repeated-offsets.md)
 - [A branch at a relative time forked each topic at another time](forks/branch-relative-time.md)
 - [A crash lost the uses that a node had not reported](forks/crash-loses-fork-uses.md)
+- [A deletion during its creation made a branch skip input](forks/deletion-skips-branch-input.md)
 - [A fork by time depended on what was cached, and read the store](forks/fork-by-time-outlier.md)
 - [A fork by time skipped records between two postdated runs](forks/long-postdated-run.md)
 - [A fork expired under a client that reached only an isolated node](forks/fork-expires-behind-isolated-node.md)
@@ -301,12 +302,15 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [A node that joined after a backup read and wrote the restored cluster's topics](restores/later-node-uses-restored-cluster.md)
 - [A node that joined after a backup replaced the restored cluster's map](restores/later-node-overwrites-restore.md)
 - [A node that joined after a backup stayed in the restored nodes' views](restores/later-node-stays-in-view.md)
+- [A quick rolling backup passed as one state](restores/quick-rolling-backup.md)
+- [A repeated `restore plan` gave a second restore the first UID](restores/repeated-plan-keeps-uid.md)
 - [A replay node that ran through a restore or a recovery served wrong records, hung or exited](restores/replay-node-keeps-abandoned-map.md)
 - [A restore leaked the objects of shards that were added after the backup](restores/restore-leaks-added-shards.md)
 - [A restored cluster repeated log IDs and leader epochs](restores/restore-reuses-log-ids.md)
 - [A restored survivor of a forced recovery led alone](restores/restored-survivor-leads-alone.md)
 - [A shard continues after a rollback that nothing shows](restores/disk-rollback.md)
 - [A volume snapshot took the prefix and deleted its original's objects](restores/snapshot-copy-sweeps-original.md)
+- [aiokafka skipped records after a restore](restores/aiokafka-commits-old-position.md)
 - [An erased node passed an abandoned map to the restored cluster](restores/erased-node-spreads-abandoned-map.md)
 - [An interrupted recovery forced shards again after its repetition](restores/outdated-recovery-forces-again.md)
 - [Hard links hid a restore, and the intact replica was then overwritten](restores/hard-links-hide-rollback.md)

@@ -12,7 +12,8 @@ import forklog
 import pytest
 
 from support.backups import back_up_cluster, restore_cluster
-from support.cluster import Cluster, run_cluster, start_process
+from support.cluster import Cluster, get_binary, run_cluster, start_process
+from support.releases import get_release_binary
 from support.waiting import wait_until
 
 NODE_COUNT = 6
@@ -21,9 +22,16 @@ ERASED_NODE_IDS = [1, 2, 3]
 
 
 @pytest.fixture
-def cluster(tmp_path: Path) -> Iterator[Cluster]:
+def release() -> str | None:
+    """The earlier release that the cluster starts with."""
+    return None
+
+
+@pytest.fixture
+def cluster(tmp_path: Path, release: str | None) -> Iterator[Cluster]:
     settings = ["memory_limit_mb=256", f"initial_shard_count={NODE_COUNT}"]
-    with run_cluster(tmp_path, settings, node_count=NODE_COUNT) as cluster:
+    binary = get_release_binary(release) if release else None
+    with run_cluster(tmp_path, settings, binary=binary, node_count=NODE_COUNT) as cluster:
         cluster.bootstrap_servers = cluster.nodes[1].kafka_address
         cluster.run_command("topic", "create", "orders", f"--partitions={NODE_COUNT}")
         yield cluster
@@ -48,6 +56,16 @@ def create_fork(cluster: Cluster, name: str) -> int:
 def back_up_and_restore(cluster: Cluster) -> None:
     cluster.kill_nodes(cluster.nodes, signal.SIGTERM)
     restore_cluster(cluster.directory, back_up_cluster(cluster.directory))
+    cluster.restart_nodes(cluster.nodes)
+
+
+def restart_on_copies(cluster: Cluster) -> None:
+    """Release 0.3 takes this for a restore, and does not record the skipped IDs in its map."""
+    cluster.kill_nodes(cluster.nodes, signal.SIGTERM)
+    for node in cluster.nodes.values():
+        backup_directory = Path(node.data_dir).rename(f"{node.data_dir}.backup")
+        subprocess.run(["cp", "-a", backup_directory, node.data_dir], check=True)
+        shutil.rmtree(backup_directory)
     cluster.restart_nodes(cluster.nodes)
 
 
@@ -82,16 +100,21 @@ def test_emptied_shard_continues_above_its_term(cluster: Cluster, is_full_restar
     assert get_status(cluster)["shards"][0]["term"] > shard["term"]
 
 
-def test_emptied_controller_continues_above_the_id_of_a_lost_fork(cluster: Cluster) -> None:
+@pytest.mark.parametrize("release", [None, "0.3"])
+def test_emptied_controller_continues_above_the_id_of_a_lost_fork(
+    cluster: Cluster, release: str | None
+) -> None:
     # A recovery skips fewer IDs by itself, and no topic has a high ID.
-    lost_id = 0
+    lost_id, restore = 0, restart_on_copies if release else back_up_and_restore
     while lost_id < (1 << 29) + (1 << 20):
-        back_up_and_restore(cluster)
+        restore(cluster)
         name = f"after-{lost_id}"
         lost_id = create_fork(cluster, name)
     with forklog.Client(cluster.bootstrap_servers) as client, client.get_topic(name) as fork:
         for partition in range(NODE_COUNT):
             fork.append_record("lost", partition=partition)
 
+    for node in cluster.nodes.values():
+        node.command[0] = str(get_binary())
     recover_erased_nodes(cluster, cluster.nodes)
     assert create_fork(cluster, "new") > lost_id

@@ -1,5 +1,6 @@
 """`forklog backup` and `forklog restore` on real files, and clients that run across a restore."""
 
+import asyncio
 import contextlib
 import shutil
 import signal
@@ -7,6 +8,7 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
+import aiokafka
 import confluent_kafka
 import pytest
 
@@ -55,6 +57,19 @@ def test_commands_overwrite_nothing_and_use_a_plan_once(cluster: Cluster, tmp_pa
     assert "already restored" in run_checked_tool(*restore)
     shutil.rmtree(data_dir)
     expect_error("make a new plan", *restore)
+    expect_error("is already a plan", "restore", "plan", *selection)
+
+
+def test_node_that_stopped_while_creating_a_controller_replica_is_restored(tmp_path: Path) -> None:
+    settings = ["initial_shard_count=1", "wal_file_size_kb=256"]
+    with run_cluster(tmp_path, settings, node_count=4) as cluster:
+        cluster.create_topic("orders", 1)
+        cluster.kill_nodes(cluster.nodes)
+        Path(cluster.nodes[4].data_dir, "controller/checkpoints").mkdir(parents=True)
+        restore_cluster(cluster.directory, back_up_cluster(cluster.directory))
+        cluster.restart_nodes(cluster.nodes)
+        topics = cluster.run_command("topic", "list", node_ids=[4])
+        assert [topic["name"] for topic in topics] == ["orders"]
 
 
 @pytest.mark.parametrize("protocol", ["classic", "consumer"])
@@ -88,6 +103,46 @@ def test_running_group_member_continues_from_the_restored_offset(
         restore_cluster(cluster.directory, backup)
         cluster.restart_nodes(cluster.nodes)
         produce_and_consume("restored", 20)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="aiokafka commits after it has lost its membership"
+)
+def test_running_aiokafka_member_continues_from_the_restored_offset(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    cluster.kill_nodes(cluster.nodes)
+    backup = back_up_cluster(cluster.directory)
+    cluster.restart_nodes(cluster.nodes)
+    confluent.produce_values(topic, {0: [b"abandoned"]})
+
+    async def fetch_offset_after_rejoin() -> int | None:
+        assignment_event = asyncio.Event()
+
+        class Listener(aiokafka.ConsumerRebalanceListener):
+            def on_partitions_revoked(self, revoked: object) -> None:
+                pass
+
+            def on_partitions_assigned(self, assigned: object) -> None:
+                assignment_event.set()
+
+        async with aiokafka.AIOKafkaConsumer(
+            bootstrap_servers=cluster.bootstrap_servers,
+            group_id="billing",
+            auto_offset_reset="earliest",
+        ) as consumer:
+            consumer.subscribe([topic], listener=Listener())
+            await consumer.getone()
+            assignment_event.clear()
+            # These calls block the event loop, and so pause the consumer.
+            cluster.kill_nodes(cluster.nodes)
+            restore_cluster(cluster.directory, backup)
+            cluster.restart_nodes(cluster.nodes)
+            confluent.produce_values(topic, {0: [b"restored"]})
+            await assignment_event.wait()
+            return await consumer.committed(aiokafka.TopicPartition(topic, 0))
+
+    assert asyncio.run(asyncio.wait_for(fetch_offset_after_rejoin(), 3 * TIMEOUT_S)) in (None, 0)
 
 
 def test_running_producer_stores_nothing_in_the_restored_cluster(

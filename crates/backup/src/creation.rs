@@ -57,8 +57,14 @@ async fn read_state(environment: &Environment, data_directory: &Path) -> Result<
     let mut disks = BTreeMap::new();
     for name in [SHARDS_DIRECTORY, CONTROLLER_DIRECTORY] {
         if has_entry(name) {
-            let summary = DiskSummary::read(environment, &data_directory.join(name)).await?;
-            disks.insert(name.to_owned(), summary);
+            let result = DiskSummary::read(environment, &data_directory.join(name)).await;
+            // A node can stop while it creates its replica of the controller.
+            let is_unfinished = name == CONTROLLER_DIRECTORY
+                && !map.topology.controller.configuration.voters.contains(&node_id)
+                && result.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound);
+            if !is_unfinished {
+                disks.insert(name.to_owned(), result?);
+            }
         }
     }
     let ClusterMap { version: map_version, cluster_uid, predecessor_uids, topology, .. } = map;

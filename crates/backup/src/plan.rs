@@ -40,36 +40,29 @@ fn generate_cluster_uid(environment: &Environment, predecessor_uids: &[u64]) -> 
     }
 }
 
-/// Checks the manifests in `backup_directory`, and writes a plan to `plan_path`. It keeps one that is
-/// there for the same backup, since nodes can have been restored with it.
+/// Checks the manifests in `backup_directory`, and writes a plan to `plan_path`. It fails if one is
+/// there, since a copy of that can have restored a cluster, or a part of one.
 pub async fn plan_restore(
     environment: &Environment,
     backup_directory: &Path,
     excluded_ids: &BTreeSet<NodeId>,
     plan_path: &Path,
 ) -> Result<PlanSummary> {
+    ensure!(
+        read_value::<RestorePlan>(environment, plan_path).await?.is_none(),
+        "{} is already a plan; to finish its restore, run `forklog restore node`, and for another \
+         restore or a drill, choose a new file",
+        plan_path.display()
+    );
     let set = BackupSet::load(environment, backup_directory, excluded_ids).await?;
     let latest = set.get_latest_state();
     let node_ids = Vec::from_iter(latest.topology.iter_members().map(|(node_id, _)| node_id));
     let compute_digest = |&id| (id, set.0.get(&id).map(Manifest::compute_digest));
     let manifest_digests = node_ids.iter().map(compute_digest).collect();
-    let cluster_uid = match read_value::<RestorePlan>(environment, plan_path).await? {
-        Some(plan) => {
-            ensure!(
-                plan.manifest_digests == manifest_digests,
-                "{} is a plan for another backup or other nodes; choose a new file",
-                plan_path.display()
-            );
-            plan.cluster_uid
-        }
-        None => {
-            let predecessor_uids = [&latest.predecessor_uids[..], &[latest.cluster_uid]].concat();
-            let cluster_uid = generate_cluster_uid(environment, &predecessor_uids);
-            let plan = RestorePlan { cluster_uid, predecessor_uids, manifest_digests };
-            write_checked_file(environment, plan_path, &encode(&plan)).await?;
-            cluster_uid
-        }
-    };
+    let predecessor_uids = [&latest.predecessor_uids[..], &[latest.cluster_uid]].concat();
+    let cluster_uid = generate_cluster_uid(environment, &predecessor_uids);
+    let plan = RestorePlan { cluster_uid, predecessor_uids, manifest_digests };
+    write_checked_file(environment, plan_path, &encode(&plan)).await?;
     let cluster_uid = format!("{cluster_uid:016x}");
     Ok(PlanSummary { cluster_uid, node_ids, backup: set.get_summary() })
 }

@@ -24,7 +24,8 @@ impl DiskSummary {
     /// `directory` is that of [`HostOptions`](crate::HostOptions). No file changes.
     pub async fn read(environment: &Environment, directory: &Path) -> io::Result<Self> {
         let history = BootHistory::read(environment, directory).await?.ok_or_else(|| {
-            io::Error::other(format!("{} has no intact identity file", directory.display()))
+            let message = format!("{} has no intact identity file", directory.display());
+            io::Error::new(io::ErrorKind::NotFound, message)
         })?;
         let mut last_record = None;
         let last_sequence = Wal::read_records(environment, &directory.join("wal"), |_, record| {

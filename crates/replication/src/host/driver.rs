@@ -356,7 +356,11 @@ impl<M: StateMachine> Replicas<M> {
         self.context.peer_silences.record_frame(peer, self.context.now);
         let remembered = self.peer_positions.positions.entry(peer).or_default();
         if frame.sender_position.supersedes(remembered) {
-            *remembered = frame.sender_position;
+            let previous = std::mem::replace(remembered, frame.sender_position);
+            // A backup of this disk must show that the peer has run since its own backup.
+            if previous.boot_id != frame.sender_position.boot_id {
+                self.peer_positions.append_record(&mut self.context);
+            }
         }
         // Give every peer a chance to expose an old disk before this one takes part.
         let grace_end = self.replica_options.boot_time + self.replica_options.election_timeout;

@@ -126,6 +126,29 @@ fn incomplete_or_mixed_backup_is_refused() {
 }
 
 #[test]
+fn rolling_backup_is_refused_if_a_node_stops_just_after_the_previous_one_has_returned() {
+    run_scenario(async |scenario| {
+        let nodes = &scenario.cluster.nodes;
+        scenario.append_records(TOPIC, 0..10).await?;
+        let mut backups = Vec::new();
+        for _ in 0..5 {
+            let mut backup = back_up_node(&nodes[0]).await?;
+            nodes[0].start_server()?;
+            wait_until(TIMEOUT, async || nodes[0].check_readiness()).await?;
+            sleep(Duration::from_millis(200)).await;
+            backup.append(&mut back_up_node(&nodes[1]).await?);
+            backups.push(backup);
+            scenario.restart_cluster().await?;
+        }
+        for backup in backups {
+            let result = add_plan(&nodes[0], &backup, &[3]).await;
+            expect_error(result.map(drop), "a later state of node 1");
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn damaged_backup_is_refused_and_leaves_no_directory_that_starts() {
     run_unsupervised(&ClusterSettings::default(), async |scenario| {
         scenario.append_records(TOPIC, 0..300).await?;
@@ -183,7 +206,9 @@ fn interrupted_commands_can_be_repeated() {
             backup.append(&mut back_up_node(node).await?);
         }
         let (backup, _) = add_plan(&nodes[0], &backup, &[]).await?;
-        ensure!(add_plan(&nodes[0], &backup, &[]).await?.0 == backup, "the plan has changed");
+        expect_error(add_plan(&nodes[0], &backup, &[]).await.map(drop), "is already a plan");
+        let files = take_files(&nodes[0], &nodes[0].host.start_process()).await?;
+        ensure!(files == backup, "the plan has changed");
         for node in nodes {
             install_files(node, &backup).await?;
             run_with_power_losses(node, run_restore).await?;
