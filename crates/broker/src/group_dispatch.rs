@@ -49,8 +49,9 @@ pub(crate) async fn answer_group_request<R: ProxiedRequest>(
         version,
     };
     // Java's Admin repeats only the request that failed, and merges the responses by group ID.
-    let lists_all_groups =
-        R::KEY == ApiKey::ListGroups as i16 && client.profile.get_library() == ClientLibrary::Java;
+    let lists_all_groups = request.requests_all_groups()
+        || R::KEY == ApiKey::ListGroups as i16
+            && client.profile.get_library() == ClientLibrary::Java;
     if !lists_all_groups && !client.access.cluster.config.is_replay_node() {
         return request.coordinate(&caller).await;
     }

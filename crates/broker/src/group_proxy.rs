@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::BytesMut;
+use forklog_api::ALL_GROUPS_TAG;
 use forklog_cluster::protocol::{ForwardGroupRequest, ForwardedClient};
 use forklog_cluster::{ClientRoutes, Cluster, RequestError, Result, find_group_shard};
 use forklog_core::catalog::{ExchangeId, RequestOrigin};
@@ -83,6 +84,10 @@ type Parts<R> = Vec<(Option<NodeId>, R)>;
 
 pub(crate) trait ProxiedRequest: GroupRequest {
     fn split_by_leader(self, locator: &GroupLocator, version: i16) -> Parts<Self>;
+
+    fn requests_all_groups(&self) -> bool {
+        false
+    }
 
     fn merge_response(_merged: &mut Self::Response, _other: Self::Response) {}
 
@@ -163,6 +168,10 @@ impl ProxiedRequest for messages::ListGroupsRequest {
         let leaders =
             BTreeSet::from_iter(shard_ids.map(|shard_id| view.get_shard(shard_id).leader));
         leaders.into_iter().map(|leader| (leader, self.clone())).collect()
+    }
+
+    fn requests_all_groups(&self) -> bool {
+        self.unknown_tagged_fields.contains_key(&ALL_GROUPS_TAG)
     }
 
     fn merge_response(merged: &mut Self::Response, other: Self::Response) {

@@ -20,6 +20,9 @@ now counts as no change. Waiting out the second instead of refusing would not be
 Java's Admin repeats only the request that failed. But it names itself in ApiVersions, and merges the responses in a map by group ID (`KafkaAdminClient.ListConsumerGroupsResults`).
 So each node gives it all groups, through the proxy that replay nodes use, and fails if a leader changes meanwhile. The argument below had overlooked that; it holds only for clients that concatenate.
 
+`forklog group list` still returned 30 of 60 groups in 1 of 539 listings on an overloaded machine. The check above does not cover its list of nodes, which is older than its connections
+and has only the peers that a restarted node has heard from. So the command now asks its first node for all groups too, with a tagged field.
+
 **What remains.** Another stock client can still miss a shard that moves between two of its requests that are over 1 s apart, as when it retries only the node
 that failed, or if its list of brokers is old and all its connections are new. ListGroups does not say which other responses the client holds, so the node cannot tell that retry from the first request of a new listing.
 In both of these histories, node A lists its groups at 0 s, a shard moves from B to A at 1 s, and B is asked at 5 s:
@@ -30,6 +33,6 @@ In both of these histories, node A lists its groups at 0 s, a shard moves from B
 Up to B's answer, all nodes have received the same requests, so B answers both alike. Refusing for longer than 1 s only moves that bound. Refusing once does not help, since the client of the first history
 asks B again and keeps A's answer. If B also listed the shard that it has lost, the second listing would have those groups twice.
 
-**Tests.** `each_node_lists_all_groups_for_java`, `group_list_is_complete_while_its_coordinator_is_replaced` and `stock_client_must_reconnect_to_list_groups_after_an_election`.
+**Tests.** `test_group_list_is_complete_if_metadata_lacks_a_coordinator`, `each_node_lists_all_groups_for_java`, `group_list_is_complete_while_its_coordinator_is_replaced` and `stock_client_must_reconnect_to_list_groups_after_an_election`.
 
 **Cost.** A listing by Java takes a request from each node to each coordinator (not measured). No list while such a shard has no leader. With a node killed every 10 s, 442 of librdkafka's 1,272 listings failed, and none of the command's 641.

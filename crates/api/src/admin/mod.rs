@@ -40,6 +40,8 @@ pub const ADMIN_API_KEY: i16 = 10000;
 pub const REQUEST_ID_TAG: i32 = 10000;
 /// The tagged field with the UUID that a topic of DeleteRecords must have.
 pub const TOPIC_ID_TAG: i32 = 10001;
+/// The empty tagged field with which a ListGroups also requests the groups of all other nodes.
+pub const ALL_GROUPS_TAG: i32 = 10170;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

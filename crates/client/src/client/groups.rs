@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use forklog_api::ALL_GROUPS_TAG;
 use forklog_kafka::protocol::messages::offset_delete_request::{
     OffsetDeleteRequestPartition, OffsetDeleteRequestTopic,
 };
@@ -43,8 +44,13 @@ pub struct GroupMember {
 impl Client {
     /// Returns the groups of this client's namespace, by group ID.
     pub async fn list_groups(&self) -> Result<BTreeMap<String, GroupListing>> {
-        let list_node_groups = |connection: Connection| async move {
-            let response = connection.send(&ListGroupsRequest::default()).await?;
+        // The list of nodes can lack a coordinator, so the first node returns the groups of all.
+        // Release 0.3 ignores that tag, so the other nodes are asked too.
+        let list_node_groups = |(index, connection): (usize, Connection)| async move {
+            let tags = (index == 0).then(|| (ALL_GROUPS_TAG, Default::default()));
+            let request =
+                ListGroupsRequest::default().with_unknown_tagged_fields(BTreeMap::from_iter(tags));
+            let response = connection.send(&request).await?;
             check_error_code(response.error_code, None).map(|()| response.groups)
         };
         // A node refuses the request if a coordinator has changed since the connection's last
@@ -52,7 +58,8 @@ impl Client {
         let attempt = || async {
             let node_ids = self.list_nodes().await?.into_keys();
             let connections = try_join_all(node_ids.map(|id| self.get_connection(id))).await?;
-            let responses = join_all(connections.into_iter().map(list_node_groups)).await;
+            let responses =
+                join_all(connections.into_iter().enumerate().map(list_node_groups)).await;
             responses.into_iter().collect::<Result<Vec<_>>>()
         };
         let groups = Retry::new(self).run(attempt).await?.into_iter().flatten().map(|group| {
