@@ -127,6 +127,8 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [A revocation succeeded while a removed node could renew a replay node's lease](membership/removed-node-renews-map-lease.md)
 - [A second process with a node's ID kept the real node in recovery](membership/duplicate-node-id.md)
 - [An empty node was ready while its voters recovered](membership/ready-before-catch-up.md)
+- [A node of release 0.3 kept running in a cluster at protocol version 6](membership/outdated-node-keeps-running.md)
+- [`cluster confirm-disks` skipped nodes with `max_protocol_version=5`](membership/confirmation-skips-version-5.md)
 - [Another cluster on a node's Kafka address acknowledged a producer's records](membership/reused-kafka-address.md)
 - [Erased nodes formed a second cluster](membership/second-cluster-after-erasure.md)
 - [The status was healthy while shards had one replica](membership/healthy-with-one-replica.md)

@@ -1,9 +1,11 @@
-"""With `max_protocol_version=5`, a cluster of this release works and can return to release 0.3."""
+"""A cluster can return to release 0.3 under `max_protocol_version=5`, and refuses it later."""
 
 import contextlib
+import json
 import shutil
 import signal
 from pathlib import Path
+from typing import Any
 
 from support.cluster import Cluster, get_binary
 from support.releases import get_release_binary
@@ -60,6 +62,42 @@ def test_secure_cluster_returns_to_release_0_3_after_requests_with_new_options(
         for name in ("shipments", "draft"):
             assert sorted(run_command(f"consume {name} --until-end").split()) == sorted(values)
         assert run_command("consume shipments --group=billing --until-end") == ""
+
+
+def test_nodes_of_release_0_3_exit_at_protocol_version_6(tmp_path: Path) -> None:
+    with contextlib.closing(Cluster(tmp_path, SETTINGS, get_release_binary("0.3"))) as cluster:
+
+        def get_status() -> Any:
+            # The exit status is nonzero while a node is down.
+            return json.loads(
+                cluster.attempt_command("cluster", "status", "--json", node_ids=[1]).stdout
+            )
+
+        cluster.create_nodes(3, replay_node_count=2)
+        cluster.initialize()
+        cluster.update_settings(max_protocol_version=None)
+        replace_binary(cluster, 1, get_binary())
+        replace_binary(cluster, 2, get_binary())
+        cluster.wait_until_healthy()
+        cluster.stop_nodes([4])
+        cluster.replay_nodes[5].pause()
+        replace_binary(cluster, 3, get_binary())
+        wait_until(lambda: get_status()["protocol_version"] == 6, "protocol version 6")
+        # Release 0.3 cannot decode a cluster map with this topic.
+        cluster.run_command("topic", "create", "shipments", node_ids=[1])
+
+        cluster.replay_nodes[5].resume()
+        cluster.create_node(6, seed_addresses=cluster.storage_nodes[1].peer_address)
+        cluster.stop_nodes([3])
+        shutil.rmtree(cluster.storage_nodes[3].data_dir)
+        cluster.storage_nodes[3].command[0] = str(cluster.binary)
+        cluster.start_nodes([3, 4, 6])
+
+        nodes = cluster.select_nodes([3, 4, 5, 6])
+        wait_until(lambda: not any(node.is_running() for node in nodes), "the old nodes to exit")
+        for node in nodes:
+            assert "uses protocol version 6" in cluster.get_log_path(node.node_id).read_text()
+        assert 6 not in [node["node_id"] for node in get_status()["nodes"]]
 
 
 def test_copied_disks_are_confirmed_at_protocol_version_5(tmp_path: Path) -> None:

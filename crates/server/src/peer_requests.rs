@@ -3,6 +3,7 @@
 mod connections;
 mod guests;
 mod node_report;
+mod outdated_peers;
 mod storage;
 
 use std::io;

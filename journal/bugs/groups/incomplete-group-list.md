@@ -21,7 +21,7 @@ Java's Admin repeats only the request that failed. But it names itself in ApiVer
 So each node gives it all groups, through the proxy that replay nodes use, and fails if a leader changes meanwhile. The argument below had overlooked that; it holds only for clients that concatenate.
 
 `forklog group list` still returned 30 of 60 groups in 1 of 539 listings on an overloaded machine. The check above does not cover its list of nodes, which is older than its connections
-and has only the peers that a restarted node has heard from. So the command now asks its first node for all groups too, with a tagged field.
+and has only the peers that a restarted node has heard from. Around 12 restarts, 6 of release 0.3's 1,056 listings were short. So the command now asks its first node for all groups too, with a tagged field.
 
 **What remains.** Another stock client can still miss a shard that moves between two of its requests that are over 1 s apart, as when it retries only the node
 that failed, or if its list of brokers is old and all its connections are new. ListGroups does not say which other responses the client holds, so the node cannot tell that retry from the first request of a new listing.

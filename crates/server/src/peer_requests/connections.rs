@@ -9,6 +9,7 @@ use forklog_replication::{Channel, serve_rpc};
 use futures::future::OptionFuture;
 
 use super::guests::serve_guest;
+use super::outdated_peers::wait_for_outdated_replay_node;
 use crate::services::Services;
 
 /// Hands an inbound peer connection to the pool and the component of its channel.
@@ -43,7 +44,13 @@ pub(crate) fn serve_peer(services: &Arc<Services>, stream: Box<dyn Stream>) {
                         };
                         OptionFuture::from((get_pool(channel) == Pool::Fork).then(reserve))
                     };
-                    let result = serve_rpc(connection, services.clone(), reserve_memory).await;
+                    let refusal =
+                        wait_for_outdated_replay_node(&services.cluster, peer, connection.version);
+                    let result = tokio::select! {
+                        biased;
+                        () = refusal => Ok(()),
+                        result = serve_rpc(connection, services.clone(), reserve_memory) => result,
+                    };
                     if channel == Channel::ControlRpc {
                         handle_disconnection(&services.cluster, peer);
                         if let Some(storage) = services.get_storage() {
