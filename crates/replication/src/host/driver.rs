@@ -298,8 +298,7 @@ impl<M: StateMachine> Replicas<M> {
         if is_record_due
             && self.peer_positions.sequence.is_none_or(|last| last <= self.durable_sequence)
         {
-            self.peer_positions.append_record(&mut self.context);
-            self.replicas.values_mut().for_each(Replica::record_commit_index);
+            self.record_positions_and_commit_indexes();
         }
         self.poll_replicas();
         self.reclaim_memory();
@@ -352,6 +351,12 @@ impl<M: StateMachine> Replicas<M> {
         })
     }
 
+    /// Both share one timer, which this restarts.
+    fn record_positions_and_commit_indexes(&mut self) {
+        self.peer_positions.append_record(&mut self.context);
+        self.replicas.values_mut().for_each(Replica::record_commit_index);
+    }
+
     fn handle_frame(&mut self, peer: NodeId, frame: RaftFrame) {
         self.context.peer_silences.record_frame(peer, self.context.now);
         let remembered = self.peer_positions.positions.entry(peer).or_default();
@@ -359,7 +364,7 @@ impl<M: StateMachine> Replicas<M> {
             let previous = std::mem::replace(remembered, frame.sender_position);
             // A backup of this disk must show that the peer has run since its own backup.
             if previous.boot_id != frame.sender_position.boot_id {
-                self.peer_positions.append_record(&mut self.context);
+                self.record_positions_and_commit_indexes();
             }
         }
         // Give every peer a chance to expose an old disk before this one takes part.
