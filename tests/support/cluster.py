@@ -264,6 +264,9 @@ def run_cluster(
     log_path = directory / "dev.log"
     data_directory = directory / "cluster"
     command = [str(binary), "dev", "--nodes", str(node_count), "--data-dir", str(data_directory)]
+    # Many clusters run at once, so storage nodes have few threads. Replay nodes keep their default.
+    command += ["--set=production_threads=1"]
+    command += [] if replay_node_count else ["--set=fork_threads=2"]
     command += [f"--set={setting}" for setting in settings]
     command += ["--confirm-disks"] if confirms_disks else []
     command += ["--secure"] if is_secure else []

@@ -65,6 +65,7 @@ pub fn get_local_requirements(workload: &Workload) -> LocalRequirements {
             .then(|| divide_among_replay_nodes(stored_mb / 4.0).max(1)),
         warning,
         node_count: workload.nodes,
+        has_full_size_nodes: false,
         memory_limit_mb: (workload.agents > 0).then_some(node_memory_mb.max(MIN_NODE_MEMORY_MB)),
         data_mb: history_mb + workload.ingest_mb_s * timeline.get_end().as_secs_f64(),
     }

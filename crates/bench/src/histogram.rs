@@ -31,7 +31,11 @@ impl Default for LatencyHistogram {
 
 impl LatencyHistogram {
     pub fn record(&mut self, latency: Duration) {
-        self.0.record(latency.as_micros() as u64).expect("the histogram resizes itself");
+        self.record_many(latency, 1);
+    }
+
+    pub fn record_many(&mut self, latency: Duration, count: u64) {
+        self.0.record_n(latency.as_micros() as u64, count).expect("the histogram resizes itself");
     }
 
     pub fn merge(&mut self, other: &Self) {

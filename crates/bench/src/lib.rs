@@ -18,6 +18,7 @@ mod history;
 mod http;
 mod measurements;
 mod node_counters;
+mod node_load;
 mod operations;
 mod plan;
 mod production;
@@ -26,6 +27,7 @@ mod report;
 mod resources;
 mod series;
 mod setup;
+mod shipment;
 mod target;
 mod timeline;
 mod worker;
@@ -42,6 +44,7 @@ pub use demo::{DemoArguments, run_demo};
 
 use crate::coordinator::{RunOptions, get_local_requirements, run_workload};
 use crate::fork_benchmarks::{ForkArguments, run_fork_benchmarks};
+use crate::node_load::{NodeLoadArguments, run_node_load};
 use crate::plan::{MachineShares, Share};
 use crate::report::{Report, RunResult};
 use crate::target::{TargetArguments, run_with_target};
@@ -101,6 +104,12 @@ enum BenchCommand {
     /// Measure fork creation, deep forks and idle forks, without production load
     #[command(after_help = "Example:\n  forklog bench forks --only depth,rate")]
     Forks(Box<ForkArguments>),
+    /// Give one node the production load, connections and peers that it has in a large cluster
+    #[command(after_help = "\
+Examples:
+  forklog bench node-load
+  forklog bench node-load --nodes 60 --records-per-s 50000")]
+    NodeLoad(Box<NodeLoadArguments>),
     /// Combine the JSON reports of the machines of one run
     #[command(after_help = "Example:\n  forklog bench merge worker-0.json worker-1.json")]
     Merge {
@@ -120,6 +129,7 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
     match &arguments.command {
         None => run_profile(&arguments),
         Some(BenchCommand::Forks(arguments)) => run_fork_benchmarks(arguments),
+        Some(BenchCommand::NodeLoad(arguments)) => run_node_load(arguments),
         Some(BenchCommand::Merge { files, json }) => merge_reports(files, *json),
         Some(BenchCommand::Worker) => worker::run_worker(),
     }

@@ -64,7 +64,7 @@ async fn read_counters(endpoint: &MetricsEndpoint) -> Option<CounterValues> {
 }
 
 /// Returns the CPU time that the hypervisor has taken from this machine.
-fn read_stolen_ms() -> u64 {
+pub fn read_stolen_ms() -> u64 {
     KernelStats::current().ok().and_then(|statistics| statistics.total.steal_ms()).unwrap_or(0)
 }
 

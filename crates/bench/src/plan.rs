@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::HistoryLayout;
 use crate::record::RecordFormat;
-use crate::workload::Workload;
+use crate::workload::{RecordContent, Workload};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
@@ -28,7 +28,10 @@ pub struct Plan {
 
 impl Plan {
     pub fn get_record_format(&self) -> RecordFormat {
-        RecordFormat { fixed_size: self.workload.record_bytes }
+        match self.workload.record_content {
+            RecordContent::Text => RecordFormat::Text { fixed_size: self.workload.record_bytes },
+            RecordContent::Shipment => RecordFormat::Shipment,
+        }
     }
 
     pub fn get_history_layout(&self) -> HistoryLayout {

@@ -9,10 +9,12 @@ use forklog_kafka::records::{Compression, Record};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::shipment;
+
 /// The limits of a fixed record size, key included.
 pub const RECORD_SIZE_RANGE: RangeInclusive<usize> = 64..=500_000;
 
-const KEY_SIZE: usize = 13;
+pub const KEY_SIZE: usize = 13;
 const HEADER_SIZE: usize = 33;
 const MEAN_RECORD_SIZE: usize = 1000;
 /// Far larger than a batch, so that a codec finds few repetitions between records.
@@ -40,6 +42,18 @@ pub enum Source {
     Fork(u64),
 }
 
+impl Source {
+    /// The inverse of [`RecordIdentity::encode_source`].
+    pub fn decode(kind: u8, source_id: u64) -> Option<Self> {
+        match (kind, source_id) {
+            (0, 0) => Some(Self::History),
+            (1, index) => index.try_into().ok().map(Self::Producer),
+            (2, id) => Some(Self::Fork(id)),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RecordIdentity {
     pub source: Source,
@@ -65,7 +79,7 @@ impl RecordIdentity {
         fields.into_iter().fold(kind.into(), |hash, field| mix_bits(mix_bits(hash) ^ field))
     }
 
-    fn encode_source(&self) -> (u8, u64) {
+    pub fn encode_source(&self) -> (u8, u64) {
         match self.source {
             Source::History => (0, 0),
             Source::Producer(index) => (1, index.into()),
@@ -85,14 +99,8 @@ impl RecordIdentity {
 
     fn decode(header: &[u8; HEADER_SIZE]) -> Option<Self> {
         let mut input = &header[..];
-        let source = match (input.get_u8(), input.get_u64()) {
-            (0, 0) => Source::History,
-            (1, index) => Source::Producer(index.try_into().ok()?),
-            (2, id) => Source::Fork(id),
-            _ => return None,
-        };
         Some(Self {
-            source,
+            source: Source::decode(input.get_u8(), input.get_u64())?,
             partition: input.get_u32(),
             sequence: input.get_u64(),
             key_index: input.get_u32(),
@@ -102,32 +110,49 @@ impl RecordIdentity {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct RecordFormat {
-    /// The size of the key and the value together, or 0 for the distribution.
-    pub fixed_size: usize,
+pub enum RecordFormat {
+    /// `fixed_size` is that of the key and the value together, or 0 for the distribution.
+    Text { fixed_size: usize },
+    /// See [`shipment`].
+    Shipment,
 }
 
 impl RecordFormat {
     pub fn get_mean_size(self) -> usize {
-        if self.fixed_size == 0 { MEAN_RECORD_SIZE } else { self.fixed_size }
+        match self {
+            Self::Text { fixed_size: 0 } | Self::Shipment => MEAN_RECORD_SIZE,
+            Self::Text { fixed_size } => fixed_size,
+        }
     }
 
     pub fn get_size(self, identity: &RecordIdentity) -> u64 {
-        (KEY_SIZE + HEADER_SIZE + self.get_body(identity).len()) as u64
+        let header_size = match self {
+            Self::Text { .. } => HEADER_SIZE,
+            Self::Shipment => shipment::format_header(identity).len(),
+        };
+        (KEY_SIZE + header_size + self.get_body(identity).len()) as u64
     }
 
     /// Replaces the content of `value`, and returns the key.
     pub fn encode(self, identity: &RecordIdentity, value: &mut Vec<u8>) -> [u8; KEY_SIZE] {
         value.clear();
-        identity.encode(value);
+        match self {
+            Self::Text { .. } => identity.encode(value),
+            Self::Shipment => value.extend(shipment::format_header(identity)),
+        }
         value.extend_from_slice(self.get_body(identity));
         format_key(identity.key_index)
     }
 
     /// Returns the identity of a record, or `None` if any byte differs from what it implies.
     pub fn decode(self, record: &Record<'_>) -> Option<RecordIdentity> {
-        let (header, body) = record.value?.split_first_chunk()?;
-        let identity = RecordIdentity::decode(header)?;
+        let (identity, body) = match self {
+            Self::Text { .. } => {
+                let (header, body) = record.value?.split_first_chunk()?;
+                (RecordIdentity::decode(header)?, body)
+            }
+            Self::Shipment => shipment::parse_header(record.value?)?,
+        };
         let is_intact =
             record.key? == format_key(identity.key_index) && body == self.get_body(&identity);
         is_intact.then_some(identity)
@@ -135,16 +160,18 @@ impl RecordFormat {
 
     fn get_body(self, identity: &RecordIdentity) -> &'static [u8] {
         let hash = identity.compute_hash();
-        let size = match self.fixed_size {
-            // A log-logistic distribution; its scale gives the mean `MEAN_RECORD_SIZE`.
-            0 => {
-                let quantile = (hash >> 32) as f64 / (1u64 << 32) as f64;
-                (200.0 + 528.0 * (quantile / (1.0 - quantile)).sqrt()).min(10_000.0) as usize
-            }
-            size => size,
+        let size = match self {
+            Self::Shipment => return shipment::get_body(hash).as_bytes(),
+            Self::Text { fixed_size: 0 } => get_size_at((hash >> 32) as f64 / (1u64 << 32) as f64),
+            Self::Text { fixed_size } => fixed_size,
         };
         &BODY_TEXT[hash as usize % BODY_POSITION_COUNT..][..size - KEY_SIZE - HEADER_SIZE]
     }
+}
+
+/// Returns a quantile of the log-logistic record sizes, whose mean is `MEAN_RECORD_SIZE`.
+pub fn get_size_at(quantile: f64) -> usize {
+    (200.0 + 528.0 * (quantile / (1.0 - quantile)).sqrt()).min(10_000.0) as usize
 }
 
 /// Returns the size that rates count: the key and the value.
@@ -188,7 +215,7 @@ mod tests {
 
     #[test]
     fn sizes_span_200_b_to_10_kb_with_a_mean_of_1_kb() {
-        let format = RecordFormat { fixed_size: 0 };
+        let format = RecordFormat::Text { fixed_size: 0 };
         let mut value = Vec::new();
         let get_size = |sequence| {
             let key = format.encode(&RecordIdentity::new(Source::History, 0, sequence), &mut value);

@@ -23,14 +23,18 @@ const HISTORY_READER_COUNT: u32 = 4;
 /// How long the other machines' history can make no progress.
 const HISTORY_STALL_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// Creates the topic unless another machine has, and returns the cluster's node count.
-pub async fn create_topic(client: &Client, plan: &Plan) -> anyhow::Result<usize> {
-    // The operations below retry for minutes; a wrong address should fail at once.
+/// Fails at once for a wrong address, for which other operations retry for minutes.
+pub async fn check_reachable(client: &Client) -> anyhow::Result<()> {
     let addresses = &client.get_config().bootstrap_servers;
     ensure!(!addresses.is_empty(), "--bootstrap-server is empty");
     let connections = addresses.iter().map(|address| Box::pin(client.get_connection_to(address)));
     futures::future::select_ok(connections).await?;
+    Ok(())
+}
 
+/// Creates the topic unless another machine has, and returns the cluster's node count.
+pub async fn create_topic(client: &Client, plan: &Plan) -> anyhow::Result<usize> {
+    check_reachable(client).await?;
     create_topic_if_missing(client, &plan.topic, plan.workload.partitions).await?;
     if plan.workload.behavior == Behavior::Promotion {
         set_topic_config(client, &plan.topic, FORK_PROMOTE_ENABLE, true.to_string()).await?;

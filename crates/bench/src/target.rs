@@ -6,7 +6,9 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use forklog_api::{ClusterFile, NodeRole};
 use forklog_client::{CredentialArguments, Credentials};
-use forklog_launcher::{ClusterOptions, LocalCluster, PortSelection, listen_for_termination};
+use forklog_launcher::{
+    ClusterOptions, LocalCluster, PortSelection, get_node_core_count, listen_for_termination,
+};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
@@ -62,6 +64,8 @@ pub struct LocalRequirements {
     /// Printed if a local cluster is started.
     pub warning: Option<String>,
     pub node_count: u16,
+    /// Each storage node has the threads of one that is alone on this machine.
+    pub has_full_size_nodes: bool,
     /// `--set` overrides it. `None` leaves the launcher's default.
     pub memory_limit_mb: Option<u64>,
     /// Before replication.
@@ -168,6 +172,8 @@ impl Target {
         );
 
         let mut options = ClusterOptions::new(directory.path(), node_count);
+        options.node_core_count =
+            get_node_core_count(if requirements.has_full_size_nodes { 1 } else { node_count })?;
         options.is_secure = arguments.is_secure;
         options.ports = arguments.base_port.map(PortSelection::Fixed).unwrap_or_default();
         let list_settings = |limits: &[(&str, Option<u64>)]| {

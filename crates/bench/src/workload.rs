@@ -77,6 +77,16 @@ pub enum ClientLibrary {
     Librdkafka,
 }
 
+/// What the values of the records contain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RecordContent {
+    /// A binary header and random JSON-like text.
+    Text,
+    /// A shipment event in JSON.
+    Shipment,
+}
+
 /// The partitions to which a production producer writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -144,6 +154,8 @@ define_workload! {
     linger_ms: u64,
     /// Size of every record; 0 means 200 B to 10 KB with a mean of 1 KB
     record_bytes: usize,
+    /// What the values contain
+    record_content: RecordContent,
     /// Distinct record keys
     keys: u32,
     /// Skew of the keys; 0 is uniform
@@ -218,6 +230,7 @@ const FREIGHT: Workload = Workload {
     producer_scope: ProducerScope::Topic,
     linger_ms: 1,
     record_bytes: 0,
+    record_content: RecordContent::Text,
     keys: 100_000,
     zipf_exponent: 0.9,
     compressed_share: 0.25,
@@ -368,6 +381,11 @@ impl Workload {
         ensure!(
             self.record_bytes == 0 || RECORD_SIZE_RANGE.contains(&self.record_bytes),
             "--record-bytes must be 0 or in {RECORD_SIZE_RANGE:?}, but is {}",
+            self.record_bytes
+        );
+        ensure!(
+            self.record_bytes == 0 || self.record_content == RecordContent::Text,
+            "--record-content shipment needs --record-bytes 0, but it is {}",
             self.record_bytes
         );
         crate::drivers::select_driver(self.client)?;

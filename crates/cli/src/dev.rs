@@ -11,7 +11,8 @@ use anyhow::ensure;
 use forklog_api::{CLUSTER_FILE_NAME, ClusterFile, NodeRole, UNCONFIRMED_DISK_MESSAGE};
 use forklog_client::{CA_FILE_VARIABLE, TOKEN_FILE_VARIABLE};
 use forklog_launcher::{
-    ClusterOptions, LocalCluster, PortSelection, read_node_count, read_replay_node_count,
+    ClusterOptions, LocalCluster, PortSelection, get_node_core_count, read_node_count,
+    read_replay_node_count,
 };
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -79,6 +80,7 @@ pub fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
         ports: PortSelection::Fixed(arguments.base_port),
         replay_node_count: (arguments.replay_node_count)
             .unwrap_or_else(|| read_replay_node_count(&arguments.data_dir)),
+        node_core_count: get_node_core_count(node_count)?,
         settings: arguments.settings,
         is_secure: arguments.is_secure,
         ..ClusterOptions::new(arguments.data_dir, node_count)

@@ -198,18 +198,18 @@ fn create_machine_defaults(role: NodeRole) -> anyhow::Result<NodeConfig> {
     let total_mb =
         system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory) >> 20;
     let core_count = std::thread::available_parallelism()?.get();
-    let (memory_mb, production_threads, fork_threads) = match role {
+    let mut config = NodeConfig::default();
+    let memory_mb = match role {
         NodeRole::Storage => {
-            ((total_mb / 4).min(16_384), (core_count / 8).clamp(1, 4), (core_count / 2).clamp(2, 8))
+            config.size_storage_threads(core_count);
+            (total_mb / 4).min(16_384)
         }
-        NodeRole::Replay => (total_mb / 2, 1, core_count.clamp(2, 1024)),
+        NodeRole::Replay => {
+            config.fork_threads = core_count.clamp(2, 1024);
+            total_mb / 2
+        }
     };
-    Ok(NodeConfig {
-        memory_limit_mb: memory_mb.max(1024).min(total_mb * 3 / 4),
-        production_threads,
-        fork_threads,
-        ..NodeConfig::default()
-    })
+    Ok(NodeConfig { memory_limit_mb: memory_mb.max(1024).min(total_mb * 3 / 4), ..config })
 }
 
 fn resolve_config(arguments: &ServerArguments) -> anyhow::Result<NodeConfig> {

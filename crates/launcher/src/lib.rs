@@ -26,7 +26,7 @@ mod termination;
 pub use cluster::{LocalCluster, NodeExit};
 pub use directory::{read_node_count, read_replay_node_count};
 pub use http::{create_http_agent, fetch_http};
-pub use options::{ClusterOptions, NodeCustomizer};
+pub use options::{ClusterOptions, NodeCustomizer, get_node_core_count};
 pub use ports::{PortRange, PortSelection};
 pub use rustix::process::Signal;
 pub use security_files::SecurityFiles;

@@ -11,6 +11,7 @@ use crate::PortSelection;
 
 /// Kafka, HTTP and peer.
 pub(crate) const PORTS_PER_NODE: u16 = 3;
+const FULL_SIZE_NODE_COUNT: usize = 3;
 
 pub type NodeCustomizer = Arc<dyn Fn(&mut NodeConfig) + Send + Sync>;
 
@@ -28,6 +29,8 @@ pub struct ClusterOptions {
     pub ports: PortSelection,
     /// The `forklog` binary. `None` means the current executable.
     pub binary: Option<PathBuf>,
+    /// Each storage node has the threads that `forklog server` starts on this many cores.
+    pub node_core_count: usize,
     /// `KEY=VALUE` node settings for every node.
     pub settings: Vec<String>,
     /// `KEY=VALUE` settings for the replay nodes, which override `settings`.
@@ -40,7 +43,7 @@ pub struct ClusterOptions {
 }
 
 impl ClusterOptions {
-    /// Returns options for the current executable on any free ports.
+    /// Returns options for the current executable on any free ports, with the fewest threads.
     pub fn new(directory: impl Into<PathBuf>, node_count: u16) -> Self {
         Self {
             directory: directory.into(),
@@ -48,6 +51,7 @@ impl ClusterOptions {
             replay_node_count: 0,
             ports: PortSelection::default(),
             binary: None,
+            node_core_count: 1,
             settings: Vec::new(),
             replay_settings: Vec::new(),
             customize_node: None,
@@ -72,6 +76,8 @@ impl ClusterOptions {
             let core_count = std::thread::available_parallelism()?.get() / 2;
             let core_share = core_count / usize::from(self.replay_node_count.max(1));
             config.fork_threads = core_share.max(defaults.fork_threads);
+        } else {
+            config.size_storage_threads(self.node_core_count);
         }
         config.apply_variables(|name| std::env::var_os(name)).map_err(|error| anyhow!(error))?;
         let replay_settings = self.replay_settings.iter().filter(|_| role == NodeRole::Replay);
@@ -136,6 +142,13 @@ impl ClusterOptions {
         }
         configs
     }
+}
+
+/// Returns the cores for which each of `node_count` storage nodes on this machine is sized: all of
+/// them up to `FULL_SIZE_NODE_COUNT` nodes. More nodes divide that total among them.
+pub fn get_node_core_count(node_count: u16) -> std::io::Result<usize> {
+    let total_count = std::thread::available_parallelism()?.get() * FULL_SIZE_NODE_COUNT;
+    Ok(total_count / usize::from(node_count).max(FULL_SIZE_NODE_COUNT))
 }
 
 /// Divides half of the machine's memory among the nodes.

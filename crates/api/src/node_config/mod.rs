@@ -197,6 +197,12 @@ impl NodeConfig {
         self.role == NodeRole::Replay
     }
 
+    /// Sets the thread counts of a storage node that has `core_count` cores.
+    pub fn size_storage_threads(&mut self, core_count: usize) {
+        self.production_threads = (core_count / 8).clamp(1, 4);
+        self.fork_threads = (core_count / 2).clamp(2, 8);
+    }
+
     pub fn get_advertised_kafka_address(&self) -> &str {
         self.advertised_kafka_address.as_deref().unwrap_or(&self.kafka_address)
     }

@@ -3,7 +3,7 @@ use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, StoredBat
 use super::*;
 use crate::record::Source::{Fork, History, Producer};
 
-const FORMAT: RecordFormat = RecordFormat { fixed_size: 200 };
+const FORMAT: RecordFormat = RecordFormat::Text { fixed_size: 200 };
 const PARTITION: u32 = 7;
 
 /// A log of (source, sequence) from offset 0.

@@ -87,3 +87,25 @@ fn cold_replay_node_fetches_the_history_from_storage_nodes() {
         phases.iter().filter_map(|phase| phase["replay_node_hit_percent"].as_f64());
     assert!(hit_percents.any(|percent| percent < 100.0));
 }
+
+#[test]
+fn node_load_has_one_record_batches_and_the_peers_of_its_cluster() {
+    let directory = create_directory();
+    // The generator does not retry, so a busy host must not cause an election.
+    let arguments = "bench node-load --json --nodes 5 --records-per-s 300 --producers 6 \
+        --partitions-per-node 8 --compressed-share 0.5 --warmup-s 0 --phase-s 1 \
+        --set memory_limit_mb=128 --set election_timeout_ms=3000 --data-dir";
+    let output = expect_success(create_command(arguments).arg(directory.path()));
+    let report: Value = serde_json::from_str(&output).unwrap();
+    let get_figure = |name: &str| report[name].as_f64().unwrap();
+    assert_eq!(
+        ["raft_peers", "fetch_sessions", "records_per_batch"].map(get_figure),
+        [4.0, 32.0, 1.0]
+    );
+    assert!((200.0..400.0).contains(&get_figure("records_per_s")), "{report}");
+    // Four deliveries of each record that the node leads, and one of each that it follows.
+    assert!(get_figure("records_checked") > 5.0 * get_figure("records_per_s"), "{report}");
+    for pool in ["production", "replication", "background"] {
+        assert!(report["pools"][pool]["cpu_us_per_record"].is_number(), "{report}");
+    }
+}

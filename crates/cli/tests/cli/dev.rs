@@ -35,6 +35,20 @@ fn is_running(pid: u32) -> bool {
 }
 
 #[test]
+fn nodes_have_the_thread_counts_of_a_server() {
+    let (directory, ports) = (create_directory(), reserve_ports(9));
+    let _dev = start_dev(directory.path(), ports.base_port);
+    let parse_counts = |text: String| {
+        let config = forklog_api::NodeConfig::from_toml(&text).unwrap();
+        (config.production_threads, config.fork_threads)
+    };
+    assert_eq!(
+        parse_counts(fs::read_to_string(directory.path().join("node-1.toml")).unwrap()),
+        parse_counts(expect_success(&mut create_command("server --check")))
+    );
+}
+
+#[test]
 fn describes_the_cluster_and_reopens_it() {
     let (directory, ports) = (create_directory(), reserve_ports(12));
     let (mut dev, cluster, runner) = start_dev(directory.path(), ports.base_port);
