@@ -101,6 +101,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Benchmark method](measurements/benchmark-method.md)
 - [Measuring replay nodes on separate machines](measurements/replay-measurements.md)
 - [Metadata at full scale](measurements/metadata-scale.md)
+- [One node's load at full scale](measurements/node-load.md)
 - [Release 0.3.0 against its rooflines](measurements/release-0.3-rooflines.md)
 - [Retention at scale](measurements/retention-at-scale.md)
 - [Round trips in the creation of a fork](measurements/fork-creation-latency.md)

@@ -11,7 +11,7 @@ use crate::PortSelection;
 
 /// Kafka, HTTP and peer.
 pub(crate) const PORTS_PER_NODE: u16 = 3;
-const FULL_SIZE_NODE_COUNT: usize = 3;
+const FULL_SIZE_NODE_COUNT: u16 = 3;
 
 pub type NodeCustomizer = Arc<dyn Fn(&mut NodeConfig) + Send + Sync>;
 
@@ -145,10 +145,10 @@ impl ClusterOptions {
 }
 
 /// Returns the cores for which each of `node_count` storage nodes on this machine is sized: all of
-/// them up to `FULL_SIZE_NODE_COUNT` nodes. More nodes divide that total among them.
+/// them up to `FULL_SIZE_NODE_COUNT` nodes. More nodes divide them.
 pub fn get_node_core_count(node_count: u16) -> std::io::Result<usize> {
-    let total_count = std::thread::available_parallelism()?.get() * FULL_SIZE_NODE_COUNT;
-    Ok(total_count / usize::from(node_count).max(FULL_SIZE_NODE_COUNT))
+    let divisor = if node_count <= FULL_SIZE_NODE_COUNT { 1 } else { usize::from(node_count) };
+    Ok(std::thread::available_parallelism()?.get() / divisor)
 }
 
 /// Divides half of the machine's memory among the nodes.
