@@ -22,7 +22,7 @@ partition's offset.
 | After a topic was recreated with another partitioner, Python misplaced 16 of 20 keys, also through a new handle. A running `produce` did too. | Both read the config again. |
 | A `multiprocessing` child lost 5 of 5 queued records without a message, since it runs no `atexit` function. | The polling thread is no daemon. |
 | A throttled fork closed an `acks=0` connection, and kafka-python lost 5 of 973 records of a topic, without any fault. | Throttling closes no connection of a topic. |
-| librdkafka's DeleteRecords failed 24 of 30 times after the same client had recreated the topic, as in release 0.3. | With an offset it needs no check. Up to the end, it is a limit. |
+| librdkafka's DeleteRecords failed 24 of 30 times after the same client had recreated the topic, as in release 0.3. | A limit. Exempting requests with an offset was tried and was wrong: a late one beyond the old topic's end deletes records of the new one. |
 | Of 30 config changes by one client, 10 failed for kafka-python and 9 for aiokafka; 6 and 8 in release 0.3. | A limit. Ordering by client would let a client's own delayed change undo its later one. |
 | With the policy `latest`, 6 of 16 group consumers skipped a recreated topic's first records, and 0 of 8 with manual assignment did. | Documented. A fix would give a new topic the old one's groups. |
 | A service could not give a topic the name of an agent's dropped fork, even with `name.reuse=true`. | It can. |

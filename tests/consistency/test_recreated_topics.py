@@ -24,8 +24,6 @@ KEYS = [f"truck-{index}" for index in range(10)]
 def recreated(confluent: ConfluentClient, api: HttpClient, topic: str) -> str:
     """An empty topic with two partitions that start at `FIRST_OFFSET`."""
     api.append_values(topic, ["old"] * FIRST_OFFSET)
-    # It connects to every node.
-    confluent.admin.list_consumer_groups().result(TIMEOUT_S)
     confluent.delete_topic(topic)
     confluent.create_topic(topic, 2, {"fork.promote.enable": "true"})
     return topic
@@ -110,22 +108,6 @@ def test_offset_reset_takes_a_lower_offset_for_the_first(
         "group", "reset-offsets", recreated, "--topic", recreated, "--partitions=0", flag
     )
     assert result["partitions"][0]["offset"] == FIRST_OFFSET + expected_distance
-
-
-def test_older_connections_delete_records_up_to_an_offset(
-    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, recreated: str
-) -> None:
-    # Several nodes lead these partitions, and only one connection has created the topic.
-    partitions = range(6)
-    cluster.run_command("topic", "add-partitions", recreated, f"--total={len(partitions)}")
-    for index in partitions:
-        api.append_values(recreated, ["a", "b"], index)
-    # The first offset is the highest that a late request for the earlier topic can have.
-    for offset, expected in [(FIRST_OFFSET, ["a", "b"]), (FIRST_OFFSET + 1, ["b"])]:
-        ends = [confluent_kafka.TopicPartition(recreated, index, offset) for index in partitions]
-        for future in confluent.admin.delete_records(ends).values():
-            assert future.result(TIMEOUT_S).low_watermark == offset
-        assert all(api.read_values(recreated, index) == expected for index in partitions)
 
 
 def recreate_with_murmur2(confluent: ConfluentClient, name: str) -> None:

@@ -310,11 +310,7 @@ pub(crate) async fn delete_records(
         topic.partitions.iter().zip(std::iter::repeat(expected_uuid))
     });
     for (log, (partition, expected_uuid)) in logs.into_iter().zip(Vec::from_iter(entries)) {
-        // The offsets of an earlier topic are below every record of one that continues them.
-        let needs_check =
-            |target: &Target| partition.offset == LATEST || target.may_repeat_offsets();
         if let Ok(ConfirmedLog { target, .. }) = &log
-            && needs_check(target)
             && let Entry::Vacant(entry) = name_checks.entry(target.get_id())
         {
             let result = client.check_name_not_reused(target).await;
@@ -326,9 +322,7 @@ pub(crate) async fn delete_records(
             if expected_uuid.is_some_and(|expected| expected[..] != uuid.as_bytes()[..]) {
                 return Err(RequestError::new(ResponseError::UnknownTopicOrPartition, ""));
             }
-            if needs_check(&log.target) {
-                name_checks[&log.target.get_id()].clone()?;
-            }
+            name_checks[&log.target.get_id()].clone()?;
             let start = check_new_start(&log, partition.offset)?;
             let PartitionAddress { shard_id, source, .. } = log.address;
             starts.entry(shard_id).or_default().push((source.log_id, start));
