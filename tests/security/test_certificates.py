@@ -101,7 +101,8 @@ def test_incomplete_replacement_keeps_the_certificate(secure: Cluster) -> None:
     assert is_serving(node, certificate)
     log_path = secure.directory / "node-2.log"
     wait_until(lambda: "tls_certificate_file: it has an incomplete" in log_path.read_text(), "log")
-    wait_for_problem(secure, "on node 2, the TLS files are invalid")
+    # The other nodes find the shared file at their next periodic check.
+    wait_for_problem(secure, "on nodes 1, 2, 3, the TLS files are invalid")
 
     path.write_text(certificate)
     wait_until(lambda: read_metric(secure, node, "tls_reload_failing") == 0, "the reload")
