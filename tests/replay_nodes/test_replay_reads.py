@@ -131,11 +131,18 @@ def test_answers_at_the_end_include_every_acknowledged_append(
     assert fetcher.fetch_partition(fork, 61).error_code == ErrorCode.OFFSET_OUT_OF_RANGE
 
 
+def count_starts(cluster: Cluster, node: Node) -> int:
+    log_paths = cluster.directory.glob(f"*node-{node.node_id}.log")
+    return sum(path.read_text().count("started forklog") for path in log_paths)
+
+
 def test_no_end_is_reported_without_a_leader(cluster: Cluster, raw: RawClient, topic: str) -> None:
     records = raw.append_values(topic, make_values("a", 3))
     connection = raw.connect_leader(topic)
     assert decode_records(connection.fetch_partition(topic, 0).records) == records
     assert connection.fetch_partition(topic, 3).high_watermark == 3
+    node = cluster.get_node()
+    start_count = count_starts(cluster, node)
     cluster.kill_nodes(cluster.storage_nodes, signal.SIGKILL)
     try:
         assert is_retriable(connection.fetch_partition(topic, 3, max_wait_ms=0).error_code)
@@ -143,6 +150,9 @@ def test_no_end_is_reported_without_a_leader(cluster: Cluster, raw: RawClient, t
         assert is_retriable(connection.list_offset(topic, LATEST_TIMESTAMP).error_code)
     finally:
         cluster.restart_nodes(cluster.storage_nodes)
+        # A replay node restarts itself once all storage processes are new, which closes its ports.
+        wait_until(lambda: count_starts(cluster, node) > start_count, "the replay node's restart")
+        cluster.wait_until_ready(cluster.replay_nodes)
     assert decode_records(raw.connect_leader(topic).fetch_partition(topic, 0).records) == records
 
 
