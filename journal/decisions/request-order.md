@@ -56,6 +56,9 @@ A forwarded request had the replay node's wall time. Sending its age instead wou
 monotonic clock, and subtracts the age plus 10%. That is one more round trip for each commit, deletion, join and heartbeat of the consumer protocol; not measured. A cached reading would
 save it, but its error grows with its age, and stock admin clients do not repeat a refused group request.
 
+The margin alone refused valid joins: after 4 s without a request, it dated a member's last response before the start of the coordinator's term. So a connection also keeps its previous reading.
+One that arrived before the last response is a lower bound without any margin, and the later of the two bounds counts.
+
 ## What was withdrawn
 
 - **The order of refusals and earlier attempts.** It took three tables and 22 bytes in each produce entry, and could not be completed, since a refusal for a missing name or grant reaches no shard.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use forklog_access::{LogAccess, Permission, Principal, check_reference};
 use forklog_cluster::protocol::TopicKey;
-use forklog_cluster::{ClientRoutes, RequestError, Result, TrafficClass};
+use forklog_cluster::{ClientRoutes, PeerClockReadings, RequestError, Result, TrafficClass};
 use forklog_core::{ShardId, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{FORK_WORK_TIMEOUT, Target};
@@ -34,6 +34,8 @@ pub(crate) struct Client {
     pub profile: ClientProfile,
     pub discovery: DiscoveryState,
     pub accept_time: Instant,
+    /// From the group requests that this node has forwarded.
+    pub peer_clock_readings: Arc<PeerClockReadings>,
     /// Set once a request was refused as late.
     late_refusal_flag: Arc<AtomicBool>,
     /// An administrator has asked for its own new password, so only [`Self::check_principal`] ends the
@@ -53,6 +55,7 @@ impl Client {
             profile: ClientProfile::default(),
             accept_time: Instant::now(),
             discovery: DiscoveryState::new(&access.cluster),
+            peer_clock_readings: Arc::default(),
             late_refusal_flag: Arc::default(),
             has_own_password_reset: Arc::default(),
             broker,

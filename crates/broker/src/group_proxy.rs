@@ -226,8 +226,9 @@ async fn forward_part<R: GroupRequest>(
         let age = cluster.environment.get_time_since_boot() - min_send_time;
         origin.legacy_time_us = cluster.environment.get_wall_time_us() - age.as_micros() as i64;
     } else if !READ_KEYS.map(|key| key as i16).contains(&R::KEY) {
+        let (readings, channel) = (&client.peer_clock_readings, Channel::GroupRpc);
         peer_time =
-            Some(cluster.convert_to_peer_time(leader, Channel::GroupRpc, min_send_time).await?);
+            Some(cluster.convert_to_peer_time(readings, leader, channel, min_send_time).await?);
     }
     let request = ForwardGroupRequest {
         client: ForwardedClient {

@@ -58,7 +58,7 @@ pub use self::node_files::{
 };
 pub use self::peer_verification::{PeerVerification, describe_duplicate};
 pub use self::peers::get_pool;
-pub use self::process_time::ProcessTime;
+pub use self::process_time::{PeerClockReadings, ProcessTime};
 pub use self::reports::create_node_report;
 pub use self::routes::{BrokerEntry, ClientRoutes};
 pub use self::status::{describe_cluster, query_replica_health};

@@ -1,9 +1,11 @@
 //! Tells another node when something happened, on that node's own monotonic clock.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_core::NodeId;
 use forklog_replication::{Channel, LeaseDuration};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
@@ -16,6 +18,10 @@ pub struct ProcessTime {
     boot_id: u64,
     time_since_boot: Duration,
 }
+
+/// The last reading of each peer's clock, and this node's time since boot when it arrived.
+#[derive(Default)]
+pub struct PeerClockReadings(Mutex<BTreeMap<NodeId, (ProcessTime, Duration)>>);
 
 impl Cluster {
     pub fn get_process_time(&self) -> ProcessTime {
@@ -33,14 +39,24 @@ impl Cluster {
     /// Returns a time of the node `node_id` that is not later than this node's `time_since_boot`.
     pub async fn convert_to_peer_time(
         &self,
+        readings: &PeerClockReadings,
         node_id: NodeId,
         channel: Channel,
         time_since_boot: Duration,
     ) -> Result<ProcessTime> {
         let time: ProcessTime = self.peers.call(node_id, channel, GetProcessTime).await?;
-        let age = self.environment.get_time_since_boot() - time_since_boot;
+        let now = self.environment.get_time_since_boot();
         // The other clock can run faster, as a lease's grantor's can.
-        let max_age = LeaseDuration::from_holder_duration(age).get_grantor_duration();
-        Ok(ProcessTime { time_since_boot: time.time_since_boot.saturating_sub(max_age), ..time })
+        let max_age =
+            LeaseDuration::from_holder_duration(now - time_since_boot).get_grantor_duration();
+        let mut lower_bound = time.time_since_boot.saturating_sub(max_age);
+        // A reading that arrived before `time_since_boot` is a bound that needs no drift margin.
+        if let Some((earlier_time, arrival_time)) = readings.0.lock().insert(node_id, (time, now))
+            && earlier_time.boot_id == time.boot_id
+            && arrival_time < time_since_boot
+        {
+            lower_bound = lower_bound.max(earlier_time.time_since_boot);
+        }
+        Ok(ProcessTime { time_since_boot: lower_bound, ..time })
     }
 }
