@@ -1,5 +1,6 @@
 """Requests that a link or a paused node holds until after their sender has given up."""
 
+import collections
 import contextlib
 import http.client
 import itertools
@@ -42,6 +43,8 @@ from support.raw import (
 from support.waiting import TIMEOUT_S, wait_until
 
 DELETE_TOPICS_API_KEY = 20
+# MAX_BACKLOG_AGE in crates/access/src/late_requests/backlog.rs.
+MAX_BACKLOG_AGE_S = 0.25
 
 
 @pytest.fixture(scope="module")
@@ -163,14 +166,27 @@ def test_http_requests_in_the_backlog_do_not_run_after_their_retries(
     assert api.read_values(name) == api.read_values(f"{fork}-2") == ["reviewed"]
 
 
-def test_new_connections_reuse_a_name_without_any_refusal(
+def test_new_connections_that_reuse_a_name_are_refused_only_after_a_stall(
     cluster: Cluster, topic: str, fork: str
 ) -> None:
     apis = [HttpClient(node.http_address) for node in cluster.nodes.values()]
-    for _ in range(50):
-        apis[0].create_fork(fork, topic, reuse_name=True)
-        apis[1].append_values(fork, ["value"])
-        apis[2].fetch_json("DELETE", f"/v1/forks/{fork}")
+    requests = [
+        lambda: apis[0].create_fork(fork, topic, reuse_name=True),
+        lambda: apis[1].append_values(fork, ["value"]),
+        lambda: apis[2].fetch_json("DELETE", f"/v1/forks/{fork}"),
+    ]
+    # A node has seen its backlog empty since the request before its previous one.
+    start_times = collections.deque(maxlen=2 * len(requests) + 1)
+    for send_request in requests * 50:
+        start_times.append(time.monotonic())
+        try:
+            send_request()
+        except AssertionError as error:
+            # A node that the host has stalled must refuse, as after a pause.
+            may_have_stalled = time.monotonic() - start_times[0] > MAX_BACKLOG_AGE_S
+            if not (may_have_stalled and "the request may be outdated" in str(error)):
+                raise
+            send_request()
 
 
 def test_pipelined_http_request_is_as_old_as_the_one_before_it(
