@@ -7,8 +7,10 @@ The entries on single bugs have [their own index](bugs/README.md).
 ## Design decisions
 
 - [A memory limit that holds](decisions/memory-limit.md)
+- [A promotion states which records it means](decisions/promotion-record-limits.md)
 - [A Python handle never forgets a lost record](decisions/python-delivery-failures.md)
 - [A resend that cannot be compared is refused](decisions/unchecked-resends.md)
+- [A router in front of the Raft host](decisions/shard-router.md)
 - [Abandoned member IDs](decisions/abandoned-member-ids.md)
 - [Authentication and authorization](decisions/authentication.md)
 - [Bounding request decoding](decisions/request-decoding.md)
@@ -31,6 +33,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Format compatibility](decisions/format-compatibility.md)
 - [Forming a cluster once](decisions/cluster-formation.md)
 - [Forwarding appends from replay nodes](decisions/append-forwarding.md)
+- [Gap batches](decisions/gap-batches.md)
 - [Generated names](decisions/generated-names.md)
 - [Group requests through replay nodes](decisions/group-proxy.md)
 - [Handover and failover](decisions/failover.md)
@@ -59,7 +62,6 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Placing replicas and leaders](decisions/placement.md)
 - [Positions under a reused name](decisions/reused-names.md)
 - [Promotion](decisions/promotion.md)
-- [A promotion states which records it means](decisions/promotion-record-limits.md)
 - [Reading objects](decisions/object-reads.md)
 - [Reads on replay nodes](decisions/replay-reads.md)
 - [Recovery of a replica that has forgotten something](decisions/replica-recovery.md)
@@ -77,6 +79,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [The group state of agents](decisions/group-state-quota.md)
 - [The limits on a segment copy](decisions/catch-up.md)
 - [The partition of a key is a config](decisions/partitioner-config.md)
+- [The parts of a Kafka connection](decisions/broker-connection.md)
 - [The Python package and the timings of the clients](decisions/python-package.md)
 - [The Python package stops its producers before `os.fork`](decisions/python-child-processes.md)
 - [The Raft host](decisions/raft-host.md)
@@ -115,7 +118,6 @@ The entries on single bugs have [their own index](bugs/README.md).
 ## Testing and reviews
 
 - [An independent fault test with stock clients](testing/independent-check.md)
-- [Recreated topics, keys and late requests on real processes](testing/recreated-topics.md)
 - [Bugs found by reading](testing/code-reviews.md)
 - [Design review](testing/design-review.md)
 - [Faults on separate machines](testing/fault-campaign.md)
@@ -125,6 +127,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [librdkafka's integration tests](testing/librdkafka-suite.md)
 - [Paths that disagreed](testing/path-agreement.md)
 - [Planted bugs: can the checks fail?](testing/planted-bugs.md)
+- [Recreated topics, keys and late requests on real processes](testing/recreated-topics.md)
 - [Simulator: our own runtime, disk and network instead of turmoil](testing/simulator.md)
 - [Testing stock producers under faults](testing/client-fault-matrix.md)
 - [The handlers against Kafka's protocol](testing/protocol-review.md)

@@ -112,12 +112,14 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 
 ## Membership
 
+- [`cluster confirm-disks` skipped nodes with `max_protocol_version=5`](membership/confirmation-skips-version-5.md)
 - [`cluster remove` reported a removal that had not finished](membership/remove-reports-false-completion.md)
 - [A drain deleted the last copies of records whose objects were lost](membership/drain-deletes-last-copies.md)
 - [A forced recovery ignored a running member](membership/returning-node-ignores-new-member.md)
 - [A forced recovery still continues from an outdated node](membership/removed-node-recovers-old-log.md)
 - [A learner never caught up after its only voter was erased](membership/learner-keeps-lost-barrier.md)
 - [A new cluster on a stopped node's address took over the first cluster's clients](membership/second-cluster-on-reused-address.md)
+- [A node of release 0.3 kept running in a cluster at protocol version 6](membership/outdated-node-keeps-running.md)
 - [A node on another cluster's data directory overwrote all replicas](membership/foreign-data-directory.md)
 - [A node that returned after all its peers had left never caught up](membership/returning-node-knows-no-member.md)
 - [A one-node cluster waited forever after a restore or a `chmod`](membership/one-node-waits-forever.md)
@@ -127,8 +129,6 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [A revocation succeeded while a removed node could renew a replay node's lease](membership/removed-node-renews-map-lease.md)
 - [A second process with a node's ID kept the real node in recovery](membership/duplicate-node-id.md)
 - [An empty node was ready while its voters recovered](membership/ready-before-catch-up.md)
-- [A node of release 0.3 kept running in a cluster at protocol version 6](membership/outdated-node-keeps-running.md)
-- [`cluster confirm-disks` skipped nodes with `max_protocol_version=5`](membership/confirmation-skips-version-5.md)
 - [Another cluster on a node's Kafka address acknowledged a producer's records](membership/reused-kafka-address.md)
 - [Erased nodes formed a second cluster](membership/second-cluster-after-erasure.md)
 - [The status was healthy while shards had one replica](membership/healthy-with-one-replica.md)
