@@ -115,7 +115,9 @@ def test_every_forklog_command_is_accepted_by_the_parser() -> None:
         # `...`, `FLAGS` and `N` are placeholders. The parser checks what precedes `--help`.
         words = [word for word in shlex.split(command) if word not in ("...", "FLAGS")]
         arguments = ["1" if word == "N" else word for word in words]
-        subprocess.run([get_binary(), *arguments, "--help"], check=True, stdout=subprocess.DEVNULL)
+        # The arguments after `--` belong to another program.
+        arguments.insert(arguments.index("--") if "--" in arguments else len(arguments), "--help")
+        subprocess.run([get_binary(), *arguments], check=True, stdout=subprocess.DEVNULL)
 
 
 def test_every_json_block_is_an_object() -> None:

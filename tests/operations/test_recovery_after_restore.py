@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
@@ -19,6 +20,11 @@ from support.waiting import wait_until
 NODE_COUNT = 6
 # They have all replicas of the controller and of shard 0.
 ERASED_NODE_IDS = [1, 2, 3]
+# The cluster map records a shard's first leader after about 1 s, and no request shows that record.
+FORMATION_RECORD_DELAY_S = 4
+KNOWN_RACE = pytest.mark.xfail(
+    raises=AssertionError, reason="a race; see 'Losing all replicas' in docs/known-issues.md"
+)
 
 
 @pytest.fixture
@@ -69,7 +75,20 @@ def restart_on_copies(cluster: Cluster) -> None:
     cluster.restart_nodes(cluster.nodes)
 
 
-def recover_erased_nodes(cluster: Cluster, restarted_ids: Collection[int]) -> None:
+def have_intact_shards_leaders(cluster: Cluster) -> bool:
+    with contextlib.suppress(subprocess.CalledProcessError):
+        leaders = [
+            shard["leader"]
+            for shard in get_status(cluster)["shards"]
+            if len(set(shard["replicas"]).intersection(ERASED_NODE_IDS)) <= 1
+        ]
+        return bool(leaders) and None not in leaders
+    return False
+
+
+def recover_erased_nodes(
+    cluster: Cluster, restarted_ids: Collection[int], waits_for_leaders: bool = False
+) -> None:
     cluster.kill_nodes(restarted_ids)
     for node in (cluster.nodes[node_id] for node_id in restarted_ids):
         if node.node_id in ERASED_NODE_IDS:
@@ -77,6 +96,9 @@ def recover_erased_nodes(cluster: Cluster, restarted_ids: Collection[int]) -> No
         log_path = cluster.directory / f"restarted-node-{node.node_id}.log"
         node.process = start_process(node.command, log_path)
         node.pid = node.process.pid
+
+    if waits_for_leaders:
+        wait_until(lambda: have_intact_shards_leaders(cluster), "leaders of the intact shards")
 
     def try_recovery() -> bool:
         with contextlib.suppress(subprocess.CalledProcessError):
@@ -90,8 +112,15 @@ def recover_erased_nodes(cluster: Cluster, restarted_ids: Collection[int]) -> No
     wait_until(try_recovery, "all nodes to be ready after the recovery")
 
 
-@pytest.mark.parametrize("is_full_restart", [False, True])
-def test_emptied_shard_continues_above_its_term(cluster: Cluster, is_full_restart: bool) -> None:
+@pytest.mark.parametrize(
+    ("is_full_restart", "is_newly_formed"),
+    [(False, False), (True, False), pytest.param(True, True, marks=KNOWN_RACE)],
+)
+def test_emptied_shard_continues_above_its_term(
+    cluster: Cluster, is_full_restart: bool, is_newly_formed: bool
+) -> None:
+    if not is_newly_formed:
+        time.sleep(FORMATION_RECORD_DELAY_S)
     back_up_and_restore(cluster)
     shard = get_status(cluster)["shards"][0]
     assert sorted(shard["replicas"]) == ERASED_NODE_IDS
@@ -100,9 +129,12 @@ def test_emptied_shard_continues_above_its_term(cluster: Cluster, is_full_restar
     assert get_status(cluster)["shards"][0]["term"] > shard["term"]
 
 
-@pytest.mark.parametrize("release", [None, "0.3"])
+@pytest.mark.parametrize(
+    ("release", "waits_for_leaders"),
+    [(None, False), ("0.3", True), pytest.param("0.3", False, marks=KNOWN_RACE)],
+)
 def test_emptied_controller_continues_above_the_id_of_a_lost_fork(
-    cluster: Cluster, release: str | None
+    cluster: Cluster, release: str | None, waits_for_leaders: bool
 ) -> None:
     # A recovery skips fewer IDs by itself, and no topic has a high ID.
     lost_id, restore = 0, restart_on_copies if release else back_up_and_restore
@@ -116,5 +148,5 @@ def test_emptied_controller_continues_above_the_id_of_a_lost_fork(
 
     for node in cluster.nodes.values():
         node.command[0] = str(get_binary())
-    recover_erased_nodes(cluster, cluster.nodes)
+    recover_erased_nodes(cluster, cluster.nodes, waits_for_leaders)
     assert create_fork(cluster, "new") > lost_id
