@@ -112,6 +112,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Tail latency of production](measurements/tail-latency.md)
 - [The baseline](measurements/baseline.md)
 - [The cost of a large cluster](measurements/cluster-scale.md)
+- [The cost of release 0.4](measurements/release-0.4-cost.md)
 - [The CPU cost of the correctness fixes](measurements/correctness-cost.md)
 - [The rate of fork creations](measurements/fork-creation-rate.md)
 
