@@ -22,9 +22,7 @@ NODE_COUNT = 6
 ERASED_NODE_IDS = [1, 2, 3]
 # The cluster map records a shard's first leader after about 1 s, and no request shows that record.
 FORMATION_RECORD_DELAY_S = 4
-KNOWN_RACE = pytest.mark.xfail(
-    raises=AssertionError, reason="a race; see 'Losing all replicas' in docs/known-issues.md"
-)
+KNOWN_RACE = "a race; see 'Losing all replicas' in docs/known-issues.md"
 
 
 @pytest.fixture
@@ -112,10 +110,8 @@ def recover_erased_nodes(
     wait_until(try_recovery, "all nodes to be ready after the recovery")
 
 
-@pytest.mark.parametrize(
-    ("is_full_restart", "is_newly_formed"),
-    [(False, False), (True, False), pytest.param(True, True, marks=KNOWN_RACE)],
-)
+@pytest.mark.parametrize("is_newly_formed", [False, True])
+@pytest.mark.parametrize("is_full_restart", [False, True])
 def test_emptied_shard_continues_above_its_term(
     cluster: Cluster, is_full_restart: bool, is_newly_formed: bool
 ) -> None:
@@ -126,12 +122,15 @@ def test_emptied_shard_continues_above_its_term(
     assert sorted(shard["replicas"]) == ERASED_NODE_IDS
 
     recover_erased_nodes(cluster, cluster.nodes if is_full_restart else ERASED_NODE_IDS)
-    assert get_status(cluster)["shards"][0]["term"] > shard["term"]
+    term = get_status(cluster)["shards"][0]["term"]
+    if is_newly_formed and term == 1:
+        pytest.xfail(KNOWN_RACE)
+    assert term > shard["term"]
 
 
 @pytest.mark.parametrize(
     ("release", "waits_for_leaders"),
-    [(None, False), ("0.3", True), pytest.param("0.3", False, marks=KNOWN_RACE)],
+    [(None, False), ("0.3", True), ("0.3", False)],
 )
 def test_emptied_controller_continues_above_the_id_of_a_lost_fork(
     cluster: Cluster, release: str | None, waits_for_leaders: bool
@@ -149,4 +148,7 @@ def test_emptied_controller_continues_above_the_id_of_a_lost_fork(
     for node in cluster.nodes.values():
         node.command[0] = str(get_binary())
     recover_erased_nodes(cluster, cluster.nodes, waits_for_leaders)
-    assert create_fork(cluster, "new") > lost_id
+    new_id = create_fork(cluster, "new")
+    if release and not waits_for_leaders and new_id < lost_id:
+        pytest.xfail(KNOWN_RACE)
+    assert new_id > lost_id

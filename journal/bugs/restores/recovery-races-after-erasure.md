@@ -16,4 +16,4 @@ its shard has a leader. The failure disappears if the test waits for those leade
 | Count a node as ready only then | Not built. It narrows the window, but clients can write to a node that is not ready. |
 | Refuse `cluster recover`, with a retriable error, until each shard that needs no recovery has applied its log | Not built. It does not cover the unapplied entries of shards that are recovered too. |
 
-The tests now establish those preconditions, and keep their earlier timing as two cases that may fail.
+The tests now establish those preconditions, and keep their earlier timing in three cases, in which only these symptoms are expected failures.
