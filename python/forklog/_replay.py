@@ -67,11 +67,14 @@ def replay_ranges(
     if not end_offsets:
         return
     check_process()
-    with contextlib.closing(Consumer({**_CONSUMER_CONFIG, **settings.kafka_config})) as consumer:
+    # A range can end in offsets without records, and only this event tells that they were read.
+    config = {**_CONSUMER_CONFIG, **settings.kafka_config, "enable.partition.eof": not is_following}
+    with contextlib.closing(Consumer(config)) as consumer:
         consumer.assign([TopicPartition(name, index, ranges[index].start) for index in end_offsets])
         idle_time_s = 0
         stop_error: ForklogError | None = None
         checked_epochs: set[int | None] = set()
+        paused_indexes: set[int] = set()
         partition_check_time = time.monotonic()
         while end_offsets:
             check_age_s = time.monotonic() - partition_check_time
@@ -90,6 +93,10 @@ def replay_ranges(
                 raise UnavailableError(f"{name}: no record arrived for {idle_time_s} s")
             for message in messages:
                 index, offset, error = message.partition(), message.offset(), message.error()
+                if offset is not None and offset >= end_offsets.get(index, math.inf):
+                    del end_offsets[index]
+                if error and error.code() == KafkaError._PARTITION_EOF:
+                    continue
                 if (
                     error
                     and error.code() == KafkaError.POLICY_VIOLATION
@@ -112,10 +119,10 @@ def replay_ranges(
                     check_existence()
                     checked_epochs.add(message.leader_epoch())
                 if (end_offset := end_offsets.get(index)) is None:
-                    if offset == ranges[index].stop:
+                    if index not in paused_indexes:
+                        paused_indexes.add(index)
                         consumer.pause([TopicPartition(name, index)])
                     continue
-                # Offsets are dense, so the record before the end always arrives.
                 if offset + 1 == end_offset:
                     del end_offsets[index]
                 yield _convert_message(message) or read_record(index, offset)

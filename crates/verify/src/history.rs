@@ -249,9 +249,19 @@ pub enum Response {
 pub struct Records {
     /// In the order of the response. It can start below the requested offset.
     pub runs: Vec<RecordRun>,
+    /// The offsets that the response's batches cover without a record.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<std::ops::Range<i64>>,
     /// `None` if an incremental response left the partition out.
     pub high_watermark: Option<i64>,
     pub start_offset: Option<i64>,
+}
+
+impl Records {
+    /// The offset at which a reader continues, or `None` if the response has no batch.
+    pub fn get_end_offset(&self) -> Option<i64> {
+        self.runs.last().map(RecordRun::get_end_offset).max(self.gaps.last().map(|gap| gap.end))
+    }
 }
 
 /// Records with consecutive offsets and consecutive IDs.

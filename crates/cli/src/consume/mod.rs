@@ -129,8 +129,10 @@ async fn consume_partitions(
             Some(Err(error)) if is_end_of_stopped_fork(&error) => stop_error = Some(error.into()),
             Some(Err(error)) => skip_deleted_records(client, &topic, error).await?,
             Some(Ok(records)) => {
-                let printed_count = printer.print_records(&records)?;
-                progress.iter().for_each(|progress| progress.add_items(printed_count));
+                printer.print_records(&records)?;
+                // Like the total, this includes the offsets without records.
+                let offset_count = (records.next_offset - records.start_offset) as usize;
+                progress.iter().for_each(|progress| progress.add_items(offset_count));
             }
         }
     }

@@ -44,9 +44,8 @@ impl<'a> RecordPrinter<'a> {
         self.remaining_count == 0
     }
 
-    /// Prints `records`, up to `--count`, and returns how many.
-    pub fn print_records(&mut self, records: &FetchedRecords) -> anyhow::Result<usize> {
-        let initial_count = self.remaining_count;
+    /// Prints `records`, up to `--count`.
+    pub fn print_records(&mut self, records: &FetchedRecords) -> anyhow::Result<()> {
         let (partition, is_json) = (records.partition.partition, self.output.is_json);
         let mut next_offset = records.next_offset;
         let mut decode_result = Ok(());
@@ -67,7 +66,7 @@ impl<'a> RecordPrinter<'a> {
         })?;
         decode_result?;
         self.next_offsets.insert(records.partition.clone(), next_offset);
-        Ok((initial_count - self.remaining_count) as usize)
+        Ok(())
     }
 }
 

@@ -76,6 +76,10 @@ impl<'a> LogChecker<'a, '_> {
         read: &'a Operation,
     ) {
         let Some(records) = read.outcome.get_records() else { return };
+        for gap in &records.gaps {
+            let message = format!("a read has no record at the offsets {gap:?}");
+            self.add_violation(Promise::DenseOffsets, gap.start, &[read], message);
+        }
         let Some(first_run) = records.runs.first() else { return };
         // A read below the first offset is served from it.
         let highest_offset = requested_offset.max(*self.incarnation.first_offsets.end());

@@ -155,6 +155,7 @@ fn convert_response(request: &Request, response: AdminResponse) -> Reply {
         AdminResponse::AppendRecords(receipt) => Response::Offset(receipt.base_offset),
         AdminResponse::ReadRecords(page) => match convert_records(&page.records) {
             Ok(runs) => Response::Records(Box::new(Records {
+                gaps: Vec::new(),
                 runs,
                 high_watermark: Some(page.end_offset),
                 start_offset: Some(page.start_offset),

@@ -89,10 +89,10 @@ fn extract_partition(
         );
     };
     Some(Ok(match decode_records(data.records.clone().unwrap_or_default()) {
-        Ok(runs) => Response::Records(Box::new(Records {
-            runs,
+        Ok(records) => Response::Records(Box::new(Records {
             high_watermark: Some(data.high_watermark),
             start_offset: Some(data.log_start_offset),
+            ..records
         })),
         Err(error) => Response::Corrupt(error.to_string()),
     }))
@@ -134,7 +134,7 @@ impl NodeConnection {
             };
             if let Some(records) = outcome.get_records() {
                 topic.observe_range(partition, records.start_offset, records.high_watermark);
-                *offset = records.runs.last().map_or(*offset, |run| run.get_end_offset());
+                *offset = records.get_end_offset().unwrap_or(*offset);
             }
             recorder.complete(id, outcome.clone());
             outcomes.push(outcome);

@@ -7,7 +7,7 @@ use forklog_kafka::records::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::history::{Batch, RecordRun};
+use crate::history::{Batch, RecordRun, Records};
 
 /// Years in the past, so that retention by record timestamp would remove records at once.
 const BASE_TIMESTAMP: i64 = 1_600_000_000_000;
@@ -73,11 +73,15 @@ pub fn add_record(
 }
 
 /// Fails if a batch is malformed or a record differs from the one that its ID generates.
-pub fn decode_records(bytes: Bytes) -> anyhow::Result<Vec<RecordRun>> {
-    let mut runs: Vec<RecordRun> = Vec::new();
+pub fn decode_records(bytes: Bytes) -> anyhow::Result<Records> {
+    let (mut runs, mut gaps) = (Vec::new(), Vec::new());
     for batch in split_batches(bytes) {
         let batch = batch?;
         batch.check_crc()?;
+        if batch.is_control() {
+            gaps.push(batch.base_offset..batch.get_end_offset());
+            continue;
+        }
         let decoded = batch.decode()?;
         let (mut end_offset, mut maximum_timestamp) = (batch.base_offset, i64::MIN);
         for record in decoded.iter() {
@@ -85,6 +89,7 @@ pub fn decode_records(bytes: Bytes) -> anyhow::Result<Vec<RecordRun>> {
             let header = record.headers.clone().next().filter(|h| Some(h.key) == record.key);
             let id = header.map_or(record.key, |header| header.value);
             add_record(&mut runs, record.offset, id, record.timestamp, record.value)?;
+            gaps.extend((end_offset < record.offset).then_some(end_offset..record.offset));
             end_offset = record.offset.saturating_add(1);
             maximum_timestamp = maximum_timestamp.max(record.timestamp);
         }
@@ -94,7 +99,7 @@ pub fn decode_records(bytes: Bytes) -> anyhow::Result<Vec<RecordRun>> {
             batch.base_offset
         );
     }
-    Ok(runs)
+    Ok(Records { runs, gaps, ..Records::default() })
 }
 
 #[cfg(test)]
@@ -109,9 +114,22 @@ mod tests {
     #[test]
     fn decodes_record_ids_in_every_codec() {
         for compression in Compression::ALL {
-            let runs = decode_records(encode_batch(&create_batch(), compression)).unwrap();
+            let runs = decode_records(encode_batch(&create_batch(), compression)).unwrap().runs;
             assert_eq!(runs, [RecordRun { offset: 0, first_record_id: 7, count: 5 }]);
         }
+    }
+
+    #[test]
+    fn lists_holes_and_gap_batches() {
+        let mut builder = BatchBuilder::new();
+        builder.skip_offsets(2);
+        let (key, value) = (7u64.to_be_bytes(), generate_value(7));
+        builder.append_record(compute_timestamp(7), Some(&key), Some(&value), &[]);
+        let mut bytes = builder.finish(Compression::None, ProducerStamp::NONE).to_vec();
+        forklog_kafka::records::create_gap_batches(3..9, 0).for_each(|gap| gap.encode(&mut bytes));
+        let records = decode_records(bytes.into()).unwrap();
+        assert_eq!(records.runs, [RecordRun { offset: 2, first_record_id: 7, count: 1 }]);
+        assert_eq!((records.get_end_offset(), records.gaps), (Some(9), vec![0..2, 3..9]));
     }
 
     #[test]

@@ -13,6 +13,7 @@ use super::client::{Client, is_absent};
 use super::connection::NodeConnection;
 use super::fetch::Fetcher;
 use super::shared::{Acknowledgement, Topic};
+use crate::history::Records;
 
 const GROUPS: [&str; 2] = ["verify-a", "verify-b"];
 pub const LARGE_READ_BYTES: i32 = 256 << 10;
@@ -46,10 +47,11 @@ impl Client {
             let outcome = match &mut unread {
                 Some(unread) => {
                     let outcome = self.read(topic, partition, unread.start, LARGE_READ_BYTES).await;
-                    if let Some(run) = outcome.get_records().and_then(|records| records.runs.last())
-                        && run.get_end_offset() > unread.start
+                    if let Some(end_offset) =
+                        outcome.get_records().and_then(Records::get_end_offset)
+                        && end_offset > unread.start
                     {
-                        unread.start = run.get_end_offset();
+                        unread.start = end_offset;
                         continue;
                     }
                     outcome

@@ -89,6 +89,8 @@ fn detects_offset_gaps() {
     let runs = vec![RecordRun { offset: 2, first_record_id: 102, count: 2 }];
     let records = Records { runs, ..Records::default() };
     base.clone().add_read("main", 3, records.clone()).assert_legal();
+    let trailing_gap = Records { gaps: Vec::from_iter(Some(4..5)), ..records.clone() };
+    base.clone().add_read("main", 3, trailing_gap).assert_violates(Promise::DenseOffsets);
     base.clone().add_read("main", 1, records).assert_violates(Promise::DenseOffsets);
     base.send("main", create_batch(2), create_timeout()).append("main", 1, 5).assert_legal();
 }
@@ -103,7 +105,7 @@ fn detects_appends_out_of_real_time_order() {
 #[test]
 fn detects_stale_negative_answers() {
     let runs = vec![RecordRun { offset: 0, first_record_id: 100, count: 4 }];
-    let old_watermark = Records { runs, high_watermark: Some(4), start_offset: None };
+    let old_watermark = Records { runs, high_watermark: Some(4), ..Records::default() };
     let mut base = Builder::new();
     base.append("main", 1, 4);
     for (promise, mut builder) in [
