@@ -44,7 +44,9 @@ impl LogAccess {
         batch: Bytes,
         condition: AppendCondition,
     ) -> Result<AppendResult> {
-        let address = principal.create_address(target, target.get_source(partition).into());
+        let shard_id = target.get_shard_id(&self.cluster, partition);
+        let address =
+            principal.create_address(target, shard_id, target.get_source(partition).into());
         let PartitionAddress { class, shard_id, .. } = address;
         let append = DirectAppend { address, batch, condition };
         self.cluster.call_shard_leader(class, shard_id, append).await

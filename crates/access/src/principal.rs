@@ -9,6 +9,7 @@ use forklog_cluster::protocol::{ForkUse, PartitionAddress, TopicKey, UsedForks};
 use forklog_cluster::{
     Cluster, Identity, RequestError, Result, TrafficClass, get_role_of_client_id,
 };
+use forklog_core::ShardId;
 use forklog_core::TopicId;
 use forklog_core::catalog::{Branch, ForkScope, RequestOrigin};
 use forklog_core::shard::LogSource;
@@ -205,11 +206,16 @@ impl Principal {
     }
 
     /// `source` is a partition of `target`, which the principal is authorized to use.
-    pub fn create_address(&self, target: &Target, source: Arc<LogSource>) -> PartitionAddress {
+    pub fn create_address(
+        &self,
+        target: &Target,
+        shard_id: ShardId,
+        source: Arc<LogSource>,
+    ) -> PartitionAddress {
         PartitionAddress {
             class: self.get_class(target),
             principal_key: self.key,
-            shard_id: target.get_placement().get_shard_id(source.log_id.partition),
+            shard_id,
             source,
             catalog_index: target.get_catalog_index(),
         }

@@ -37,8 +37,8 @@ fn find_group_coordinator(
         return entry.with_error_code(error.code).with_error_message(Some(error.message.into()));
     }
     let routes = client.create_routes();
-    let leader = find_group_shard(&routes.map.topology, &key)
-        .and_then(|shard_id| routes.find_coordinator(shard_id));
+    let leader =
+        find_group_shard(&routes.map, &key).and_then(|shard_id| routes.find_coordinator(shard_id));
     let brokers = list_brokers(&routes);
     match brokers.into_iter().find(|(node_id, ..)| Some(*node_id as u32) == leader) {
         Some((node_id, host, port, _)) => entry

@@ -138,7 +138,7 @@ impl GroupBackend for Backend {
     type Principal = Principal;
 
     fn get_shard_id(&self, key: &GroupKey) -> Option<u32> {
-        find_group_shard(&self.access.cluster.map.load().topology, key)
+        find_group_shard(&self.access.cluster.map.load(), key)
     }
 
     fn get_restored_uid(&self) -> Option<u64> {
@@ -195,10 +195,9 @@ impl GroupBackend for Backend {
     /// Divides the node's budget by its share of the shards that hold groups. All replicas keep
     /// offsets, while most of a member's state is on the leader.
     fn get_quota(&self) -> GroupQuota {
-        let (topology, budget) =
-            (&self.access.cluster.map.load().topology, &self.access.admission.memory.budget);
-        let node_count = topology.iter_members().count().max(1);
-        let led_shard_count = (topology.initial_shard_count as usize).div_ceil(node_count).max(1);
+        let (map, budget) = (self.access.cluster.map.load(), &self.access.admission.memory.budget);
+        let node_count = map.topology.iter_members().count().max(1);
+        let led_shard_count = map.list_coordinator_shards().len().div_ceil(node_count).max(1);
         GroupQuota {
             offset_bytes: budget.fork_offsets as usize / (led_shard_count * node_count.min(3)),
             member_bytes: budget.fork_members as usize / led_shard_count,

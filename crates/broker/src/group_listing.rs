@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use forklog_cluster::{Cluster, ClusterView};
+use forklog_core::catalog::ClusterMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{ListGroupsRequest, ListGroupsResponse};
 use futures::future::BoxFuture;
@@ -31,7 +32,10 @@ fn find_last_move(view: &ClusterView, shard_id: u32) -> Option<Instant> {
 /// Returns once this node has known a leader of each shard with groups.
 async fn wait_for_first_leaders(cluster: &Cluster) {
     let lacks_leader = |shard_id| cluster.gossip.get_view().get_shard(shard_id).term == 0;
-    while (0..cluster.map.load().topology.initial_shard_count).any(lacks_leader) {
+    let is_waiting = |map: &ClusterMap| {
+        map.version > 0 && map.list_coordinator_shards().into_iter().any(lacks_leader)
+    };
+    while is_waiting(&cluster.map.load()) {
         sleep(FIRST_REPORT_POLL_INTERVAL).await;
     }
 }
@@ -41,7 +45,7 @@ async fn wait_for_first_leaders(cluster: &Cluster) {
 pub(crate) fn check_broker_list(client: &Client) -> io::Result<()> {
     let cluster = &client.access.cluster;
     let view = cluster.gossip.get_view();
-    let shard_ids = 0..cluster.map.load().topology.initial_shard_count;
+    let shard_ids = cluster.map.load().list_coordinator_shards().into_iter();
     let last_move = match cluster.config.is_replay_node() {
         true => cluster.get_last_replay_move(),
         false => shard_ids.filter_map(|id| find_last_move(&view, id)).max(),
@@ -86,7 +90,7 @@ impl GroupCaller<'_> {
         let cluster = &self.broker.operations.access.cluster;
         let (view, led_ids) = (cluster.gossip.get_view(), self.broker.replicas.list_led_shards());
         let is_old = |term_start| self.precedes_listing(term_start, arrival_time);
-        (0..cluster.map.load().topology.initial_shard_count.max(1)).all(|shard_id| {
+        cluster.map.load().list_coordinator_shards().into_iter().all(|shard_id| {
             let shard = view.get_shard(shard_id);
             let is_own = shard.leader.map(|leader| leader == cluster.config.node_id);
             is_own == Some(led_ids.contains(&shard_id))

@@ -48,7 +48,7 @@ pub(crate) struct GroupLocator {
 impl GroupLocator {
     fn find_shard(&self, group_id: &GroupId) -> Option<ShardId> {
         let key = GroupKey { namespace: self.namespace.clone(), group_id: group_id.to_string() };
-        find_group_shard(&self.routes.map.topology, &key)
+        find_group_shard(&self.routes.map, &key)
     }
 
     fn find_leader(&self, group_id: &GroupId) -> Option<NodeId> {
@@ -58,7 +58,7 @@ impl GroupLocator {
     /// Whether each shard with groups still has the leader and the term of `routes`.
     fn has_same_leaders(&self, cluster: &Cluster) -> bool {
         let view = cluster.gossip.get_view();
-        (0..self.routes.map.topology.initial_shard_count).all(|shard_id| {
+        self.routes.map.list_coordinator_shards().into_iter().all(|shard_id| {
             let (old, new) = (self.routes.view.get_shard(shard_id), view.get_shard(shard_id));
             (old.leader, old.term) == (new.leader, new.term)
         })
@@ -164,7 +164,7 @@ impl ProxiedRequest for messages::OffsetFetchRequest {
 impl ProxiedRequest for messages::ListGroupsRequest {
     fn split_by_leader(self, locator: &GroupLocator, _: i16) -> Parts<Self> {
         let ClientRoutes { map, view, .. } = &locator.routes;
-        let shard_ids = 0..map.topology.initial_shard_count.max(1);
+        let shard_ids = map.list_coordinator_shards().into_iter();
         let leaders =
             BTreeSet::from_iter(shard_ids.map(|shard_id| view.get_shard(shard_id).leader));
         leaders.into_iter().map(|leader| (leader, self.clone())).collect()

@@ -51,10 +51,10 @@ async fn select_partitions(
             selection.push((target, partitions));
         }
     }
-    let replicas = &client.broker.replicas;
+    let (cluster, replicas) = (&client.access.cluster, &client.broker.replicas);
     selection.retain_mut(|(target, partitions)| {
-        let placement = target.get_placement();
-        partitions.retain(|&partition| replicas.has_replica(placement.get_shard_id(partition)));
+        partitions
+            .retain(|&partition| replicas.has_replica(target.get_shard_id(cluster, partition)));
         !partitions.is_empty()
     });
     Ok(selection)

@@ -79,7 +79,7 @@ fn describe_partitions(target: &Target, routes: &ClientRoutes) -> Vec<MetadataRe
         node_ids.map(|&id| BrokerId(id as i32)).collect()
     };
     let describe = |partition: u32| {
-        let shard_id = placement.get_shard_id(partition);
+        let shard_id = map.shard_table.get_shard_id(&placement, partition);
         let leader = routes.find_leader(&placement, LogId { owner_id: target.get_id(), partition });
         let entry = MetadataResponsePartition::default()
             .with_partition_index(partition as i32)

@@ -106,7 +106,8 @@ async fn confirm_logs(
                     ));
                 }
                 let source = target.get_source(partition).into();
-                Ok((client.principal.create_address(&target, source), target))
+                let shard_id = target.get_shard_id(&client.access.cluster, partition);
+                Ok((client.principal.create_address(&target, shard_id, source), target))
             });
             logs.push(log);
         }

@@ -79,7 +79,10 @@ impl ClientRoutes {
     pub fn find_leader(&self, placement: &Placement, log_id: LogId) -> Option<NodeId> {
         match &self.replay_router {
             Some(router) => router.find_leader(placement.root_id, log_id),
-            None => self.view.get_shard(placement.get_shard_id(log_id.partition)).leader,
+            None => {
+                let shard_id = self.map.shard_table.get_shard_id(placement, log_id.partition);
+                self.view.get_shard(shard_id).leader
+            }
         }
     }
 

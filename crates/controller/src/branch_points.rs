@@ -62,7 +62,7 @@ async fn query_group_offsets(
     cluster: &Cluster,
     topic_ids: &BTreeSet<TopicId>,
 ) -> Result<GroupOffsets> {
-    let shard_ids = 0..cluster.map.load().topology.initial_shard_count;
+    let shard_ids = cluster.map.load().list_coordinator_shards().into_iter();
     let call = |leader, shards: BTreeMap<ShardId, ()>| {
         let (shard_ids, topic_ids) = (shards.into_keys().collect(), topic_ids.clone());
         cluster.call(leader, TrafficClass::Fork, ListProductionOffsets { shard_ids, topic_ids })
@@ -79,13 +79,14 @@ async fn query_topics(
     requires_quorum: bool,
 ) -> Result<EncodedTopics> {
     let (mut offsets_by_topic, mut shards) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    let table = cluster.map.load().shard_table.clone();
     for (placement, start_offsets) in topics {
         // A partition that was never written has no log, and ends at its start.
         let offsets = TopicOffsets { end_offsets: start_offsets.clone(), groups: BTreeMap::new() };
         offsets_by_topic.insert(placement.root_id, offsets);
         for partition in 0..placement.partition_count {
             let log_id = LogId { owner_id: placement.root_id, partition };
-            shards.entry(placement.get_shard_id(partition)).or_default().push(log_id);
+            shards.entry(table.get_shard_id(placement, partition)).or_default().push(log_id);
         }
     }
     let call = |leader, shards| {

@@ -27,8 +27,10 @@ impl TopicDeletions {
         let deletions = map.deleted_topics.iter().map(|topic| {
             let placement = topic.placement;
             // A group coordinator with an old map would use this ID for the name's next topic.
-            let group_shard_ids = 0..map.topology.initial_shard_count;
-            let list_shards = || placement.iter_shard_ids().chain(group_shard_ids).collect();
+            let list_shards = || {
+                let shard_ids = map.shard_table.list_shard_ids(&placement).into_iter();
+                shard_ids.chain(map.list_coordinator_shards()).collect()
+            };
             let shard_ids = self.0.remove(&placement.root_id).unwrap_or_else(list_shards);
             async move {
                 let open_shard_ids = close_topic(replica, placement.root_id, shard_ids).await;
@@ -57,13 +59,12 @@ async fn close_topic(
 }
 
 async fn query_highest_end<F: Future<Output = Result<i64>>>(
+    replica: &CatalogReplica,
     placement: Placement,
     query_shard: impl Fn(ShardId) -> F,
 ) -> Result<i64> {
-    Ok(try_join_all(placement.iter_shard_ids().map(query_shard))
-        .await?
-        .into_iter()
-        .fold(0, i64::max))
+    let shard_ids = replica.cluster.map.load().shard_table.list_shard_ids(&placement);
+    Ok(try_join_all(shard_ids.into_iter().map(query_shard)).await?.into_iter().fold(0, i64::max))
 }
 
 async fn finish_topic_deletion(replica: &CatalogReplica, placement: Placement) -> Result<()> {
@@ -76,7 +77,7 @@ async fn finish_topic_deletion(replica: &CatalogReplica, placement: Placement) -
         )
     };
     let end_offset = match cluster.supports(Feature::RetiredNames) {
-        true => Some(query_highest_end(placement, query_shard).await?),
+        true => Some(query_highest_end(replica, placement, query_shard).await?),
         false => None,
     };
     replica.commit(&CatalogCommand::FinishTopicDeletion { topic_id, end_offset }).await.map(drop)
@@ -85,13 +86,14 @@ async fn finish_topic_deletion(replica: &CatalogReplica, placement: Placement) -
 async fn close_fork(replica: &CatalogReplica, fork: ClosingFork) -> Result<()> {
     let ClosingFork { descriptor, drop_index } = fork;
     let (fork_id, placement) = (descriptor.id, descriptor.placement);
+    let table = replica.cluster.map.load().shard_table.clone();
     let close_in_shard = |shard_id| {
-        let partitions = placement.iter_shard_partitions(shard_id, 0..u32::MAX);
+        let partitions = table.iter_partitions(placement, shard_id, 0..u32::MAX);
         let sources = partitions.map(|partition| descriptor.get_source(partition)).collect();
         let request = CloseFork { shard_id, fork_id, drop_index, sources };
         replica.cluster.call_shard_leader(TrafficClass::Fork, shard_id, request)
     };
-    let end_offset = query_highest_end(placement, close_in_shard).await?;
+    let end_offset = query_highest_end(replica, placement, close_in_shard).await?;
     replica.commit(&CatalogCommand::FinishForkClosure { fork_id, end_offset }).await.map(drop)
 }
 

@@ -107,7 +107,8 @@ async fn finish_stop(replica: &CatalogReplica) -> Result<()> {
     };
     let mut calls = Vec::new();
     for (placement, stop_ids) in topics {
-        calls.extend(placement.iter_shard_ids().map(|shard_id| {
+        let shard_ids = replica.cluster.map.load().shard_table.list_shard_ids(&placement);
+        calls.extend(shard_ids.into_iter().map(|shard_id| {
             let (topic_id, stop_ids) = (placement.root_id, stop_ids.clone());
             let request = StopForks { shard_id, topic_id, stop_ids };
             replica.cluster.call_shard_leader(TrafficClass::Production, shard_id, request)

@@ -87,7 +87,7 @@ async fn measure_forks(
     };
     let mut shards =
         futures::stream::iter(shard_ids).map(get_holdings).buffered(CONCURRENT_HOLDING_QUERIES);
-    let mut table = UsageTable::new(forks);
+    let mut table = UsageTable::new(forks, cluster.map.load().shard_table.clone());
     while let Some((shard_id, holdings)) = shards.try_next().await? {
         let mut pass = table.start_shard(shard_id, holdings);
         pass.defer_merged_sources();
@@ -118,7 +118,7 @@ async fn measure_one(
     };
     let family: Forks =
         [fork].into_iter().chain(forks.iter().filter(may_inherit_tails)).cloned().collect();
-    let shard_ids = fork.placement.iter_shard_ids().collect();
+    let shard_ids = cluster.map.load().shard_table.list_shard_ids(&fork.placement);
     let mut bytes = measure_forks(cluster, &family, shard_ids, Some(fork.id)).await?[0];
     if bytes.pinned_bytes > 0 {
         let measurement = measure_all(cluster, cache, forks, Some(fork.id)).await?;

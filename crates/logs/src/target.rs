@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use forklog_api::{FORK_PARTITIONS, ForkMode, parse_partitions};
-use forklog_cluster::{RequestError, Result};
+use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_core::catalog::{ClusterMap, KeyPlacement, NameHistory, Topic};
 use forklog_core::fork::{ForkDescriptor, Prefix};
 use forklog_core::shard::{LogSource, get_allocation_time_ms};
-use forklog_core::{LogId, Placement, TopicId};
+use forklog_core::{LogId, Placement, ShardId, TopicId};
 use forklog_groups::LogEpoch;
 use forklog_kafka::protocol::ResponseError;
 
@@ -48,6 +48,11 @@ impl Target {
             Self::Topic(topic) => topic.placement,
             Self::Fork { descriptor, .. } => descriptor.placement,
         }
+    }
+
+    /// The shard that holds `partition`, by this node's map.
+    pub fn get_shard_id(&self, cluster: &Cluster, partition: u32) -> ShardId {
+        cluster.map.load().shard_table.get_shard_id(&self.get_placement(), partition)
     }
 
     pub fn get_catalog_index(&self) -> u64 {

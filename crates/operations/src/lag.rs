@@ -52,7 +52,7 @@ pub(crate) async fn get_group_lag(
         offsets.extend(copied.into_values().flatten());
     }
     let key = GroupKey { namespace: principal.get_group_namespace(), group_id };
-    let shard_id = find_group_shard(&access.cluster.map.load().topology, &key)
+    let shard_id = find_group_shard(&access.cluster.map.load(), &key)
         .ok_or_else(|| RequestError::not_leader("the cluster has not formed"))?;
     let request = GetGroupOffsets { shard_id, key };
     offsets.extend(access.cluster.call_shard_leader(TrafficClass::Fork, shard_id, request).await?);

@@ -39,7 +39,7 @@ impl Prefetcher<'_> {
                 router.find_primary_node(owner_id, partition) == Some(node_id)
             });
             logs.extend(partitions.map(|partition| {
-                (placement.get_shard_id(partition), LogId { owner_id, partition })
+                (map.shard_table.get_shard_id(placement, partition), LogId { owner_id, partition })
             }));
         }
         logs

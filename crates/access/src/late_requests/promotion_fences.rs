@@ -20,9 +20,10 @@ pub async fn fence_promotion(
     catalog_index: u64,
 ) -> Result<()> {
     let mut shards = BTreeMap::<_, Vec<_>>::new();
+    let table = cluster.map.load().shard_table.clone();
     for partition in 0..promotion.placement.partition_count {
         let log_id = LogId { owner_id: promotion.fork_id, partition };
-        shards.entry(promotion.placement.get_shard_id(partition)).or_default().push(log_id);
+        shards.entry(table.get_shard_id(&promotion.placement, partition)).or_default().push(log_id);
     }
     let calls = shards.into_iter().map(|(shard_id, fork_log_ids)| {
         let request = FencePromotions { shard_id, catalog_index, fork_log_ids };

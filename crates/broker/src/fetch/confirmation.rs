@@ -36,10 +36,10 @@ pub(super) async fn confirm_reached_ends(
         if let Content::Batches(batches) = content
             && slot.is_end_unconfirmed
             && batches.last().is_some_and(|last| last.get_end_offset() >= slot.offsets.end)
-            && let (Ok(target), Some((_, source))) =
+            && let (Ok(target), Some((shard_id, source))) =
                 (&session.topics[slot.topic_index].target, &slot.source)
         {
-            let address = client.principal.create_address(target, source.clone());
+            let address = client.principal.create_address(target, *shard_id, source.clone());
             let reader = &client.access.reader;
             confirmations.push(async move {
                 (*slot_index, content, reader.confirm_offsets(&address).await)

@@ -53,7 +53,8 @@ fn predict_reads(
         let slot = &session.slots[slot_index as usize];
         let offset = slot.continuation_offset.filter(|offset| slot.offsets.contains(offset))?;
         let target = session.topics[slot.topic_index].target.as_ref().ok()?;
-        let address = client.principal.create_address(target, slot.source.clone()?.1);
+        let (shard_id, source) = slot.source.clone()?;
+        let address = client.principal.create_address(target, shard_id, source);
         Some((address, offset..slot.offsets.end, slot.max_bytes))
     };
     first.iter().chain(second).filter_map(predict_read).take(MAX_READ_AHEAD_SLOT_COUNT).collect()

@@ -50,7 +50,7 @@ fn build_source(
     let target = session.topics[slot.topic_index].target.as_ref().map_err(Clone::clone)?;
     let partition = target.check_partition(slot.partition)?;
     let (shard_id, source) =
-        (target.get_placement().get_shard_id(partition), target.get_source(partition));
+        (target.get_shard_id(&client.access.cluster, partition), target.get_source(partition));
     if !target.may_repeat_offsets() {
         return Ok((shard_id, Arc::new(source)));
     }
@@ -108,9 +108,9 @@ pub(super) async fn prepare_reads(
     let (session, principal) = (&session, &client.principal);
     let create_read = |slot_index: u32| {
         let slot = &session.slots[slot_index as usize];
-        let (_, source) = slot.source.clone()?;
+        let (shard_id, source) = slot.source.clone()?;
         let target = session.topics[slot.topic_index].target.as_ref().ok()?;
-        let address = principal.create_address(target, source);
+        let address = principal.create_address(target, shard_id, source);
         let (fetch_offset, max_bytes) = (slot.fetch_offset, session.get_max_read_bytes(slot_index));
         let watch_token = (!slot.is_watched).then(|| Arc::downgrade(&slot.watch_token));
         let is_continuation = slot.continuation_offset == Some(fetch_offset);

@@ -48,8 +48,9 @@ pub(super) fn spawn_reader<T: Send + 'static>(
         .target
         .as_ref()
         .expect("a slot with a source has a target");
+    let shard_id = target.get_shard_id(&client.access.cluster, source.log_id.partition);
     let (access, address) =
-        (client.access.clone(), client.principal.create_address(target, source));
+        (client.access.clone(), client.principal.create_address(target, shard_id, source));
     let class = address.class;
     let task = async move { work(access.open_partition(address)).await };
     (class, client.access.cluster.environment.spawn_with_handle(class.get_worker_pool(), task))

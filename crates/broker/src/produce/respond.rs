@@ -113,7 +113,7 @@ impl<'a> ResponseBuilder<'a> {
     fn add_leader_hint(&mut self, target: &Target, partition: &mut PartitionProduceResponse) {
         if self.outcome.header.request_api_version >= MIN_LEADER_HINT_VERSION
             && let Ok(index) = target.check_partition(partition.index)
-            && let shard_id = target.get_placement().get_shard_id(index)
+            && let shard_id = target.get_shard_id(&self.client.access.cluster, index)
             && let Some((leader, epoch)) = self.client.find_other_leader(target, shard_id)
         {
             partition.current_leader =

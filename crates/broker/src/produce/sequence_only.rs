@@ -36,7 +36,7 @@ impl PartitionAppend {
         let last_offset = appended.base_offset + i64::from(header.record_count) - 1;
         if last_offset >= appended.start_offset {
             let (task_access, partition) = (access.clone(), self.partition as u32);
-            let shard_id = target.get_placement().get_shard_id(partition);
+            let shard_id = target.get_shard_id(&access.cluster, partition);
             let source = Arc::new(target.get_source(partition));
             let catalog_index = target.get_catalog_index();
             let address =

@@ -42,9 +42,13 @@ impl ResolvedSources {
                     continue;
                 }
                 // The lookup of an append that is then refused would be repeated by each retry.
-                let shard_id = target.get_placement().get_shard_id(partition);
+                let shard_id = target.get_shard_id(&client.access.cluster, partition);
                 match check_replica_capacity(&client.access.cluster, TrafficClass::Fork, shard_id) {
-                    Ok(()) => sources.push(client.principal.create_address(target, source.into())),
+                    Ok(()) => sources.push(client.principal.create_address(
+                        target,
+                        shard_id,
+                        source.into(),
+                    )),
                     Err(error) => results.extend([(source.log_id, Err(error))]),
                 }
             }

@@ -71,7 +71,7 @@ pub(super) async fn prepare_batch(
     if let Some(content) = content.as_mut().filter(|_| !context.has_batch_timestamps) {
         content.min_timestamp = None;
     }
-    let shard_id = target.get_placement().get_shard_id(partition);
+    let shard_id = target.get_shard_id(&client.access.cluster, partition);
     let source = context.sources.get_source(target, partition)?;
     if refusal.is_some() {
         batch.truncate(BATCH_HEADER_SIZE);
@@ -89,7 +89,7 @@ pub(super) async fn prepare_batch(
     if refusal.is_none() && header.starts_later_epoch() {
         let comparison = compare_new_epoch(
             client,
-            client.principal.create_address(target, source.into()),
+            client.principal.create_address(target, shard_id, source.into()),
             (header, batch.clone()),
             context.session_id,
             context.deadlines[class as usize],

@@ -48,12 +48,15 @@ impl Catalog {
     ) {
         let has_lost_records = |owner_id, ends: &[i64]| {
             let Some(topic) = self.map.get_topic_by_id(owner_id) else { return true };
-            topic.placement.iter_shard_partitions(shard_id, 0..ends.len() as u32).any(|partition| {
-                let start = &self.start_offsets[&owner_id][partition as usize];
-                let remaining_end =
-                    end_offsets.get(&LogId { owner_id, partition }).unwrap_or(start);
-                ends[partition as usize] > *remaining_end
-            })
+            let table = &self.map.shard_table;
+            table.iter_partitions(topic.placement, shard_id, 0..ends.len() as u32).any(
+                |partition| {
+                    let start = &self.start_offsets[&owner_id][partition as usize];
+                    let remaining_end =
+                        end_offsets.get(&LogId { owner_id, partition }).unwrap_or(start);
+                    ends[partition as usize] > *remaining_end
+                },
+            )
         };
         for point in self.branch_points.list_sizes() {
             self.branch_points.remove_topics(point.time_ms, has_lost_records);

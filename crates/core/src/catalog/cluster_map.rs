@@ -13,7 +13,7 @@ use super::{NameHistory, StoreBinding, TopicConfig};
 use crate::membership::{NodeState, Topology, TopologyError};
 use crate::replay::ReplaySet;
 use crate::shard::{IDEMPOTENCY_KEY_LIFETIME_MS, MIN_IDEMPOTENCY_KEY_LIFETIME_MS};
-use crate::{Feature, NodeId, Placement, TopicId};
+use crate::{Feature, NodeId, Placement, ShardId, ShardTable, TopicId};
 
 #[wire_format]
 #[derive(Clone, Debug)]
@@ -68,6 +68,8 @@ pub struct ClusterMap {
     /// Every member speaks this version of the peer protocol, so its commands may be committed.
     pub protocol_version: u32,
     pub topology: Topology,
+    #[tag(120)]
+    pub shard_table: ShardTable,
     topics: BTreeMap<TopicId, Arc<Topic>>,
     topic_ids: BTreeMap<String, TopicId>,
     /// Their names stay reserved until their shards have closed them.
@@ -146,6 +148,16 @@ impl ClusterMap {
             crate::encode(&(map.protocol_version, &map.topics, &map.deleted_topics, &map.users))
         };
         self.version == other.version || encode_fields(self) == encode_fields(other)
+    }
+
+    /// The shard whose leader coordinates the key with `key_hash`, once the cluster has formed.
+    pub fn find_coordinator_shard(&self, key_hash: u32) -> Option<ShardId> {
+        self.shard_table.find_coordinator_shard(self.topology.initial_shard_count, key_hash)
+    }
+
+    /// The shards that can hold a coordinator key, ascending. Before the cluster has formed, it is shard 0.
+    pub fn list_coordinator_shards(&self) -> Vec<ShardId> {
+        self.shard_table.list_coordinator_shards(self.topology.initial_shard_count.max(1))
     }
 
     /// The state of a node of either role.

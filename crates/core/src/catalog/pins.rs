@@ -15,7 +15,7 @@ use super::Catalog;
 use super::stops::ForkStops;
 use crate::fork::{Extent, ForkDescriptor, Prefix};
 use crate::shard::{PinnedRanges, Shard, StopTable};
-use crate::{LogId, Placement, ShardId, TopicId};
+use crate::{LogId, Placement, ShardId, ShardTable, TopicId};
 
 /// Sorted and disjoint. Most dropped logs have one range, which then takes no allocation.
 type RangeSet = SmallVec<[Range<i64>; 1]>;
@@ -26,6 +26,7 @@ type MergedPins = SmallVec<[MergedPin; 1]>;
 pub struct CatalogSnapshot {
     catalog_index: u64,
     last_id: TopicId,
+    shard_table: ShardTable,
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
     stops: ForkStops,
     /// Their logs stay until the shards have reported their end offsets.
@@ -44,6 +45,7 @@ impl Catalog {
         CatalogSnapshot {
             catalog_index: self.counters.index,
             last_id: self.counters.last_id,
+            shard_table: self.map.shard_table.clone(),
             start_offsets: self.start_offsets.clone(),
             stops: self.stops.clone(),
             closing_forks: self.iter_closing_forks().map(|fork| fork.descriptor.clone()).collect(),
@@ -55,6 +57,7 @@ impl Catalog {
 pub struct PinTable {
     pub catalog_index: u64,
     last_id: TopicId,
+    shard_table: ShardTable,
     fork_ids: HashSet<TopicId>,
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
     /// By root, then by pinned partition, with the partition's shard.
@@ -189,6 +192,7 @@ impl PinTable {
         let CatalogSnapshot {
             catalog_index,
             last_id,
+            shard_table,
             start_offsets,
             stops,
             closing_forks,
@@ -201,6 +205,7 @@ impl PinTable {
             Self {
                 catalog_index,
                 last_id,
+                shard_table,
                 fork_ids,
                 start_offsets,
                 root_pins,
@@ -221,6 +226,7 @@ impl PinTable {
         let stop_id = prefixes.find_follower_id(fork.id).and_then(|id| self.stops.find_stop_id(id));
         let start_offsets = self.start_offsets.get(&root_id);
         let root_pins = self.root_pins.entry(root_id).or_default();
+        let get_shard_id = |partition| self.shard_table.get_shard_id(&placement, partition);
         let is_collectable = |partition: u32, Extent { owner_id, offsets }: &Extent| {
             if *owner_id == root_id {
                 start_offsets.is_none_or(|starts| offsets.start < starts[partition as usize])
@@ -234,7 +240,7 @@ impl PinTable {
             if let Some(stop_id) = stop_id
                 && (owner_id, offsets.end) == (root_id, i64::MAX)
             {
-                let pins = self.stopped_pins.entry(placement.get_shard_id(partition)).or_default();
+                let pins = self.stopped_pins.entry(get_shard_id(partition)).or_default();
                 let start =
                     pins.entry((LogId { owner_id, partition }, stop_id)).or_insert(i64::MAX);
                 *start = offsets.start.min(*start);
@@ -243,7 +249,7 @@ impl PinTable {
                 let end =
                     start_offsets.map_or(offsets.end, |starts| offsets.end.min(starts[index]));
                 if offsets.start < end {
-                    let create_entry = || (placement.get_shard_id(partition), RangeSet::new());
+                    let create_entry = || (get_shard_id(partition), RangeSet::new());
                     let (_, ranges) = root_pins.entry(partition).or_insert_with(create_entry);
                     add_range(ranges, offsets.start..end);
                 }
@@ -254,7 +260,7 @@ impl PinTable {
                 let (_, partitions) = entry.or_insert_with(|| (placement, RangeSet::new()));
                 add_range(partitions, partition.into()..i64::from(partition) + 1);
             } else {
-                let key = (placement.get_shard_id(partition), LogId { owner_id, partition });
+                let key = (get_shard_id(partition), LogId { owner_id, partition });
                 add_range(self.tail_pins.entry(key).or_default(), offsets);
             }
         };
@@ -270,7 +276,7 @@ impl PinTable {
                 let get_log_id = |owner_id| LogId { owner_id, partition };
                 let lower_extents = extents.extract_if(.., |extent| extent.owner_id <= owner_id);
                 merged_log_ids.extend(lower_extents.map(|extent| get_log_id(extent.owner_id)));
-                let key = (placement.get_shard_id(partition), get_log_id(owner_id));
+                let key = (get_shard_id(partition), get_log_id(owner_id));
                 add_merged_pin(
                     self.merged_pins.entry(key).or_default(),
                     get_log_id(root_id),
@@ -289,7 +295,7 @@ impl PinTable {
             }
         });
         for log_id in merged_log_ids {
-            let shard_id = placement.get_shard_id(log_id.partition);
+            let shard_id = get_shard_id(log_id.partition);
             if log_id.owner_id == root_id {
                 root_pins.entry(log_id.partition).or_insert((shard_id, RangeSet::new()));
             } else if !self.fork_ids.contains(&log_id.owner_id) {
@@ -365,7 +371,11 @@ impl PinTable {
         let mut pins = BTreeMap::from_iter(stopped_pins.chain(root_pins).chain(tail_pins));
         if let Some((placement, partitions)) = self.whole_tail_pins.get(&owner_id) {
             let partitions = partitions.iter().flat_map(|range| {
-                placement.iter_shard_partitions(shard_id, range.start as u32..range.end as u32)
+                self.shard_table.iter_partitions(
+                    *placement,
+                    shard_id,
+                    range.start as u32..range.end as u32,
+                )
             });
             pins.extend(partitions.map(|partition| (partition, Vec::from_iter(Some(0..i64::MAX)))));
         }

@@ -63,9 +63,10 @@ impl Catalog {
         after_id: TopicId,
     ) -> (Vec<LogSource>, Option<TopicId>) {
         let (mut sources, mut last_id, mut row_count) = (Vec::new(), None, 0);
+        let table = &self.map.shard_table;
         for (&owner_id, entry) in self.forks.range(after_id + 1..) {
             let (fork, ancestor_id) = (&entry.descriptor, entry.find_first_ancestor_id());
-            fork.prefixes.visit_shard_rows(fork.placement, shard_id, |partition, prefix| {
+            fork.prefixes.visit_shard_rows(table, fork.placement, shard_id, |partition, prefix| {
                 row_count += 1;
                 if is_inexact(prefix) {
                     sources.push(fork.get_source(partition).with_follower(ancestor_id));
@@ -96,9 +97,10 @@ impl Catalog {
         }
         let (end_offsets, sequence) =
             (end_offsets.into_iter().collect(), self.counters.audit_sequence);
+        let table = &self.map.shard_table.clone();
         let has_row_past_end = |fork: &ForkDescriptor, is_selected: fn(&Prefix) -> bool| {
             let mut is_past_end = false;
-            fork.prefixes.visit_shard_rows(fork.placement, shard_id, |partition, prefix| {
+            fork.prefixes.visit_shard_rows(table, fork.placement, shard_id, |partition, prefix| {
                 let get_end = |owner_id| {
                     let is_root = owner_id == fork.placement.root_id;
                     get_end_offset(&end_offsets, owner_id, partition).max(if is_root {
@@ -136,14 +138,14 @@ impl Catalog {
     /// A read waits for the merge list of each ancestor that its prefix counts own records of. The
     /// remaining forks precede all own records of an ancestor that has no log in `end_offsets`.
     fn clear_lost_merges(&mut self, shard_id: ShardId, end_offsets: &EndOffsets) {
-        let mut changed_forks = Vec::new();
+        let (table, mut changed_forks) = (&self.map.shard_table, Vec::new());
         for ForkEntry { descriptor: fork, .. } in self.forks.values() {
             let is_lost = |owner_id, partition| {
-                fork.placement.get_shard_id(partition) == shard_id
+                table.get_shard_id(&fork.placement, partition) == shard_id
                     && !end_offsets.contains_key(&LogId { owner_id, partition })
             };
             let mut has_lost_merge = false;
-            fork.prefixes.visit_shard_rows(fork.placement, shard_id, |partition, prefix| {
+            fork.prefixes.visit_shard_rows(table, fork.placement, shard_id, |partition, prefix| {
                 let mut merges = prefix.merges.iter().filter(|merge| merge.record_count > 0);
                 has_lost_merge |= merges.any(|merge| is_lost(merge.owner_id, partition));
             });
@@ -163,11 +165,12 @@ impl Catalog {
     /// The apply of `RewindShard`, which takes bounds for exact ranges. Returns the number of
     /// dropped forks.
     pub(super) fn rewind_shard(&mut self, shard_id: ShardId, end_offsets: &EndOffsets) -> u64 {
+        let table = &self.map.shard_table.clone();
         let has_lost_records = |fork: &ForkDescriptor| {
             let mut has_lost_records = false;
             fork.prefixes.visit_extents(fork.placement.root_id, |partition, extent| {
                 let is_followed = extent.offsets.end == i64::MAX && fork.prefixes.is_continuous();
-                has_lost_records |= fork.placement.get_shard_id(partition) == shard_id
+                has_lost_records |= table.get_shard_id(&fork.placement, partition) == shard_id
                     && !is_followed
                     && extent.offsets.end > get_end_offset(end_offsets, extent.owner_id, partition);
             });
@@ -187,7 +190,7 @@ impl Catalog {
             let root_id = topic.placement.root_id;
             let starts = self.start_offsets.get_mut(&root_id).into_iter().flatten();
             for (partition, start) in (0..).zip(starts) {
-                if topic.placement.get_shard_id(partition) == shard_id {
+                if self.map.shard_table.get_shard_id(&topic.placement, partition) == shard_id {
                     *start = get_end_offset(end_offsets, root_id, partition)
                         .max(topic.first_offset)
                         .min(*start);

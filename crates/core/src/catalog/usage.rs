@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fork::{Extent, ForkDescriptor};
 use crate::shard::{HeldChunk, LogSource, StopTable};
-use crate::{LogId, ShardId, TopicId};
+use crate::{LogId, ShardId, ShardTable, TopicId};
 
 /// What one shard stores only for forks.
 #[derive(Default, Serialize, Deserialize)]
@@ -62,6 +62,7 @@ impl HeldLog {
 /// Takes the shards one at a time, so it holds the chunks of only one.
 pub struct UsageTable<'a> {
     forks: &'a [Arc<ForkDescriptor>],
+    shard_table: ShardTable,
     tail_bytes: HashMap<TopicId, u64>,
     inherited_ids: HashSet<TopicId>,
     /// In the order of `forks`.
@@ -69,9 +70,10 @@ pub struct UsageTable<'a> {
 }
 
 impl<'a> UsageTable<'a> {
-    pub fn new(forks: &'a [Arc<ForkDescriptor>]) -> Self {
+    pub fn new(forks: &'a [Arc<ForkDescriptor>], shard_table: ShardTable) -> Self {
         let (tail_bytes, inherited_ids) = Default::default();
-        Self { forks, tail_bytes, inherited_ids, usages: vec![ForkBytes::default(); forks.len()] }
+        let usages = vec![ForkBytes::default(); forks.len()];
+        Self { forks, shard_table, tail_bytes, inherited_ids, usages }
     }
 
     /// The shard counts once [`ShardPass::add_next_forks`] has returned `false`.
@@ -186,7 +188,12 @@ impl ShardPass<'_, '_> {
                 }
             }
         };
-        let examined_count = fork.prefixes.visit_shard_extents(placement, shard_id, add_extent);
+        let examined_count = fork.prefixes.visit_shard_extents(
+            &self.table.shard_table,
+            placement,
+            shard_id,
+            add_extent,
+        );
         examined_count.max(extent_count)
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::merges::MergeColumns;
 use super::{Column, Merge};
-use crate::{Placement, ShardId, TopicId};
+use crate::{Placement, ShardId, ShardTable, TopicId};
 
 /// Offsets that one log holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -291,23 +291,25 @@ impl PrefixTable {
     /// The same for the rows in one shard. Returns the number of rows or partitions that it examined.
     pub(crate) fn visit_shard_extents(
         &self,
+        table: &ShardTable,
         placement: Placement,
         shard_id: ShardId,
         visit: impl FnMut(u32, Extent),
     ) -> usize {
-        let (rows, examined_count) = self.iter_shard_rows(placement, shard_id);
+        let (rows, examined_count) = self.iter_shard_rows(table, placement, shard_id);
         self.visit_row_extents(placement.root_id, rows, visit);
         examined_count
     }
 
     pub(crate) fn visit_shard_rows(
         &self,
+        table: &ShardTable,
         placement: Placement,
         shard_id: ShardId,
         mut visit: impl FnMut(u32, &Prefix),
     ) {
         let mut prefix = Prefix::default();
-        for row in self.iter_shard_rows(placement, shard_id).0 {
+        for row in self.iter_shard_rows(table, placement, shard_id).0 {
             self.read_row(row, &mut prefix);
             visit(self.get_partition(row), &prefix);
         }
@@ -316,17 +318,18 @@ impl PrefixTable {
     /// Scans the shorter list of the table's rows and the shard's partitions, and returns its length.
     fn iter_shard_rows(
         &self,
+        table: &ShardTable,
         placement: Placement,
         shard_id: ShardId,
     ) -> (impl Iterator<Item = usize>, usize) {
-        let partitions = placement.iter_shard_partitions(shard_id, 0..u32::MAX);
+        let partitions = table.iter_partitions(placement, shard_id, 0..u32::MAX);
         let row_count = self.row_count as usize;
         let examined_count = partitions.clone().take(row_count).count();
         let (partition_count, row_count) =
             if examined_count < row_count { (examined_count, 0) } else { (0, row_count) };
         let found_rows = partitions.take(partition_count).filter_map(|index| self.find_row(index));
         let is_in_shard =
-            move |row: &usize| placement.get_shard_id(self.get_partition(*row)) == shard_id;
+            move |row: &usize| table.get_shard_id(&placement, self.get_partition(*row)) == shard_id;
         (found_rows.chain((0..row_count).filter(is_in_shard)), examined_count)
     }
 

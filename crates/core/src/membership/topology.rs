@@ -17,7 +17,7 @@ pub struct Topology {
     pub controller: Assignment,
     /// By shard ID. Empty until the cluster has formed.
     pub shards: Vec<Assignment>,
-    /// Consumer groups are hashed over the shards below this ID.
+    /// Each coordinator key starts in one of the shards below this ID.
     pub initial_shard_count: u32,
     /// The shards below this ID have elected a leader once, and take new partitions.
     pub active_shard_count: u32,

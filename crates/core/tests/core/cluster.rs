@@ -13,7 +13,7 @@ use forklog_core::shard::{
     AppendCondition, AppendItem, AppendResult, BatchEvidence, FirstSequence, LogSource, ReadError,
     SessionId, ShardCommand, ShardOutput, encode_with_batches,
 };
-use forklog_core::{LogId, Placement, TopicId, encode};
+use forklog_core::{LogId, Placement, ShardTable, TopicId, encode};
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, validate_produced_batch};
 
 use crate::replica::{Entries, Record, Replica, apply_changes};
@@ -69,7 +69,7 @@ impl Target {
     }
 
     pub fn get_shard_index(&self, partition: u32) -> usize {
-        self.placement.get_shard_id(partition) as usize
+        ShardTable::default().get_shard_id(&self.placement, partition) as usize
     }
 }
 

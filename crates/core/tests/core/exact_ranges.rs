@@ -72,7 +72,7 @@ fn usage_counts_no_chunk_that_only_another_fork_reads() {
     };
     let held_chunks = [topic_id, parent_id].map(list_chunks).into();
     let (forks, shard) = (cluster.catalog.take_snapshot().forks, &cluster.shards[0][0].shard);
-    let mut table = UsageTable::new(&forks);
+    let mut table = UsageTable::new(&forks, Default::default());
     let mut pass = table.start_shard(0, ShardHoldings { held_chunks, ..Default::default() });
     pass.defer_merged_sources();
     while pass.add_next_forks() {

@@ -268,7 +268,9 @@ impl Simulation {
         let committed_start = self.committed_starts.entry(log_id).or_default();
         *committed_start = start.max(*committed_start);
         let command = ShardCommand::TrimLogs { logs: vec![(log_id, start, None)] };
-        self.pending_commands.push((placement.get_shard_id(partition) as usize, command));
+        let shard_id =
+            self.cluster.catalog.get_map().shard_table.get_shard_id(&placement, partition);
+        self.pending_commands.push((shard_id as usize, command));
     }
 
     fn apply_pending_command(&mut self) {

@@ -3,7 +3,7 @@
 use forklog_core::catalog::{ForkBytes, ShardHoldings, UsageTable};
 use forklog_core::fork::Prefix;
 use forklog_core::shard::HeldChunk;
-use forklog_core::{LogId, ShardId};
+use forklog_core::{LogId, ShardId, ShardTable};
 
 use crate::cluster::{Cluster, describe_fork};
 
@@ -16,7 +16,7 @@ fn measure_usage(
     shards: impl Iterator<Item = (ShardId, ShardHoldings)>,
 ) -> Vec<ForkBytes> {
     let forks = cluster.catalog.take_snapshot().forks;
-    let mut table = UsageTable::new(&forks);
+    let mut table = UsageTable::new(&forks, ShardTable::default());
     for (shard_id, holdings) in shards {
         let mut pass = table.start_shard(shard_id, holdings);
         while pass.add_next_forks() {}
@@ -60,7 +60,7 @@ fn exclusive_bytes_are_what_only_one_fork_keeps() {
             tail_bytes,
         },
     );
-    let shard_id = cluster.catalog.take_snapshot().forks[0].placement.get_shard_id(0);
+    let shard_id = cluster.get_target(topic_id).get_shard_index(0) as ShardId;
     assert_eq!(measure_usage(&cluster, (shard_id..).zip(shards)), expected);
 }
 
@@ -76,9 +76,12 @@ fn each_shard_attributes_the_partitions_that_it_holds() {
         cluster.commit_fork(describe_fork(&format!("fork-{index}"), topic_id, &rows)).unwrap();
     }
     let placement = cluster.catalog.take_snapshot().forks[0].placement;
-    assert!(placement.iter_shard_ids().count() > 1);
+    let table = ShardTable::default();
+    let shard_ids = table.list_shard_ids(&placement);
+    assert!(shard_ids.len() > 1);
     let list_holdings = |shard_id| {
-        let partitions = (0..PARTITION_COUNT).filter(|&p| placement.get_shard_id(p) == shard_id);
+        let partitions =
+            (0..PARTITION_COUNT).filter(|&p| table.get_shard_id(&placement, p) == shard_id);
         let create_log = |partition| {
             (LogId { owner_id: topic_id, partition }, vec![create_chunk(0, 1 << partition)])
         };
@@ -97,5 +100,5 @@ fn each_shard_attributes_the_partitions_that_it_holds() {
         [(all, all & !most & !few), (most, 0), (few, 0)].map(|(pinned_bytes, exclusive_bytes)| {
             ForkBytes { pinned_bytes, exclusive_bytes, tail_bytes: 0 }
         });
-    assert_eq!(measure_usage(&cluster, placement.iter_shard_ids().map(list_holdings)), expected);
+    assert_eq!(measure_usage(&cluster, shard_ids.into_iter().map(list_holdings)), expected);
 }

@@ -39,8 +39,10 @@ fn continuous_child_pins_the_unwritten_tails_of_a_dropped_parent_in_one_entry() 
     cluster.drop_name("private");
     let table = cluster.build_pin_table();
     assert!(table.estimate_memory_bytes() < MAX_PIN_TABLE_BYTES);
-    for shard_id in placement.iter_shard_ids() {
-        let partitions = (1..PARTITION_COUNT).filter(|&p| placement.get_shard_id(p) == shard_id);
+    let shard_table = &cluster.catalog.get_map().shard_table;
+    for shard_id in shard_table.list_shard_ids(&placement) {
+        let partitions =
+            (1..PARTITION_COUNT).filter(|&p| shard_table.get_shard_id(&placement, p) == shard_id);
         let expected = partitions.map(|partition| (partition, Vec::from_iter(Some(0..i64::MAX))));
         assert!(table.get_dropped_pins(shard_id, parent_id).into_iter().eq(expected));
     }

@@ -39,7 +39,7 @@ pub(super) fn describe_affected_topics(
 ) -> String {
     let shard_ids = BTreeSet::from_iter(shards.iter().map(|shard| shard.shard_id));
     let topics = map.iter_topics().filter(|topic| {
-        topic.placement.iter_shard_ids().any(|shard_id| shard_ids.contains(&shard_id))
+        map.shard_table.list_shard_ids(&topic.placement).iter().any(|id| shard_ids.contains(id))
             && principal.authorize_topic(Permission::Inspect, &topic.name).is_ok()
     });
     let names: Vec<_> = topics.map(|topic| &topic.name).collect();

@@ -191,7 +191,10 @@ fn check_backlogs(
     let find_nodes = |&partition: &u32| {
         [
             routes.find_leader(&placement, LogId { owner_id: placement.root_id, partition }),
-            routes.view.get_shard(placement.get_shard_id(partition)).leader,
+            routes
+                .view
+                .get_shard(routes.map.shard_table.get_shard_id(&placement, partition))
+                .leader,
         ]
     };
     access.admission.backlogs.admit_fork(principal.key, partitions.iter().map(find_nodes))

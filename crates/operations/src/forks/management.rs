@@ -186,13 +186,13 @@ pub(crate) async fn describe_fork(
         written.map(|entry| (entry.partition, entry.own_record_count as u64)).collect()
     });
     let mut usages = measure_forks(&access.cluster, principal, Some(fork_id), 1).await?;
+    let shard_ids = access.cluster.map.load().shard_table.list_shard_ids(&target.get_placement());
     Ok(ForkDescription {
         summary,
         partitions,
         record_limits,
         usage: usages.pop().unwrap_or_default(),
-        throttle: get_throttle_state(&access.cluster, target.get_placement().iter_shard_ids())
-            .await,
+        throttle: get_throttle_state(&access.cluster, shard_ids.into_iter()).await,
     })
 }
 

@@ -131,11 +131,11 @@ async fn query_leaders(
     let byte_count = points.len() * QUERY_BYTES_PER_PARTITION;
     let _permit =
         access.reserve_memory_if_large(principal, MemoryUse::PartitionQuery, byte_count).await;
-    let (placement, view) = (target.get_placement(), access.cluster.gossip.get_view().clone());
+    let view = access.cluster.gossip.get_view().clone();
     let mut shards_by_leader = BTreeMap::<NodeId, BTreeMap<ShardId, Vec<_>>>::new();
     for &(partition, point) in points {
         target.check_partition(partition)?;
-        let shard_id = placement.get_shard_id(partition);
+        let shard_id = target.get_shard_id(&access.cluster, partition);
         let leader = view.get_partition_leader(shard_id, partition)?;
         shards_by_leader
             .entry(leader)

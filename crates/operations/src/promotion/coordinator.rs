@@ -506,11 +506,10 @@ impl Coordinator<'_> {
 
     /// Removes the answered partitions from `selection`, and returns an error of one that remains.
     async fn query_leaders(&mut self, selection: &mut Selection) -> Option<RequestError> {
-        let (placement, view) =
-            (self.parent.get_placement(), self.access.cluster.gossip.get_view().clone());
+        let view = self.access.cluster.gossip.get_view().clone();
         let mut selections = BTreeMap::<Option<NodeId>, BTreeMap<ShardId, Selection>>::new();
         for (partition, own_end) in selection.drain(..) {
-            let shard_id = placement.get_shard_id(partition);
+            let shard_id = self.parent.get_shard_id(&self.access.cluster, partition);
             let shards = selections.entry(view.get_shard(shard_id).leader).or_default();
             shards.entry(shard_id).or_default().push((partition, own_end));
         }

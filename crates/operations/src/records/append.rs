@@ -105,7 +105,7 @@ fn is_selection_outdated(
     };
     let (view, map) = (cluster.gossip.get_view(), cluster.map.load());
     // The report that names the leader also has the leader's map version.
-    if view.get_shard(target.get_placement().get_shard_id(partition)).leader.is_none() {
+    if view.get_shard(target.get_shard_id(cluster, partition)).leader.is_none() {
         return Err(RequestError::not_leader(format!("partition {partition} has no leader")));
     }
     if view.live_nodes.values().any(|report| report.map_version > map.version) {

@@ -25,11 +25,12 @@ impl TargetReader<'_> {
         create_request: impl Fn() -> R,
     ) -> Result<R::Response> {
         let Self { access, principal, target, class } = self;
-        let shard_id = target.get_placement().get_shard_id(partition);
         let create_request = &create_request;
         let call = |target: Target| async move {
+            let shard_id = target.get_shard_id(&access.cluster, partition);
             let source = target.get_source(partition).into();
-            let address = PartitionAddress { class, ..principal.create_address(&target, source) };
+            let address =
+                PartitionAddress { class, ..principal.create_address(&target, shard_id, source) };
             let (cluster, log_id) = (&access.cluster, address.source.log_id);
             let call_node = |node_id| {
                 let (address, request) = (address.clone(), create_request());

@@ -103,7 +103,8 @@ impl Simulation {
         self.cluster.commit(CatalogCommand::StopForks).unwrap();
         let (_, topics) = self.cluster.catalog.find_unfinished_stop().unwrap_or_default();
         for (placement, stop_ids) in topics {
-            self.pending_commands.extend(placement.iter_shard_ids().map(|shard_id| {
+            let shard_ids = self.cluster.catalog.get_map().shard_table.list_shard_ids(&placement);
+            self.pending_commands.extend(shard_ids.into_iter().map(|shard_id| {
                 let (topic_id, stop_ids) = (placement.root_id, stop_ids.clone());
                 (shard_id as usize, ShardCommand::StopForks { topic_id, stop_ids })
             }));

@@ -1,4 +1,4 @@
-//! Which shard holds each partition of a topic, and the tails of all its forks.
+//! The shard in which each partition of a topic starts.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -18,7 +18,7 @@ struct PartitionRange {
     shard_count: u32,
 }
 
-/// A partition never changes its shard.
+/// Only a [`ShardTable`](super::ShardTable) knows where its partitions are now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     pub root_id: TopicId,
@@ -44,7 +44,7 @@ impl Placement {
         &self.ranges[..self.ranges.partition_point(|range| range.shard_count > 0)]
     }
 
-    pub fn get_shard_id(&self, partition: u32) -> ShardId {
+    pub(super) fn get_shard_id(&self, partition: u32) -> ShardId {
         let ranges = self.get_used_ranges();
         let index = ranges.partition_point(|range| range.first_partition <= partition) - 1;
         // A later range starts at the first shard that the previous one could not use.
@@ -53,7 +53,7 @@ impl Placement {
         (first_shard_id + (partition - ranges[index].first_partition)) % ranges[index].shard_count
     }
 
-    pub fn iter_shard_ids(self) -> impl Iterator<Item = ShardId> {
+    pub(super) fn iter_shard_ids(self) -> impl Iterator<Item = ShardId> {
         let partitions = self.get_used_ranges().iter().flat_map(|range| {
             (range.first_partition..self.partition_count).take(range.shard_count as usize)
         });
@@ -61,7 +61,7 @@ impl Placement {
     }
 
     /// Those of `partitions` that `shard_id` holds, ascending, without a visit of the others.
-    pub fn iter_shard_partitions(
+    pub(super) fn iter_shard_partitions(
         self,
         shard_id: ShardId,
         partitions: Range<u32>,
