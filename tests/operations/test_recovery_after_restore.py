@@ -11,6 +11,7 @@ from pathlib import Path
 
 import forklog
 import pytest
+from confluent_kafka.admin import AdminClient
 
 from support.backups import back_up_cluster, restore_cluster
 from support.cluster import Cluster, get_binary, run_cluster, start_process
@@ -73,20 +74,7 @@ def restart_on_copies(cluster: Cluster) -> None:
     cluster.restart_nodes(cluster.nodes)
 
 
-def have_intact_shards_leaders(cluster: Cluster) -> bool:
-    with contextlib.suppress(subprocess.CalledProcessError):
-        leaders = [
-            shard["leader"]
-            for shard in get_status(cluster)["shards"]
-            if len(set(shard["replicas"]).intersection(ERASED_NODE_IDS)) <= 1
-        ]
-        return bool(leaders) and None not in leaders
-    return False
-
-
-def recover_erased_nodes(
-    cluster: Cluster, restarted_ids: Collection[int], waits_for_leaders: bool = False
-) -> None:
+def recover_erased_nodes(cluster: Cluster, restarted_ids: Collection[int]) -> None:
     cluster.kill_nodes(restarted_ids)
     for node in (cluster.nodes[node_id] for node_id in restarted_ids):
         if node.node_id in ERASED_NODE_IDS:
@@ -94,9 +82,6 @@ def recover_erased_nodes(
         log_path = cluster.directory / f"restarted-node-{node.node_id}.log"
         node.process = start_process(node.command, log_path)
         node.pid = node.process.pid
-
-    if waits_for_leaders:
-        wait_until(lambda: have_intact_shards_leaders(cluster), "leaders of the intact shards")
 
     def try_recovery() -> bool:
         with contextlib.suppress(subprocess.CalledProcessError):
@@ -129,26 +114,33 @@ def test_emptied_shard_continues_above_its_term(
 
 
 @pytest.mark.parametrize(
-    ("release", "waits_for_leaders"),
-    [(None, False), ("0.3", True), ("0.3", False)],
+    ("release", "survivor_counts"),
+    [(None, {0, 1, 2, 3}), ("0.3", {0, 1, 2, 3}), ("0.3", {1})],
 )
 def test_emptied_controller_continues_above_the_id_of_a_lost_fork(
-    cluster: Cluster, release: str | None, waits_for_leaders: bool
+    cluster: Cluster, release: str | None, survivor_counts: set[int]
 ) -> None:
+    """A shard with one surviving replica has no leader, so it cannot apply its last entry."""
     # A recovery skips fewer IDs by itself, and no topic has a high ID.
     lost_id, restore = 0, restart_on_copies if release else back_up_and_restore
     while lost_id < (1 << 29) + (1 << 20):
         restore(cluster)
         name = f"after-{lost_id}"
         lost_id = create_fork(cluster, name)
+    metadata = AdminClient({"bootstrap.servers": cluster.bootstrap_servers}).list_topics(
+        "orders", 30
+    )
+    partitions = [
+        partition.id
+        for partition in metadata.topics["orders"].partitions.values()
+        if len(set(partition.replicas).difference(ERASED_NODE_IDS)) in survivor_counts
+    ]
+    assert partitions
     with forklog.Client(cluster.bootstrap_servers) as client, client.get_topic(name) as fork:
-        for partition in range(NODE_COUNT):
+        for partition in partitions:
             fork.append_record("lost", partition=partition)
 
     for node in cluster.nodes.values():
         node.command[0] = str(get_binary())
-    recover_erased_nodes(cluster, cluster.nodes, waits_for_leaders)
-    new_id = create_fork(cluster, "new")
-    if release and not waits_for_leaders and new_id < lost_id:
-        pytest.xfail(KNOWN_RACE)
-    assert new_id > lost_id
+    recover_erased_nodes(cluster, cluster.nodes)
+    assert create_fork(cluster, "new") > lost_id

@@ -17,7 +17,8 @@ use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
 use forklog_core::membership::{
     Assignment, Group, TERM_AND_VERSION_STEP, TopologyCommand, TopologyError,
 };
-use forklog_core::{LogId, NodeId, ShardId, encode};
+use forklog_core::shard::find_last_owner_id;
+use forklog_core::{LogId, NodeId, ShardId, TopicId, encode};
 use forklog_replication::{
     GroupId, Host, Priority, ReplicaError, ReplicaSummary, StateMachine, SuffixReplacement,
 };
@@ -51,18 +52,28 @@ pub(crate) async fn summarize_replicas(membership: &Membership) -> Vec<(Group, R
     summaries
 }
 
+/// Returns the highest ID of a topic or fork with a log on `host`. That includes unapplied entries,
+/// since a replica that has restarted learns only from a leader that its last ones are committed.
+async fn find_last_id(host: &Host<ShardMachine>) -> TopicId {
+    let (group_ids, mut last_id) = (Vec::from_iter(host.get_status().keys().copied()), 0);
+    for group_id in group_ids {
+        let read = host.call(Priority::High, move |replicas| {
+            let replica = replicas.get_mut(group_id).ok()?;
+            let last_owner = replica.get_machine().shard.iter_owners(0).next_back();
+            let page = replica.list_commands_after(replica.get_applied_index(), usize::MAX);
+            Some((last_owner.map(|(id, _)| id), page.map_or(Vec::new(), |page| page.commands)))
+        });
+        let (applied_id, commands) = read.await.unwrap_or_default();
+        let unapplied_ids = commands.iter().filter_map(|command| find_last_owner_id(command));
+        last_id = unapplied_ids.chain(applied_id).fold(last_id, TopicId::max);
+    }
+    last_id
+}
+
 pub(crate) async fn get_seen_counters(membership: &Membership) -> SeenCounters {
     let (cluster, mut last_id) = (&membership.cluster, 0);
     for host in membership.shards.router.iter_hosts() {
-        let group_ids: Vec<_> = host.get_status().keys().copied().collect();
-        let host_last_id = host.call(Priority::High, |replicas| {
-            let find_last_id = |id| {
-                let shard = &replicas.get_mut(id).ok()?.get_machine().shard;
-                shard.iter_owners(0).next_back().map(|(owner_id, _)| owner_id)
-            };
-            group_ids.into_iter().filter_map(find_last_id).max()
-        });
-        last_id = host_last_id.await.unwrap_or(0).max(last_id);
+        last_id = find_last_id(host).await.max(last_id);
     }
     let (map, view) = (cluster.map.load(), cluster.gossip.get_view());
     let shard_ids = map.topology.iter_groups().filter_map(|(group, _)| group.get_shard_id());

@@ -220,6 +220,22 @@ pub(super) fn decode_entry(
     }
 }
 
+/// Returns the highest ID among the topics and forks for which `entry` can create a log.
+pub fn find_last_owner_id(entry: &[u8]) -> Option<TopicId> {
+    match decode_entry(entry).ok()?.1 {
+        ShardCommand::Append { items, .. }
+        | ShardCommand::Produce { items, .. }
+        | ShardCommand::ProduceKeepingFirstRecord { items, .. } => {
+            items.iter().map(|item| item.log_id.owner_id).max()
+        }
+        ShardCommand::AppendAt { item, .. } => Some(item.log_id.owner_id),
+        ShardCommand::Promote(command) | ShardCommand::PromoteUnlessFenced { command, .. } => {
+            Some(command.parent.log_id.owner_id)
+        }
+        _ => None,
+    }
+}
+
 /// Returns the ranges of `entry` that are batches of topics, and not of forks.
 pub fn find_topic_batches(entry: &[u8]) -> Vec<Range<usize>> {
     let Ok((

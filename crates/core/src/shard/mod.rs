@@ -36,7 +36,8 @@ pub use self::cache::{CachedBatch, SealedChunks};
 pub use self::chunks::Chunk;
 pub use self::command::{
     AppendCondition, AppendError, AppendItem, AppendResult, Appended, FirstSequence, PinnedRanges,
-    ShardCommand, ShardOutput, TailOrigin, encode_with_batches, find_topic_batches,
+    ShardCommand, ShardOutput, TailOrigin, encode_with_batches, find_last_owner_id,
+    find_topic_batches,
 };
 pub use self::idempotency::{
     IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
