@@ -24,6 +24,7 @@ REPLAY_MODULES = {
     "test_late_requests",
     "test_producer_digests",
     "test_security",
+    "test_topic_ids",
 }
 # To save time, these do so only with --all-through-replay-nodes.
 OPTIONAL_REPLAY_MODULES = {

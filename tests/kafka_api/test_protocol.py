@@ -46,9 +46,8 @@ def test_newer_api_versions_request_gets_v0_response(raw: RawClient) -> None:
     assert response.header.correlation_id == 77
     assert response.error_code == ErrorCode.UNSUPPORTED_VERSION
     [version] = [item.max_version for item in response.api_keys if item.api_key == API_VERSIONS_KEY]
-
-    names = {"client_software_name": "raw", "client_software_version": "1"}
-    assert connection.call(ApiVersionsRequest(version=version, **names)).error_code == 0
+    assert version == 5
+    assert connection.check_destination() == ErrorCode.NONE
 
 
 MALFORMED_REQUESTS = {

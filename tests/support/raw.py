@@ -22,7 +22,7 @@ from kafka.protocol.consumer import (
     OffsetCommitRequest,
     OffsetForLeaderEpochRequest,
 )
-from kafka.protocol.metadata import FindCoordinatorRequest, MetadataRequest
+from kafka.protocol.metadata import ApiVersionsRequest, FindCoordinatorRequest, MetadataRequest
 from kafka.protocol.producer import InitProducerIdRequest, ProduceRequest
 from kafka.protocol.sasl import SaslAuthenticateRequest, SaslHandshakeRequest
 from kafka.record import MemoryRecords
@@ -203,6 +203,15 @@ class Connection:
         scram = ScramClient(user, password, SASL_MECHANISM)
         scram.process_server_first_message(exchange_messages(scram.first_message()))
         scram.process_server_final_message(exchange_messages(scram.final_message()))
+
+    def check_destination(self, cluster_id: str | None = None, broker_id: int = -1) -> int:
+        """Returns the error code of ApiVersions 5, which kafka-python cannot encode."""
+        encoded_id = bytes([len(cluster_id) + 1]) + cluster_id.encode() if cluster_id else b"\0"
+        body = b"\0\x04raw\x021" + encoded_id + struct.pack(">ib", broker_id, 0)
+        self.socket.sendall(encode_frame(ApiVersionsRequest.API_KEY, 5, b"raw", body))
+        response = self.receive_frame()
+        assert response is not None, "the server closed the connection"
+        return int.from_bytes(response[4:6], "big")
 
     def produce_batch(self, topic: str, batch: bytes, partition: int = 0, **options: int) -> Any:
         """`options` are for `build_produce`."""

@@ -1,5 +1,6 @@
 //! The requests that a group's coordinator answers.
 
+use forklog_groups::FIRST_TOPIC_ID_VERSION;
 use forklog_kafka::protocol::messages;
 use forklog_kafka::protocol::protocol::Request;
 use futures::future::BoxFuture;
@@ -12,10 +13,10 @@ pub(crate) trait GroupRequest: Request {
 }
 
 macro_rules! implement_group_requests {
-    (changes_offsets: $changes_offsets:literal, $($request:ident => $method:ident,)*) => {$(
+    (changes_offsets_by_name: $changes_offsets_by_name:expr, $($request:ident => $method:ident,)*) => {$(
         impl GroupRequest for messages::$request {
             fn coordinate<'a>(self, caller: &'a GroupCaller<'_>) -> BoxFuture<'a, Self::Response> {
-                let context = caller.create_context($changes_offsets);
+                let context = caller.create_context($changes_offsets_by_name(caller.version));
                 let coordinator = caller.broker.coordinators.select(caller.principal);
                 Box::pin(async move { coordinator.$method(&context, self).await })
             }
@@ -24,14 +25,18 @@ macro_rules! implement_group_requests {
 }
 
 implement_group_requests! {
-    changes_offsets: true,
+    changes_offsets_by_name: |version| version < FIRST_TOPIC_ID_VERSION,
     OffsetCommitRequest => commit_offsets,
+}
+
+implement_group_requests! {
+    changes_offsets_by_name: |_| true,
     OffsetDeleteRequest => delete_offsets,
     DeleteGroupsRequest => delete_groups,
 }
 
 implement_group_requests! {
-    changes_offsets: false,
+    changes_offsets_by_name: |_| false,
     OffsetFetchRequest => fetch_offsets,
     JoinGroupRequest => join_group,
     SyncGroupRequest => sync_group,

@@ -108,8 +108,8 @@ impl Handshake<'_> {
             let RawRequest { header, body } = self.read_request(stream).await?;
             match ApiKey::try_from(header.request_api_key) {
                 Ok(ApiKey::ApiVersions) => {
-                    self.record_client_software(&header, body);
-                    answer_api_versions(self.client, &header, self.output)?;
+                    self.record_client_software(&header, body.clone());
+                    answer_api_versions(self.client, &header, body, self.output)?;
                     self.reader.permit = None;
                     self.reader.record_response(self.client);
                     self.output.buffer.write_to(stream).await?;

@@ -1,23 +1,34 @@
-//! The APIs and versions that a node speaks: those of Kafka 3.8, as far as the codec has them.
+//! The APIs and versions that a node speaks: those of Kafka 3.8, and the later ones that carry topic
+//! and cluster IDs.
 
 use std::io;
 
+use bytes::Bytes;
+use forklog_cluster::Cluster;
+use forklog_core::Feature;
+use forklog_groups::FIRST_TOPIC_ID_VERSION;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::api_versions_response::ApiVersion;
-use forklog_kafka::protocol::messages::{ApiKey, ApiVersionsResponse, RequestHeader};
+use forklog_kafka::protocol::messages::{
+    ApiKey, ApiVersionsRequest, ApiVersionsResponse, RequestHeader,
+};
 use forklog_kafka::wire::encode_response;
 
 use crate::client::Client;
+use crate::decoding::decode_supported;
 use crate::discovery::check_discovery;
 use crate::transport::Output;
 
+/// The version of ApiVersions that can name a cluster and a broker.
+const FIRST_DESTINATION_VERSION: i16 = 5;
+
 const MAX_VERSIONS: &[(ApiKey, i16)] = &[
-    (ApiKey::Produce, 11),
+    (ApiKey::Produce, 13),
     (ApiKey::Fetch, 16),
     (ApiKey::ListOffsets, 8),
     (ApiKey::Metadata, 12),
-    (ApiKey::OffsetCommit, 9),
-    (ApiKey::OffsetFetch, 9),
+    (ApiKey::OffsetCommit, 10),
+    (ApiKey::OffsetFetch, 10),
     (ApiKey::FindCoordinator, 5),
     (ApiKey::JoinGroup, 9),
     (ApiKey::Heartbeat, 4),
@@ -25,7 +36,7 @@ const MAX_VERSIONS: &[(ApiKey, i16)] = &[
     (ApiKey::SyncGroup, 5),
     (ApiKey::DescribeGroups, 5),
     (ApiKey::ListGroups, 5),
-    (ApiKey::ApiVersions, 3),
+    (ApiKey::ApiVersions, 5),
     (ApiKey::SaslHandshake, 1),
     (ApiKey::SaslAuthenticate, 2),
     (ApiKey::CreateTopics, 7),
@@ -52,10 +63,19 @@ pub(crate) fn is_supported(key: ApiKey, version: i16) -> bool {
         .any(|&(known, max)| known == key && (key.valid_versions().min..=max).contains(&version))
 }
 
-fn list_versions() -> ApiVersionsResponse {
+fn list_versions(cluster: &Cluster) -> ApiVersionsResponse {
+    // Such a coordinator would decode a forwarded request, and ignore its topic IDs.
+    let may_forward_to_protocol_5 =
+        cluster.config.is_replay_node() && !cluster.supports(Feature::RequestOrder);
     let describe = |&(key, max_version): &(ApiKey, i16)| {
         // librdkafka before 2.11.1 compresses only if Produce v0 is advertised.
         let min_version = if key == ApiKey::Produce { 0 } else { key.valid_versions().min };
+        let max_version = match key {
+            ApiKey::OffsetCommit | ApiKey::OffsetFetch if may_forward_to_protocol_5 => {
+                FIRST_TOPIC_ID_VERSION - 1
+            }
+            _ => max_version,
+        };
         ApiVersion::default()
             .with_api_key(key as i16)
             .with_min_version(min_version)
@@ -64,19 +84,43 @@ fn list_versions() -> ApiVersionsResponse {
     ApiVersionsResponse::default().with_api_keys(MAX_VERSIONS.iter().map(describe).collect())
 }
 
+/// KIP-1242: a client names the cluster and the broker that its metadata has at this address.
+fn check_destination(cluster: &Cluster, request: &ApiVersionsRequest) -> Result<(), ResponseError> {
+    let config = &cluster.config;
+    match (request.cluster_id.as_deref(), request.node_id) {
+        (None, -1) => Ok(()),
+        (None, _) | (_, -1) => Err(ResponseError::InvalidRequest),
+        (Some(cluster_id), broker_id)
+            if cluster_id == config.cluster_id && broker_id == config.node_id as i32 =>
+        {
+            Ok(())
+        }
+        _ => Err(ResponseError::RebootstrapRequired),
+    }
+}
+
 /// A request of an unsupported version gets a response of version 0, with an error.
 pub(crate) fn answer_api_versions(
     client: &mut Client,
     header: &RequestHeader,
+    body: Bytes,
     output: &mut Output,
 ) -> io::Result<()> {
     let (key, version) = (ApiKey::ApiVersions, header.request_api_version);
     if !is_supported(key, version) {
-        let response = list_versions().with_error_code(ResponseError::UnsupportedVersion.code());
+        let response = list_versions(&client.access.cluster)
+            .with_error_code(ResponseError::UnsupportedVersion.code());
         return encode_response(&mut output.buffer, header.correlation_id, 0, &response)
             .map_err(io::Error::other);
     }
     client.profile.record_request(key, version);
+    let cluster = &client.access.cluster;
+    if version >= FIRST_DESTINATION_VERSION
+        && let Err(error) = check_destination(cluster, &decode_supported(key, header, body)?)
+    {
+        let response = ApiVersionsResponse::default().with_error_code(error.code());
+        return output.push_response(header, &response);
+    }
     check_discovery(client, key)?;
-    output.push_response(header, &list_versions())
+    output.push_response(header, &list_versions(cluster))
 }

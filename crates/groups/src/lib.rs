@@ -35,6 +35,7 @@ pub use consumer::{
     Assignor, ConsumerProfile, ConsumerRecord, ConsumerSettings, Partitions, SubscribedTopic,
 };
 pub use coordinator::Coordinator;
+pub use coordinator::FIRST_TOPIC_ID_VERSION;
 pub use forklog_kafka::LogEpoch;
 pub use quota::GroupQuota;
 pub use request_history::SendOrigin;

@@ -73,7 +73,7 @@ impl Connection {
         let (version, correlation_id) = (header.request_api_version, header.correlation_id);
         let key = match ApiKey::try_from(header.request_api_key) {
             Ok(ApiKey::ApiVersions) => {
-                return answer_api_versions(&mut self.client, &header, &mut self.output);
+                return answer_api_versions(&mut self.client, &header, body, &mut self.output);
             }
             Ok(key) if is_supported(key, version) => key,
             _ if header.request_api_key == ADMIN_API_KEY && matches!(version, 0 | 1) => {

@@ -7,10 +7,18 @@ use forklog_kafka::protocol::messages::{RequestHeader, TopicName};
 use forklog_kafka::records::{BatchDigest, BatchHeader};
 use forklog_logs::Target;
 use tokio::time::Instant;
+use uuid::Uuid;
 
 use super::retries::TrackedBatch;
 
-pub(super) type ResolvedTopic = (TopicName, Result<Target>);
+/// A request has the name before version 13, and from then on only the ID.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct RequestedTopic {
+    pub name: TopicName,
+    pub uuid: Uuid,
+}
+
+pub(super) type ResolvedTopic = (RequestedTopic, Result<Target>);
 
 pub(super) struct PartitionAppend {
     pub topic_index: usize,
@@ -61,7 +69,7 @@ impl ProduceOutcome {
     /// Returns `None` if the header of the batch of `append` is malformed.
     pub(super) fn describe_batch(&self, append: &PartitionAppend) -> Option<TrackedBatch<'_>> {
         Some(TrackedBatch {
-            name: &self.topics[append.topic_index].0,
+            topic: &self.topics[append.topic_index].0,
             partition: append.partition,
             header: append.header?,
             api_version: self.header.request_api_version,

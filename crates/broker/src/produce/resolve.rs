@@ -9,13 +9,12 @@ use forklog_core::TopicId;
 use forklog_core::shard::is_foreign_producer_id;
 use forklog_env::{HashMap, HashSet};
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::protocol::messages::ProduceRequest;
 use forklog_kafka::protocol::messages::produce_request::TopicProduceData;
+use forklog_kafka::protocol::messages::{ProduceRequest, TopicName};
 use forklog_kafka::records::BatchHeader;
 use forklog_logs::Target;
-use uuid::Uuid;
 
-use super::outcome::ResolvedTopic;
+use super::outcome::{RequestedTopic, ResolvedTopic};
 use crate::client::Client;
 
 const MAX_CHECKED_ID_COUNT: usize = 256;
@@ -23,7 +22,7 @@ const MAX_CHECKED_ID_COUNT: usize = 256;
 #[derive(Default)]
 pub(super) struct TargetResolver {
     /// Forks that were validated after all buffered requests had arrived.
-    targets: HashMap<String, Target>,
+    targets: HashMap<RequestedTopic, Target>,
     /// The targets that have passed the check for a reused name.
     checked_ids: HashSet<TopicId>,
 }
@@ -38,35 +37,33 @@ impl TargetResolver {
         client: &mut Client,
         request: &ProduceRequest,
     ) -> Vec<ResolvedTopic> {
-        let (map, known_forks) = (client.access.cluster.map.load_full(), &mut self.targets);
-        let find_known = |name: &str| {
-            let topic = map.get_topic(name).cloned().map(Target::Topic);
-            topic
-                .filter(|topic| client.principal.authorize(Permission::Write, topic).is_ok())
-                .or_else(|| known_forks.get(name).cloned())
-                .filter(|_| client.access.cluster.has_map_lease())
-        };
-        let known: Vec<_> =
-            request.topic_data.iter().map(|topic| find_known(&topic.name)).collect();
-        for target in known.iter().flatten() {
-            client.record_use(target);
+        let (mut targets, mut unknown) = (Vec::with_capacity(request.topic_data.len()), Vec::new());
+        for data in &request.topic_data {
+            let topic = RequestedTopic { name: data.name.clone(), uuid: data.topic_id };
+            let target = self.find_known_target(client, &topic);
+            match &target {
+                Some(target) => client.record_use(target),
+                None => unknown.push((targets.len(), client.create_key(&topic.name, topic.uuid))),
+            }
+            targets.push((topic, target.ok_or_else(|| RequestError::not_leader(""))));
         }
-        let unknown = request.topic_data.iter().zip(&known).filter(|(_, target)| target.is_none());
-        let keys: Vec<_> =
-            unknown.map(|(topic, _)| client.create_key(&topic.name, Uuid::nil())).collect();
-        let mut resolved = client.resolve_all(keys, Permission::Write).await.into_iter();
-        let targets = request.topic_data.iter().zip(known).map(|(topic, known)| {
-            let target = known.map(Ok).unwrap_or_else(|| {
-                let target = resolved.next().expect("each unknown name was resolved")?;
-                known_forks.insert(topic.name.to_string(), target.clone());
-                Ok(target)
-            });
-            (topic.name.clone(), target)
-        });
-        let mut targets: Vec<_> = targets.collect();
-        for (name, result) in &mut targets {
+        if !unknown.is_empty() {
+            let (indexes, keys): (Vec<_>, Vec<_>) = unknown.into_iter().unzip();
+            let resolved = Box::pin(client.resolve_all(keys, Permission::Write)).await;
+            for (index, result) in indexes.into_iter().zip(resolved) {
+                if let Ok(target) = &result {
+                    // A copy, so that the cache does not keep the request's buffer alive.
+                    let RequestedTopic { name, uuid } = &targets[index].0;
+                    let name = TopicName(name.to_string().into());
+                    self.targets.insert(RequestedTopic { name, uuid: *uuid }, target.clone());
+                }
+                targets[index].1 = result;
+            }
+        }
+        for (_, result) in &mut targets {
             if let (Ok(target), Some(fork_id)) = (&*result, client.profile.get_bound_fork_id())
-                && let Err(error) = check_bound_fork(name, target, fork_id)
+                && let Err(error) =
+                    check_bound_fork(client.principal.get_visible_name(target), target, fork_id)
             {
                 *result = Err(error);
             }
@@ -77,6 +74,19 @@ impl TargetResolver {
             }
         }
         targets
+    }
+
+    /// Returns the target if it needs no lookup, and the principal may write to it.
+    fn find_known_target(&self, client: &Client, requested: &RequestedTopic) -> Option<Target> {
+        let map = client.access.cluster.map.load();
+        let topic = match requested.uuid.as_u64_pair() {
+            (0, 0) => map.get_topic(&requested.name),
+            (cluster_uid, id) => map.get_topic_by_id(id).filter(|_| cluster_uid == map.cluster_uid),
+        };
+        (topic.cloned().map(Target::Topic))
+            .filter(|topic| client.principal.authorize(Permission::Write, topic).is_ok())
+            .or_else(|| self.targets.get(requested).cloned())
+            .filter(|_| client.access.cluster.has_map_lease())
     }
 
     /// A target is checked once, since the connection's later requests are no older.

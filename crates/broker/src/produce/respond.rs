@@ -5,14 +5,14 @@ use std::io;
 use forklog_cluster::{RequestError, TrafficClass};
 use forklog_core::shard::{AppendError, Appended, is_sequence_after};
 use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::ProduceResponse;
 use forklog_kafka::protocol::messages::produce_response::{
     LeaderIdAndEpoch, NodeEndpoint, PartitionProduceResponse, TopicProduceResponse,
 };
-use forklog_kafka::protocol::messages::{ProduceResponse, TopicName};
 use forklog_kafka::records::BatchHeader;
 use forklog_logs::Target;
 
-use super::outcome::{PartitionAppend, ProduceOutcome};
+use super::outcome::{PartitionAppend, ProduceOutcome, ResolvedTopic};
 use crate::client::Client;
 use crate::client_profile::ClientLibrary;
 use crate::responses::{describe_brokers, split_error};
@@ -51,8 +51,9 @@ pub(super) struct ResponseBuilder<'a> {
 
 impl<'a> ResponseBuilder<'a> {
     pub fn new(client: &'a Client, outcome: &'a ProduceOutcome) -> Self {
-        let create_topic =
-            |(name, _): &(TopicName, _)| TopicProduceResponse::default().with_name(name.clone());
+        let create_topic = |(topic, _): &ResolvedTopic| {
+            TopicProduceResponse::default().with_name(topic.name.clone()).with_topic_id(topic.uuid)
+        };
         let topics = outcome.topics.iter().map(create_topic).collect();
         Self {
             client,

@@ -17,6 +17,7 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchDigest, BatchHeader};
 use tokio::time::Instant;
 
+use super::outcome::RequestedTopic;
 use crate::client_profile::{ClientLibrary, ClientProfile};
 
 /// The refused rounds that confirm a gap. sarama retries 3 times by default.
@@ -31,11 +32,11 @@ const MAX_PIPELINE_DELAY: Duration = Duration::from_secs(1);
 const MAX_ROUND_COUNT: usize = 3500;
 const ROUND_EXPIRY: Duration = Duration::from_secs(10);
 
-/// One producer's batches for one partition. It has the name's hash and not the topic's ID, because
-/// a batch can fail before its name is resolved.
+/// One producer's batches for one partition. It hashes the request's name or ID, because
+/// a batch can fail before that is resolved.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct StreamKey {
-    name_hash: u64,
+    topic_hash: u64,
     partition: i32,
     producer_id: i64,
     producer_epoch: i16,
@@ -43,7 +44,7 @@ struct StreamKey {
 
 #[derive(Clone, Copy)]
 pub(super) struct TrackedBatch<'a> {
-    pub name: &'a str,
+    pub topic: &'a RequestedTopic,
     pub partition: i32,
     pub header: BatchHeader,
     pub api_version: i16,
@@ -52,9 +53,9 @@ pub(super) struct TrackedBatch<'a> {
 
 impl TrackedBatch<'_> {
     fn compute_key(&self) -> StreamKey {
-        let name_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(self.name);
+        let topic_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(self.topic);
         let BatchHeader { producer_id, producer_epoch, .. } = self.header;
-        StreamKey { name_hash, partition: self.partition, producer_id, producer_epoch }
+        StreamKey { topic_hash, partition: self.partition, producer_id, producer_epoch }
     }
 
     fn can_start_epoch(&self) -> bool {

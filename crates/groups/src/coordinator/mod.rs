@@ -8,6 +8,7 @@ mod membership;
 mod offset_fetch_response;
 mod offsets;
 mod subscription;
+mod topic_ids;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -20,6 +21,7 @@ use kafka_protocol::ResponseError;
 use parking_lot::RwLock;
 use tokio::time::timeout;
 
+pub use self::topic_ids::FIRST_TOPIC_ID_VERSION;
 use crate::limits::MAX_IDENTIFIER_BYTES;
 use crate::scope::Resolution;
 use crate::shard::{Dependencies, Shard};

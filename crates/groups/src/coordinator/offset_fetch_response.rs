@@ -9,6 +9,7 @@ use kafka_protocol::messages::offset_fetch_response::{
     OffsetFetchResponseTopic, OffsetFetchResponseTopics,
 };
 use kafka_protocol::messages::{OffsetFetchResponse, TopicName};
+use uuid::Uuid;
 
 use crate::{CommittedOffset, KafkaResult};
 
@@ -20,10 +21,12 @@ const STORED_OFFSET: i64 = -1000;
 /// librdkafka sends this version also with `isolation.level=read_uncommitted`, and sarama never does.
 const FIRST_UNSTABLE_ERROR_VERSION: i16 = 9;
 
+/// A topic's name and its ID. A request has only one of them.
+pub(super) type RequestedTopic = (TopicName, Uuid);
 /// Without duplicates, so that a small request cannot repeat large metadata in the response.
-pub(super) type RequestedPartitions = BTreeMap<TopicName, BTreeSet<i32>>;
-/// For each topic: its name, the error code of its partitions, and their offsets.
-pub(super) type FetchedOffsets = Vec<(TopicName, i16, Vec<(i32, CommittedOffset)>)>;
+pub(super) type RequestedPartitions = BTreeMap<RequestedTopic, BTreeSet<i32>>;
+/// For each topic: its name and ID, the error code of its partitions, and their offsets.
+pub(super) type FetchedOffsets = Vec<(RequestedTopic, i16, Vec<(i32, CommittedOffset)>)>;
 
 /// The properties of a request that decide the form of an error.
 #[derive(Clone, Copy)]
@@ -40,7 +43,7 @@ impl ResponseFormat {
         result: KafkaResult<FetchedOffsets>,
     ) -> OffsetFetchResponse {
         let (error_code, fetched) = self.expand_error(requested, result);
-        let topics = fetched.into_iter().map(|(name, error_code, offsets)| {
+        let topics = fetched.into_iter().map(|((name, _), error_code, offsets)| {
             let partitions = offsets.into_iter().map(|(index, committed)| {
                 OffsetFetchResponsePartition::default()
                     .with_partition_index(index)
@@ -63,7 +66,7 @@ impl ResponseFormat {
         result: KafkaResult<FetchedOffsets>,
     ) -> OffsetFetchResponseGroup {
         let (error_code, fetched) = self.expand_error(requested, result);
-        let topics = fetched.into_iter().map(|(name, error_code, offsets)| {
+        let topics = fetched.into_iter().map(|((name, uuid), error_code, offsets)| {
             let partitions = offsets.into_iter().map(|(index, committed)| {
                 OffsetFetchResponsePartitions::default()
                     .with_partition_index(index)
@@ -73,6 +76,7 @@ impl ResponseFormat {
                     .with_error_code(error_code)
             });
             OffsetFetchResponseTopics::default()
+                .with_topic_id(uuid)
                 .with_name(name)
                 .with_partitions(partitions.collect())
         });
@@ -103,9 +107,9 @@ impl ResponseFormat {
             }
             _ => (error, NO_OFFSET),
         };
-        let topics = requested.into_iter().flatten().map(|(name, indexes)| {
+        let topics = requested.into_iter().flatten().map(|(topic, indexes)| {
             let offsets = indexes.into_iter().map(|index| (index, placeholder.clone()));
-            (name, partition_error.code(), offsets.collect())
+            (topic, partition_error.code(), offsets.collect())
         });
         (error.code(), topics.collect())
     }

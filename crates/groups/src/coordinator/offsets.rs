@@ -16,9 +16,13 @@ use kafka_protocol::messages::{
     OffsetFetchRequest, OffsetFetchResponse, TopicName,
 };
 use tokio::time::timeout;
+use uuid::Uuid;
 
 use super::offset_fetch_response::{
-    FetchedOffsets, NO_OFFSET, RequestedPartitions, ResponseFormat,
+    FetchedOffsets, NO_OFFSET, RequestedPartitions, RequestedTopic, ResponseFormat,
+};
+use super::topic_ids::{
+    FIRST_TOPIC_ID_VERSION, Resolution, check_resolved_id, get_missing_topic_error,
 };
 use super::{CATALOG_TIMEOUT, Coordinator, get_error_code};
 use crate::classic::MemberIdentity;
@@ -42,9 +46,9 @@ impl<B: GroupBackend> Coordinator<B> {
     pub async fn commit_offsets(
         &self,
         context: &RequestContext<B::Principal>,
-        request: OffsetCommitRequest,
+        mut request: OffsetCommitRequest,
     ) -> OffsetCommitResponse {
-        let results = self.try_commit_offsets(context, &request).await;
+        let results = self.try_commit_offsets(context, &mut request).await;
         let results = self.confirm_fencing(context, &request.group_id, results).await;
         let mut error_codes = results.iter().flatten().map(get_error_code);
         let topics = request.topics.into_iter().map(|topic| {
@@ -56,6 +60,7 @@ impl<B: GroupBackend> Coordinator<B> {
             OffsetCommitResponseTopic::default()
                 .with_partitions(partitions.collect())
                 .with_name(topic.name)
+                .with_topic_id(topic.topic_id)
         });
         OffsetCommitResponse::default().with_topics(topics.collect())
     }
@@ -69,7 +74,9 @@ impl<B: GroupBackend> Coordinator<B> {
             ResponseFormat { version: context.version, requires_stable: request.require_stable };
         if context.version < 8 {
             let requested = request.topics.map(|topics| {
-                merge_partitions(topics.into_iter().map(|t| (t.name, t.partition_indexes)))
+                merge_partitions(
+                    topics.into_iter().map(|t| ((t.name, Uuid::nil()), t.partition_indexes)),
+                )
             });
             let result = self.read_offsets(context, &request.group_id, requested.as_ref()).await;
             return format.build_single_group_response(requested, result);
@@ -84,7 +91,9 @@ impl<B: GroupBackend> Coordinator<B> {
         }
         let groups = requests.into_iter().map(|(group_id, topics)| async move {
             let requested = topics.map(|topics| {
-                merge_partitions(topics.into_iter().map(|t| (t.name, t.partition_indexes)))
+                merge_partitions(
+                    topics.into_iter().map(|t| ((t.name, t.topic_id), t.partition_indexes)),
+                )
             });
             let result = self.read_offsets(context, &group_id, requested.as_ref()).await;
             format.build_group_response(requested, result).with_group_id(group_id)
@@ -107,13 +116,15 @@ impl<B: GroupBackend> Coordinator<B> {
     async fn try_commit_offsets(
         &self,
         context: &RequestContext<B::Principal>,
-        request: &OffsetCommitRequest,
+        request: &mut OffsetCommitRequest,
     ) -> KafkaResult<Vec<KafkaResult<()>>> {
         let (key, shard) = self.locate_group(context, &request.group_id).await?;
-        let topics = request.topics.iter().map(|topic| {
-            (topic.name.as_str(), topic.partitions.iter().map(|entry| entry.partition_index).max())
+        let topics = request.topics.iter_mut().map(|topic| {
+            let max_index = topic.partitions.iter().map(|entry| entry.partition_index).max();
+            (&mut topic.name, topic.topic_id, max_index)
         });
-        let resolutions = self.resolve_current_logs(context, &shard, topics).await?;
+        let resolutions = self.resolve_requested_logs(context, &shard, topics.collect()).await?;
+        let request = &*request;
         let member_id = request.member_id.as_str();
         let identity =
             MemberIdentity { member_id, instance_id: request.group_instance_id.as_deref() };
@@ -168,7 +179,8 @@ impl<B: GroupBackend> Coordinator<B> {
             let mut offsets = BTreeMap::new();
             for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
                 let (name, partitions) = (&requested_topic.name, &requested_topic.partitions);
-                let log = self.require_log(context, name, resolution).and_then(|log| {
+                let uuid = requested_topic.topic_id;
+                let log = self.require_log(context, (name, uuid), resolution).and_then(|log| {
                     let scopes = table.get_scopes(&key);
                     check_commit_topic(&key, scopes, scope, is_simple_commit, name, log.topic)?;
                     match reservation {
@@ -217,14 +229,16 @@ impl<B: GroupBackend> Coordinator<B> {
         let Some(requested) = requested else {
             return self.read_all_offsets(context, key, &shard).await;
         };
-        let names: Vec<_> = requested.keys().map(|name| name.as_str()).collect();
+        let mut names = Vec::from_iter(requested.keys().cloned());
         // An unconfirmed name must fail: the offset -1 would make the consumer reset its position.
-        let topics = names.iter().map(|&name| (name, None));
+        let topics = names.iter_mut().map(|(name, uuid)| (name, *uuid, None)).collect();
         let logs: Result<Vec<_>, _> =
-            self.resolve_current_logs(context, &shard, topics).await?.into_iter().collect();
+            self.resolve_requested_logs(context, &shard, topics).await?.into_iter().collect();
         let logs = logs.map_err(|_| CATALOG_ERROR)?;
-        let grants =
-            names.iter().zip(&logs).map(|(name, log)| self.check_grant(context, name, *log));
+        let grants = names.iter().zip(&logs).map(|((name, uuid), log)| match log {
+            None if !uuid.is_nil() => Err(ResponseError::UnknownTopicId),
+            _ => self.check_grant(context, name, *log),
+        });
         let grants = Vec::from_iter(grants);
         let logs = logs.into_iter().map(|log| log.filter(|log| log.is_readable));
         let topics = requested.clone().into_iter().zip(logs.clone());
@@ -313,9 +327,11 @@ impl<B: GroupBackend> Coordinator<B> {
         let Ok(Ok(names)) = timeout(CATALOG_TIMEOUT, resolve).await else {
             return Err(CATALOG_ERROR);
         };
-        let topics = names.into_iter().zip(offsets_by_topic.into_values());
+        let topics = names.into_iter().zip(offsets_by_topic);
         Ok(topics
-            .filter_map(|(name, offsets)| Some((TopicName(name?.into()), 0, offsets)))
+            .filter_map(|(name, (id, offsets))| {
+                Some(((TopicName(name?.into()), backend.encode_topic_id(id)), 0, offsets))
+            })
             .collect())
     }
 
@@ -355,8 +371,9 @@ impl<B: GroupBackend> Coordinator<B> {
             let mut partitions = BTreeSet::new();
             let mut topics = Vec::new();
             for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
-                let topic =
-                    self.require_log(context, &requested_topic.name, resolution).and_then(|log| {
+                let topic = self
+                    .require_log(context, (&requested_topic.name, Uuid::nil()), resolution)
+                    .and_then(|log| {
                         let is_consumed =
                             list_groups().any(|g| g.may_consume(&requested_topic.name));
                         (!is_consumed)
@@ -383,6 +400,37 @@ impl<B: GroupBackend> Coordinator<B> {
         commit.await.map(|()| topics)
     }
 
+    /// Like [`Self::resolve_current_logs`]. If the request's version has IDs, it sets their names.
+    async fn resolve_requested_logs(
+        &self,
+        context: &RequestContext<B::Principal>,
+        shard: &Shard<B>,
+        mut topics: Vec<(&mut TopicName, Uuid, Option<i32>)>,
+    ) -> KafkaResult<Vec<Resolution>> {
+        let mut resolutions = vec![Ok(None); topics.len()];
+        let mut named_indexes = Vec::from_iter(0..topics.len());
+        if context.version >= FIRST_TOPIC_ID_VERSION {
+            let uuids = Vec::from_iter(topics.iter().map(|(_, uuid, _)| *uuid));
+            named_indexes.clear();
+            for (index, name) in self.look_up_names(context, &uuids).await.into_iter().enumerate() {
+                match name {
+                    Ok(Some(name)) => {
+                        *topics[index].0 = name;
+                        named_indexes.push(index);
+                    }
+                    missing => resolutions[index] = missing.map(|_| None),
+                }
+            }
+        }
+        let named = named_indexes.iter().map(|&index| (topics[index].0.as_str(), topics[index].2));
+        let logs =
+            self.resolve_current_logs(context, shard, Vec::from_iter(named).into_iter()).await?;
+        for (index, log) in named_indexes.into_iter().zip(logs) {
+            resolutions[index] = check_resolved_id(topics[index].1, log);
+        }
+        Ok(resolutions)
+    }
+
     /// Like [`Self::resolve_logs`], for names that each have the highest partition index that the
     /// request changes. The controller must confirm a topic that `shard` has closed, or that lacks
     /// that partition. The caller's commit or confirmed read proves that `shard` was current.
@@ -391,7 +439,7 @@ impl<B: GroupBackend> Coordinator<B> {
         context: &RequestContext<B::Principal>,
         shard: &Shard<B>,
         topics: impl Iterator<Item = (&str, Option<i32>)>,
-    ) -> KafkaResult<Vec<Result<Option<ResolvedLog>, BackendError>>> {
+    ) -> KafkaResult<Vec<Resolution>> {
         let (names, max_indexes): (Vec<_>, Vec<_>) = topics.unzip();
         let mut logs = self.resolve_logs(context, &names).await;
         let topics = logs.iter().flatten().flatten().filter(|log| !log.topic.is_fork);
@@ -432,12 +480,12 @@ impl<B: GroupBackend> Coordinator<B> {
     fn require_log(
         &self,
         context: &RequestContext<B::Principal>,
-        name: &str,
-        resolution: Result<Option<ResolvedLog>, BackendError>,
+        (name, uuid): (&str, Uuid),
+        resolution: Resolution,
     ) -> KafkaResult<ResolvedLog> {
         let log = resolution.map_err(|_| CATALOG_ERROR)?;
         self.check_grant(context, name, log)?;
-        log.ok_or(ResponseError::UnknownTopicOrPartition)
+        log.ok_or(get_missing_topic_error(uuid))
     }
 }
 
@@ -449,7 +497,7 @@ fn is_fork_class(key: &GroupKey, log: ResolvedLog) -> bool {
 fn list_fork_class_offsets(
     key: &GroupKey,
     request: &OffsetCommitRequest,
-    logs: &[Result<Option<ResolvedLog>, BackendError>],
+    logs: &[Resolution],
 ) -> Vec<(PartitionId, CommittedOffset)> {
     let mut offsets = Vec::new();
     for (topic, log) in request.topics.iter().zip(logs) {
@@ -505,10 +553,12 @@ fn parse_offset(
     })
 }
 
-fn merge_partitions(topics: impl Iterator<Item = (TopicName, Vec<i32>)>) -> RequestedPartitions {
+fn merge_partitions(
+    topics: impl Iterator<Item = (RequestedTopic, Vec<i32>)>,
+) -> RequestedPartitions {
     let mut requested = RequestedPartitions::new();
-    for (name, indexes) in topics {
-        requested.entry(name).or_default().extend(indexes);
+    for (topic, indexes) in topics {
+        requested.entry(topic).or_default().extend(indexes);
     }
     requested
 }
