@@ -317,7 +317,7 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [An interrupted recovery forced shards again after its repetition](restores/outdated-recovery-forces-again.md)
 - [Hard links hid a restore, and the intact replica was then overwritten](restores/hard-links-hide-rollback.md)
 - [Segments of an abandoned history were served as acknowledged records](restores/abandoned-segments.md)
-- [Two races after all replicas of a group are erased](restores/recovery-races-after-erasure.md)
+- [A newly formed shard started again after an erasure](restores/recovery-races-after-erasure.md)
 - [A recovered controller reused IDs that only unapplied entries named](restores/recovery-misses-unapplied-ids.md)
 
 ## Reused names

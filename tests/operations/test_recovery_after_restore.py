@@ -5,7 +5,6 @@ import json
 import shutil
 import signal
 import subprocess
-import time
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
@@ -21,9 +20,6 @@ from support.waiting import wait_until
 NODE_COUNT = 6
 # They have all replicas of the controller and of shard 0.
 ERASED_NODE_IDS = [1, 2, 3]
-# The cluster map records a shard's first leader after about 1 s, and no request shows that record.
-FORMATION_RECORD_DELAY_S = 4
-KNOWN_RACE = "a race; see 'Losing all replicas' in docs/known-issues.md"
 
 
 @pytest.fixture
@@ -95,22 +91,14 @@ def recover_erased_nodes(cluster: Cluster, restarted_ids: Collection[int]) -> No
     wait_until(try_recovery, "all nodes to be ready after the recovery")
 
 
-@pytest.mark.parametrize("is_newly_formed", [False, True])
 @pytest.mark.parametrize("is_full_restart", [False, True])
-def test_emptied_shard_continues_above_its_term(
-    cluster: Cluster, is_full_restart: bool, is_newly_formed: bool
-) -> None:
-    if not is_newly_formed:
-        time.sleep(FORMATION_RECORD_DELAY_S)
+def test_emptied_shard_continues_above_its_term(cluster: Cluster, is_full_restart: bool) -> None:
     back_up_and_restore(cluster)
     shard = get_status(cluster)["shards"][0]
     assert sorted(shard["replicas"]) == ERASED_NODE_IDS
 
     recover_erased_nodes(cluster, cluster.nodes if is_full_restart else ERASED_NODE_IDS)
-    term = get_status(cluster)["shards"][0]["term"]
-    if is_newly_formed and term == 1:
-        pytest.xfail(KNOWN_RACE)
-    assert term > shard["term"]
+    assert get_status(cluster)["shards"][0]["term"] > shard["term"]
 
 
 @pytest.mark.parametrize(

@@ -312,6 +312,11 @@ pub async fn recover_groups(
         let survivors = survivors.remove(&group).unwrap_or_default();
         if survivors.is_empty() {
             let replicas = &assignment.configuration.voters;
+            // The replicas of a new shard are created once the controller has confirmed that it is new.
+            let is_new_shard = group != Group::Controller && assignment.configuration.version == 0;
+            if is_new_shard && !replicas.iter().copied().all(is_lost) {
+                continue;
+            }
             return Err(RequestError::refused(format!(
                 "no replica of {group} survives; start one of the nodes {replicas:?}, with an \
                  empty data directory if its disk is lost"

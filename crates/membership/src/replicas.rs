@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::UNCONFIRMED_DISK_MESSAGE;
-use forklog_cluster::{change_topology, store_cluster_uid, store_map};
+use forklog_cluster::{Freshness, TrafficClass, change_topology, store_cluster_uid, store_map};
 use forklog_controller::CONTROLLER_GROUP_ID;
 use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
@@ -22,6 +21,7 @@ use crate::membership::{Membership, list_replica_statuses};
 use crate::readiness::is_awaiting_confirmation;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How often the disk is searched for files that a crash or a late repair left of a deleted replica.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 const RECORD_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,6 +32,9 @@ struct Reconciler {
     assignments: BTreeMap<Group, Assignment>,
     /// Deletions run apart, since that of a large replica takes minutes.
     removals: BTreeMap<Group, RemoteHandle<()>>,
+    /// The controller has confirmed a map of this process. An older map, which an erased node can get
+    /// from any peer, shows a shard that has acknowledged records as new.
+    is_map_confirmed: bool,
     stored_version: u64,
     last_sweep_time: Option<Instant>,
 }
@@ -84,6 +87,9 @@ impl Reconciler {
             self.last_sweep_time = Some(Instant::now());
         }
         for (shard_id, assignment) in (0..).zip(&map.topology.shards) {
+            if assignment.configuration.version == 0 && !self.is_map_confirmed {
+                continue;
+            }
             let (group, has_files) = (Group::Shard(shard_id), stored_shards.contains(&shard_id));
             self.reconcile_group(
                 membership,
@@ -140,7 +146,7 @@ pub(crate) async fn follow_maps(membership: Arc<Membership>) {
     loop {
         let map = membership.cluster.map.load_full();
         apply_addresses(&membership, &map, &mut applied_addresses);
-        let mut reconciliation = pin!(async {
+        let mut reconciliation = Box::pin(async {
             match (map.version, membership.formation.is_requested()) {
                 (0, false) => Ok(()),
                 (0, true) => membership.controller.create_initial_replica().await,
@@ -160,7 +166,21 @@ pub(crate) async fn follow_maps(membership: Arc<Membership>) {
             is_wait_logged = true;
             tracing::error!("{UNCONFIRMED_DISK_MESSAGE}");
         }
-        let _ = timeout(RETRY_DELAY, membership.cluster.gossip.map_changed.notified()).await;
+        drop(reconciliation);
+        let needs_confirmation = !reconciler.is_map_confirmed
+            && map.topology.shards.iter().any(|shard| shard.configuration.version == 0);
+        let freshness = Freshness::Linearizable(TrafficClass::Production);
+        tokio::select! {
+            biased;
+            result = membership.cluster.read_map(freshness), if needs_confirmation => {
+                reconciler.is_map_confirmed = result.is_ok();
+                if result.is_err() {
+                    sleep(CONFIRMATION_RETRY_DELAY).await;
+                }
+            }
+            _ = membership.cluster.gossip.map_changed.notified() => {}
+            _ = sleep(RETRY_DELAY), if !needs_confirmation => {}
+        }
     }
 }
 
@@ -178,7 +198,10 @@ pub(crate) async fn record_configurations(membership: Arc<Membership>) {
                 .get_assignment(group)
                 .is_some_and(|a| !a.is_settled())
         };
-        if !shard_ids.into_iter().chain([Group::Controller]).any(is_moving) {
+        let is_forming = membership.cluster.map.load().topology.shards.iter().any(|shard| {
+            shard.configuration.version == 0 && shard.includes(membership.cluster.config.node_id)
+        });
+        if !is_forming && !shard_ids.into_iter().chain([Group::Controller]).any(is_moving) {
             // A new map changes the view, and so does each second.
             membership.cluster.gossip.view_changed.notified().await;
         }
@@ -186,7 +209,7 @@ pub(crate) async fn record_configurations(membership: Arc<Membership>) {
         let (map, statuses) =
             (membership.cluster.map.load_full(), list_replica_statuses(&membership).into_iter());
         let unrecorded = statuses.filter(|(group, status)| {
-            status.is_established_leader
+            (status.is_established_leader || status.awaits_formation_record)
                 && map.topology.get_assignment(*group).is_some_and(|assignment| {
                     assignment.configuration.version < status.configuration.version
                 })

@@ -30,6 +30,10 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
     /// Data that must be on disk before the checkpoint that refers to it.
     type Files: Send + Sync + 'static;
 
+    /// Whether a leader serves only once its assignment shows that the group has formed. Until then,
+    /// erased replicas would start the group again. It is false for the group that stores assignments.
+    const REQUIRES_RECORDED_FORMATION: bool = false;
+
     /// Builds the state from a checkpoint, which is empty for a new group.
     fn restore(group_id: GroupId, entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self>;
 

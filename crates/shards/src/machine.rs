@@ -44,6 +44,8 @@ impl StateMachine for ShardMachine {
     type Output = ShardOutput;
     type Files = SealedChunks;
 
+    const REQUIRES_RECORDED_FORMATION: bool = true;
+
     fn restore(shard_id: GroupId, entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self> {
         let shard = Shard::restore(shard_id, entries)?;
         Ok(Self {

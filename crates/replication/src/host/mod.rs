@@ -65,8 +65,10 @@ pub enum Priority {
 pub struct GroupStatus {
     pub term: u64,
     pub leader: Option<NodeId>,
-    /// This replica leads and has applied an entry of its term.
+    /// This replica leads, has applied an entry of its term, and serves.
     pub is_established_leader: bool,
+    /// It would be, but for [`StateMachine::REQUIRES_RECORDED_FORMATION`].
+    pub awaits_formation_record: bool,
     /// Known on the leader only.
     pub in_sync_replicas: Vec<NodeId>,
     pub is_recovering: bool,

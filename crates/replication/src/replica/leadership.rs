@@ -77,6 +77,8 @@ pub(super) struct Leadership<M: StateMachine> {
     quorum_stamp: u64,
     pub followers: BTreeMap<NodeId, Follower>,
     /// An entry of this term is applied, so the state includes every acknowledged command.
+    pub has_applied_own_entry: bool,
+    /// The leader serves: it has applied such an entry, and the group's formation is recorded.
     pub is_established: bool,
     /// A transfer lets its target ignore the followers' promise, at any later time of this term.
     pub is_lease_revoked: bool,
@@ -110,6 +112,7 @@ impl<M: StateMachine> Leadership<M> {
             last_stamp: 0,
             quorum_stamp: 0,
             followers: BTreeMap::new(),
+            has_applied_own_entry: false,
             is_established: false,
             is_lease_revoked: false,
             proposals: VecDeque::new(),

@@ -116,6 +116,8 @@ impl<M: StateMachine> Replica<M> {
 
     pub(crate) fn update_assignment(&mut self, context: &mut Context, assignment: &Assignment) {
         self.membership.assignment = Some(assignment.clone());
+        self.is_formation_recorded |= assignment.configuration.version > 0;
+        self.establish_leadership(context);
         if self.recovery.is_some() {
             let nonce = context.environment.generate_random_u64();
             self.update_recovery(context, |recovery| recovery.add_assignment(assignment, nonce));
@@ -125,6 +127,18 @@ impl<M: StateMachine> Replica<M> {
                 "the group has continued without this sole voter, which keeps its log and stops"
             );
             self.step_down(context);
+            context.has_status_changed = true;
+        }
+    }
+
+    pub(super) fn establish_leadership(&mut self, context: &mut Context) {
+        if let Some(leadership) = &mut self.leadership
+            && !leadership.is_established
+            && leadership.has_applied_own_entry
+            && self.is_formation_recorded
+        {
+            leadership.is_established = true;
+            leadership.extend_lease();
             context.has_status_changed = true;
         }
     }
@@ -145,7 +159,7 @@ impl<M: StateMachine> Replica<M> {
             return;
         };
         let (raft, node_id) = (&self.raft.raft, self.options.node_id);
-        if !leadership.is_established
+        if !leadership.has_applied_own_entry
             || leadership.is_lease_revoked
             || self.membership.is_change_pending()
             || !self.can_lead(context)

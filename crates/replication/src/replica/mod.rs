@@ -145,6 +145,8 @@ pub struct Replica<M: StateMachine> {
     raft: RawNode<ReplicaLog>,
     machine: M,
     membership: Membership,
+    /// See [`StateMachine::REQUIRES_RECORDED_FORMATION`].
+    is_formation_recorded: bool,
     applied_index: u64,
     known_commit_index: u64,
     durable_term: u64,
@@ -244,6 +246,7 @@ impl<M: StateMachine> Replica<M> {
             raft: create_raft(options.node_id, &state, log),
             machine: restored.machine,
             membership,
+            is_formation_recorded: !M::REQUIRES_RECORDED_FORMATION,
             applied_index: restored.position.index,
             known_commit_index: state.commit_index,
             durable_term: state.term,
@@ -309,6 +312,9 @@ impl<M: StateMachine> Replica<M> {
         reply: oneshot::Sender<Result<M::Output, ReplicaError>>,
     ) {
         assert!(!command.is_empty(), "an empty entry is a leader's first");
+        if !self.is_formation_recorded {
+            return drop(reply.send(Err(ReplicaError::NotLeader)));
+        }
         self.staged_proposals.push((Entry { data: command, ..Entry::default() }, Some(reply)));
         self.is_poll_required = true;
     }
@@ -344,6 +350,8 @@ impl<M: StateMachine> Replica<M> {
             term: self.raft.raft.term,
             leader: Some(self.raft.raft.leader_id as NodeId).filter(|&leader| leader != 0),
             is_established_leader: self.get_leader_term().is_some(),
+            awaits_formation_record: !self.is_formation_recorded
+                && self.leadership.as_ref().is_some_and(|l| l.has_applied_own_entry),
             in_sync_replicas: voters.iter().copied().filter(is_in_sync).collect(),
             configuration: self.membership.committed.clone(),
             is_diverged: self.is_diverged(),

@@ -213,14 +213,15 @@ impl<M: StateMachine> Replica<M> {
                     let _ = reply.send(Ok(output));
                 }
             }
-            if let Some(leadership) =
-                self.leadership.as_mut().filter(|l| !l.is_established && l.term == position.term)
+            if let Some(leadership) = &mut self.leadership
+                && !leadership.has_applied_own_entry
+                && leadership.term == position.term
             {
-                leadership.is_established = true;
-                leadership.extend_lease();
+                leadership.has_applied_own_entry = true;
                 context.has_status_changed = true;
             }
         }
+        self.establish_leadership(context);
         if self.has_filled_checkpoint_interval(context) || self.machine.is_checkpoint_due() {
             self.propose_checkpoint();
         }

@@ -3,6 +3,7 @@
 use forklog_api::{AdminResponse, Health, RecoveredGroup, RecoveryRequest};
 use forklog_client::OffsetQuery;
 use forklog_simenv::DiskImage;
+use forklog_simulator::Cluster;
 
 use super::*;
 
@@ -107,6 +108,85 @@ fn shard_whose_replicas_were_all_erased_waits_for_the_operator() {
         scenario.append_records(topic, 100..200).await?;
         scenario.cluster.get_node(replicas[0]).host.cut_power();
         scenario.check_records(topic, 100..200).await
+    });
+}
+
+/// It is down from before the first map. A new group needs all of its replicas.
+const LATE_NODE_ID: u32 = 6;
+
+/// Runs `test` with the replicas of [`TOPIC`], whose shard cannot form until [`LATE_NODE_ID`] starts.
+/// None of them votes in the controller.
+fn run_with_unformed_shard(test: impl AsyncFn(&Scenario, &[u32]) -> Result<()>) {
+    for seed in 0..3 {
+        let result = forklog_simenv::run_test(seed, async |simulation| {
+            let scenario = Scenario::new(Cluster::start(simulation, &create_settings(9, 0, 9))?);
+            let node = scenario.cluster.get_node(LATE_NODE_ID);
+            while !format!("{:?}", node.check_readiness()).contains("has not formed") {
+                sleep(Duration::from_millis(1)).await;
+            }
+            // The first map waits for a report of each node.
+            sleep(Duration::from_millis(10)).await;
+            node.host.cut_power();
+            sleep(Duration::from_secs(5)).await;
+            let shards = scenario.cluster.get_node(1).get_cluster_status().await?.shards;
+            let is_eligible =
+                |ids: &[u32]| ids.contains(&LATE_NODE_ID) && ids.iter().all(|&id| id > 3);
+            let shard = shards.iter().find(|shard| is_eligible(&shard.replicas));
+            let shard = shard.unwrap_or_else(|| panic!("no eligible shard in {shards:?}"));
+            assert_eq!(shard.leader, None);
+            for index in 0..shard.shard_id {
+                scenario.client.create_topic(&format!("topic-{index}"), 1, &[]).await?;
+            }
+            scenario.client.create_topic(TOPIC, 1, &[]).await?;
+            sleep(Duration::from_secs(2)).await;
+            test(&scenario, &shard.replicas).await
+        });
+        result.unwrap_or_else(|error| panic!("seed {seed}: {error:?}"));
+    }
+}
+
+fn restart_on_erased_disks(cluster: &Cluster, node_ids: &[u32]) -> Result<()> {
+    node_ids.iter().for_each(|&id| cluster.get_node(id).host.erase_disk());
+    cluster.start_servers()
+}
+
+#[test]
+fn shard_acknowledges_nothing_until_the_map_has_recorded_its_formation() {
+    run_with_unformed_shard(async |scenario @ Scenario { cluster, .. }, replicas| {
+        // The late node gets its map from the controller, but reaches the other replicas only without it.
+        for &node_id in replicas.iter().filter(|&&id| id != LATE_NODE_ID) {
+            let [host, late_host] =
+                [node_id, LATE_NODE_ID].map(|id| cluster.get_node(id).host.clone());
+            cluster.get_network().partition_hosts(&[host], &[late_host]);
+        }
+        cluster.start_servers()?;
+        sleep(Duration::from_secs(10)).await;
+        cluster.nodes[..3].iter().for_each(|node| node.host.cut_power());
+        cluster.get_network().heal_links(1.0);
+        scenario.check_no_service(TOPIC).await;
+
+        cluster.start_servers()?;
+        scenario.append_records(TOPIC, 0..10).await?;
+        restart_on_erased_disks(cluster, replicas)?;
+        scenario.check_operator_is_required(TOPIC).await
+    });
+}
+
+#[test]
+fn erased_replicas_start_no_empty_shard_from_a_map_that_predates_its_formation() {
+    run_with_unformed_shard(async |scenario @ Scenario { cluster, .. }, replicas| {
+        let stale_node = cluster.nodes.iter().rfind(|node| !replicas.contains(&node.get_id()));
+        stale_node.expect("the cluster has nine nodes").host.cut_power();
+        cluster.get_node(LATE_NODE_ID).start_server()?;
+        scenario.append_records(TOPIC, 0..10).await?;
+        // Only the stale node can give the erased nodes a map.
+        let is_current =
+            |node: &&Node| node.host.is_running() && !replicas.contains(&node.get_id());
+        cluster.isolate_nodes(&Vec::from_iter(cluster.nodes.iter().filter(is_current).cloned()));
+        restart_on_erased_disks(cluster, replicas)?;
+        sleep(Duration::from_secs(20)).await;
+        cluster.get_network().heal_links(1.0);
+        scenario.check_operator_is_required(TOPIC).await
     });
 }
 
