@@ -27,6 +27,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Erasing dropped data](decisions/erasing-dropped-data.md)
 - [Figures that showed 0 for an unknown value](decisions/unknown-figures.md)
 - [Final answers from an old cluster map](decisions/map-confirmation.md)
+- [Follower reads](decisions/follower-reads.md)
 - [Finishing work in overload](decisions/overload.md)
 - [Fork descriptors](decisions/fork-descriptors.md)
 - [Fork names that others expect](decisions/fork-names.md)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use forklog_core::LogId;
 use forklog_core::replay::ReadLoad;
@@ -20,6 +21,8 @@ pub struct Broker {
     pub(crate) coordinators: Coordinators,
     /// When ListGroups last closed a connection, by principal key. Production's and the agents'.
     pub(crate) listing_disconnects: [parking_lot::Mutex<BTreeMap<u64, Instant>>; 2],
+    /// Rotates the replicas that consumers are sent to.
+    pub(crate) redirect_count: AtomicUsize,
     /// Only a replay node records it.
     read_load: parking_lot::Mutex<ReadLoad>,
 }
@@ -30,6 +33,7 @@ impl Broker {
             metrics: BrokerMetrics::default(),
             coordinators: Coordinators::new(&operations.access, &storage),
             listing_disconnects: Default::default(),
+            redirect_count: AtomicUsize::new(0),
             read_load: Default::default(),
             operations,
             replicas: storage,

@@ -118,6 +118,11 @@ impl ClientProfile {
             || self.is_aiokafka(metadata_version)
     }
 
+    /// Whether a consumer without `client.rack` moves to the replica that a Fetch response prefers.
+    pub fn follows_redirects(&self) -> bool {
+        matches!(self.library, ClientLibrary::Java | ClientLibrary::Librdkafka)
+    }
+
     /// Whether a producer starts a new epoch when it gives up on a batch. aiokafka, kafkajs and old
     /// releases of sarama do not, and would never get past the gap.
     pub fn starts_new_epochs(produce_version: i16) -> bool {

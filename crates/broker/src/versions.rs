@@ -66,7 +66,7 @@ pub(crate) fn is_supported(key: ApiKey, version: i16) -> bool {
 fn list_versions(cluster: &Cluster) -> ApiVersionsResponse {
     // Such a coordinator would decode a forwarded request, and ignore its topic IDs.
     let may_forward_to_protocol_5 =
-        cluster.config.is_replay_node() && !cluster.supports(Feature::RequestOrder);
+        cluster.config.is_replay_node() && !cluster.supports(Feature::OffsetTopicIds);
     let describe = |&(key, max_version): &(ApiKey, i16)| {
         // librdkafka before 2.11.1 compresses only if Produce v0 is advertised.
         let min_version = if key == ApiKey::Produce { 0 } else { key.valid_versions().min };

@@ -55,6 +55,12 @@ define_features! {
     /// Forks keep their ancestors through drops, a tree can be dropped, and a creation checks the
     /// owner's access to the root topic.
     ForkTrees since 6,
+    /// A leader answers `GetReadIndex`, so followers serve fetches.
+    FollowerReads since 6,
+    /// A node can show several broker IDs to a producer.
+    BrokerAliases since 6,
+    /// A coordinator reads the topic IDs of OffsetCommit and OffsetFetch.
+    OffsetTopicIds since 6,
     /// Every node reports the problems of its clients on request.
     NodeHealth since 6,
     /// A producer's recent batches have the range of their timestamps.

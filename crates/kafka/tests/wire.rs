@@ -134,6 +134,7 @@ fn build_partition(topic: u8, partition: i32, value_sizes: &[usize]) -> FetchedP
         StoredBatch { base_offset, leader_epoch: 4, bytes }
     };
     FetchedPartition {
+        preferred_replica: None,
         topic_name: StrBytes::from_string(format!("topic-{topic}")).into(),
         topic_id: Uuid::from_bytes([topic; 16]),
         partition,

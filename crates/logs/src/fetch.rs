@@ -25,6 +25,8 @@ pub struct SlotRead {
     pub is_continuation: bool,
     /// Present unless the log is watched already.
     pub watch_token: Option<Weak<()>>,
+    /// From `LogReader::confirm_follower`, for this request.
+    pub follower_token: Option<Arc<FollowerToken>>,
 }
 
 /// While it is valid, a watcher is notified of each append before that is acknowledged.
@@ -36,6 +38,16 @@ pub trait ReadLease: Send + Sync {
 impl ReadLease for Lease {
     fn is_valid(&self, now: Duration) -> bool {
         Lease::is_valid(self, now)
+    }
+}
+
+/// Its address identifies one instance of a replica's state, and so the watchers of that instance.
+pub struct FollowerToken;
+
+/// Each request confirms a follower anew, so no time limits a watch.
+impl ReadLease for FollowerToken {
+    fn is_valid(&self, _now: Duration) -> bool {
+        true
     }
 }
 

@@ -28,7 +28,9 @@ pub use self::appender::{
 pub use self::batch_limit::MAX_BATCH_BYTES;
 pub use self::continuous_watchers::{ChangeFlags, ContinuousWatchers, WatchNotifier};
 pub use self::directory::{DirectoryTask, LogDirectory};
-pub use self::fetch::{FetchContext, ReadLease, ReadTicket, SlotRead, SlotResult, SlotState};
+pub use self::fetch::{
+    FetchContext, FollowerToken, ReadLease, ReadTicket, SlotRead, SlotResult, SlotState,
+};
 pub use self::fork_uses::UseGuard;
 pub use self::partition_reader::PartitionReader;
 pub use self::read_plan::{Piece, ReadPlan};

@@ -14,7 +14,7 @@ use forklog_storage::{ChunkReader, ChunkSource, ReadClass, SegmentError};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::fetch::{FetchContext, ReadTicket, SlotRead, SlotResult};
+use crate::fetch::{FetchContext, FollowerToken, ReadTicket, SlotRead, SlotResult};
 use crate::shard_access::ShardAccess;
 use crate::watchers::{Subscriber, Watcher};
 
@@ -42,6 +42,12 @@ pub trait LogReader: Send + Sync {
         _shard_ids: Vec<ShardId>,
     ) -> Vec<ShardId> {
         Vec::new()
+    }
+
+    /// Returns once the local follower of `shard_id` has applied each append that was acknowledged
+    /// before this call. Returns `None` if there is no such follower. Call it on the production pool.
+    async fn confirm_follower(&self, _shard_id: ShardId) -> Option<Arc<FollowerToken>> {
+        None
     }
 
     /// Plans each of `reads`, or watches its log if it is at the end. No answer is stale, except as

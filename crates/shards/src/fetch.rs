@@ -1,12 +1,13 @@
 //! The part of a fetch that runs on a Raft host's task.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_admission::CallMeter;
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_kafka::protocol::ResponseError;
-use forklog_logs::{FetchContext, SlotRead, SlotResult, SlotState, WatchNotifier};
+use forklog_logs::{FetchContext, FollowerToken, SlotRead, SlotResult, SlotState, WatchNotifier};
 use forklog_replication::{Host, Replica, ReplicaError, Replicas};
 
 use crate::machine::ShardMachine;
@@ -31,6 +32,18 @@ impl SlotReader {
         )
     }
 
+    fn read_as_follower(
+        &mut self,
+        machine: &mut ShardMachine,
+        read: &SlotRead,
+        token: &Arc<FollowerToken>,
+    ) -> Option<(Range<i64>, SlotState)> {
+        if !Arc::ptr_eq(token, &machine.follower_token) {
+            return None;
+        }
+        machine.open_access(&self.notifier).read_slot(&mut self.context, read, token).ok()
+    }
+
     /// Returns `None` if the answer needs a quorum round.
     fn read_under_lease(
         &mut self,
@@ -41,6 +54,11 @@ impl SlotReader {
         let Ok(replica) = replicas.get_mut(read.address.shard_id) else {
             return Some(Err(ReplicaError::NotLeader.into()));
         };
+        if let Some(token) = &read.follower_token {
+            // Only the leader gives a final refusal.
+            let result = self.read_as_follower(replica.get_machine_mut(), read, token);
+            return Some(result.ok_or_else(|| ReplicaError::NotLeader.into()));
+        }
         let result = replica
             .get_lease()
             .is_none_or(|lease| lease.is_valid(now))

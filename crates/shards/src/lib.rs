@@ -10,6 +10,7 @@ mod disk_forecast;
 mod end_leases;
 mod fetch;
 mod files;
+mod follower_reads;
 mod fork_stops;
 mod group_offsets;
 mod holdings;

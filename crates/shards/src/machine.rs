@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::LazyChanges;
 use forklog_core::shard::{SealedChunks, Shard, ShardOutput, find_topic_batches};
-use forklog_logs::{ContinuousWatchers, ShardAccess, WatchNotifier, Watchers};
+use forklog_logs::{ContinuousWatchers, FollowerToken, ShardAccess, WatchNotifier, Watchers};
 use forklog_replication::{GroupId, StateMachine};
 
 use crate::subscriptions::Subscriptions;
@@ -24,6 +25,7 @@ pub struct ShardMachine {
     pub applied_bytes: u64,
     pub watchers: Watchers,
     pub continuous_watchers: ContinuousWatchers,
+    pub(crate) follower_token: Arc<FollowerToken>,
     pub(crate) subscriptions: Subscriptions,
 }
 
@@ -56,6 +58,7 @@ impl StateMachine for ShardMachine {
             applied_bytes: 0,
             watchers: Watchers::default(),
             continuous_watchers: ContinuousWatchers::default(),
+            follower_token: Arc::new(FollowerToken),
             subscriptions: Subscriptions::default(),
         })
     }

@@ -11,11 +11,12 @@ use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::fork::Prefix;
 use forklog_core::shard::Chunk;
-use forklog_logs::{FetchContext, LogReader, ShardQuery, SlotRead, SlotResult};
+use forklog_logs::{FetchContext, FollowerToken, LogReader, ShardQuery, SlotRead, SlotResult};
 use forklog_objects::{FallbackChunk, ObjectChunk};
 use forklog_storage::{ChunkReader, ChunkSource, ReadClass, SegmentError};
 
 use crate::fetch::SlotReader;
+use crate::follower_reads::confirm_follower;
 use crate::machine::ShardMachine;
 use crate::segment_identity::CommittedChunk;
 use crate::service::ShardService;
@@ -30,6 +31,10 @@ impl LogReader for ShardService {
             .get_status()
             .get(&shard_id)
             .is_some_and(|status| status.is_established_leader)
+    }
+
+    async fn confirm_follower(&self, shard_id: ShardId) -> Option<Arc<FollowerToken>> {
+        confirm_follower(self, shard_id).await
     }
 
     async fn read_slots(

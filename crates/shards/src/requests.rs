@@ -14,7 +14,7 @@ use forklog_cluster::protocol::{ShardRequest, encode_error};
 use forklog_cluster::{RequestError, dispatch_request};
 
 use crate::service::ShardService;
-use crate::{points, tiering};
+use crate::{follower_reads, points, tiering};
 
 impl ShardService {
     /// `Records` and `DirectAppend` are answered by higher layers, through the reader and the appender.
@@ -30,6 +30,7 @@ impl ShardService {
                 ListProductionOffsets => branch_points::list_production_offsets,
                 GetEndOffsets => branch_points::read_end_offsets,
 
+                GetReadIndex => follower_reads::get_read_index,
                 QueryPoints => points::answer_point_query,
                 CloseTopic => logs::close_topic,
                 GetTopicEnd => closure::read_topic_end,

@@ -17,6 +17,7 @@ use prometheus_client::metrics::counter::Counter;
 
 use crate::end_leases::EndLeases;
 use crate::files::ShardFiles;
+use crate::follower_reads::FollowerConfirmations;
 use crate::machine::ShardMachine;
 use crate::promotion_resources::PromotionResources;
 use crate::router::ShardRouter;
@@ -37,6 +38,7 @@ pub struct ShardService {
     pub(crate) promotions: PromotionResources,
     pub(crate) notifier: WatchNotifier,
     pub(crate) end_leases: Arc<EndLeases>,
+    pub(crate) follower_confirmations: FollowerConfirmations,
     pub(crate) shard_caches: ShardCacheClients,
     pub(crate) tail_meter: TailMeter,
     pub(crate) catalog_index: AtomicU64,

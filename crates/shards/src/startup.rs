@@ -67,6 +67,7 @@ impl ShardService {
             router,
             notifier: WatchNotifier::spawn(&cluster.environment),
             end_leases: Arc::new(EndLeases::new()),
+            follower_confirmations: Default::default(),
             shard_caches: ShardCacheClients::new(&cluster.environment),
             disk_report: ArcSwap::default(),
             promotions: PromotionResources::default(),

@@ -1,4 +1,5 @@
 // Consumes until standard input ends. test_reused_names.py describes the arguments and the output.
+// An optional fifth argument is client.rack.
 
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +18,8 @@ public class FollowLog {
                 "bootstrap.servers", arguments[0],
                 "group.id", name,
                 "group.protocol", mode.equals("assign") ? "classic" : mode,
-                "auto.offset.reset", arguments[3]);
+                "auto.offset.reset", arguments[3],
+                "client.rack", arguments.length > 4 ? arguments[4] : "");
         var input = new FutureTask<>(System.in::readAllBytes);
         new Thread(input).start();
 

@@ -14,10 +14,12 @@ use tokio::time::{Instant, sleep_until};
 use super::admission::release_if_delayed;
 use super::confirmation::{confirm_reached_ends, confirm_watched_slots};
 use super::dirty_slots::{read_dirty_slots, repeat_pass, requeue_slots};
+use super::followers::renew_follower_tokens;
 use super::forks::{
     has_fork_records, reauthorize_contents, report_stopped_forks, track_fetched_forks,
 };
 use super::read_ahead::{choose_fork_response_bytes, start_read_ahead};
+use super::redirects::redirect_slots;
 use super::replays::ReplayProgress;
 use super::response::encode_fetch;
 use super::session::FetchSession;
@@ -92,10 +94,12 @@ impl Fetcher {
             }
         };
         self.session.check_name_bytes().map_err(create_protocol_error)?;
+        let start_time = Instant::now();
         let deadline =
-            Instant::now() + Duration::from_millis(request.max_wait_ms.max(0) as u64).min(MAX_WAIT);
+            start_time + Duration::from_millis(request.max_wait_ms.max(0) as u64).min(MAX_WAIT);
         let (requested_bytes, mut min_bytes) =
             (request.max_bytes.max(0) as usize, request.min_bytes.max(0) as usize);
+        self.session.redirects.record_request(client, version, &request.rack_id);
         drop(request);
         let pool_class = client.get_class();
         let ticket = client.access.reader.create_ticket();
@@ -110,6 +114,9 @@ impl Fetcher {
             TrafficClass::Fork => choose_fork_response_bytes(client, session),
         });
 
+        if !session.follower_tokens.is_empty() {
+            Box::pin(renew_follower_tokens(client, session)).await;
+        }
         session.check_leases(environment);
         session.check_change_flags();
         session.order_dirty_slots(is_full, max_bytes < requested_bytes);
@@ -121,6 +128,9 @@ impl Fetcher {
             is_final: false,
         };
         let mut pass = read_dirty_slots(client, session, context.clone()).await;
+        if redirect_slots(client, session, &mut pass, start_time) {
+            min_bytes = 0;
+        }
         loop {
             let mut has_waited = false;
             while pass.byte_count < min_bytes.min(max_bytes.max(1)) && !pass.has_failure_or_surplus

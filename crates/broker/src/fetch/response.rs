@@ -43,6 +43,7 @@ fn describe_slot(
         partition: slot.partition,
         high_watermark: slot.offsets.end,
         log_start_offset: slot.offsets.start,
+        preferred_replica: slot.preferred_replica.take().map(|node_id| node_id as i32),
         ..FetchedPartition::default()
     };
     slot.reported_offsets = Some(slot.offsets.clone());
@@ -56,6 +57,9 @@ fn describe_slot(
                 batches.iter_mut().for_each(|batch| batch.leader_epoch = epoch.get_value());
             }
             let byte_count = count_bytes(&batches) as u64;
+            if slot.continuation_offset == Some(slot.offsets.end) {
+                slot.sampled_bytes += byte_count;
+            }
             metrics.fetched_bytes.inc_by(byte_count);
             client.access.reader.record_served_bytes(byte_count as usize);
             if class == TrafficClass::Fork {
@@ -72,7 +76,7 @@ fn describe_slot(
             metrics.fetch_errors.record_error(&error);
             (partition.error_code, partition.high_watermark, partition.log_start_offset) =
                 (error.code, -1, -1);
-            slot.reported_offsets = None;
+            (slot.reported_offsets, partition.preferred_replica) = (None, None);
             if let (Ok(target), Some((shard_id, _)), true) =
                 (&topic.target, &slot.source, error.is(ResponseError::NotLeaderOrFollower))
             {
@@ -116,6 +120,7 @@ fn fail_unread_slots(session: &FetchSession, contents: &mut Vec<(u32, Content)>)
         return;
     }
     let mut unread = BTreeSet::from_iter(dirty_slots.iter().copied());
+    unread.retain(|&slot_index| session.slots[slot_index as usize].preferred_replica.is_none());
     contents.retain(|(slot_index, content)| {
         if matches!(content, Content::Failed(_)) {
             unread.remove(slot_index);

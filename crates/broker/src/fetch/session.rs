@@ -6,20 +6,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use forklog_cluster::{RequestError, Result};
-use forklog_core::ShardId;
 use forklog_core::shard::LogSource;
+use forklog_core::{NodeId, ShardId};
 use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::fetch_request::FetchPartition;
 use forklog_kafka::protocol::messages::{FetchRequest, TopicName};
 use forklog_kafka::records::StoredBatch;
 use forklog_kafka::wire::MAX_REQUEST_ELEMENTS;
-use forklog_logs::{ChangeFlags, LogChange, ReadLease, Subscriber, Target};
+use forklog_logs::{ChangeFlags, FollowerToken, LogChange, ReadLease, Subscriber, Target};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use uuid::Uuid;
 
 use super::delayed_reads::DelayedReads;
+use super::redirects::Redirects;
 
 const MAX_TAIL_BATCHES: usize = 256;
 const INITIAL_EPOCH: i32 = 0;
@@ -72,6 +73,12 @@ pub(super) struct Slot {
     pub is_dirty: bool,
     /// The session's `response_count` when the slot last had records or an error.
     pub last_response_number: u64,
+    /// The bytes that were sent during the current load sample, in responses that reached the end.
+    pub sampled_bytes: u64,
+    /// When a replica was last selected for it.
+    pub redirect_time: Option<Instant>,
+    /// For the next response.
+    pub preferred_replica: Option<NodeId>,
 }
 
 impl Slot {
@@ -126,6 +133,9 @@ pub(super) struct FetchSession {
     pub delayed_reads: DelayedReads,
     /// The lease under which each shard's slots are watched. They are current while it holds.
     pub leases: BTreeMap<ShardId, Arc<dyn ReadLease>>,
+    /// The shards that are read from a follower. `None` if this request has failed to confirm it.
+    pub follower_tokens: BTreeMap<ShardId, Option<Arc<FollowerToken>>>,
+    pub redirects: Redirects,
     /// By slot, for the continuous forks that are watched.
     pub change_flags: HashMap<u32, ChangeFlags>,
     /// The slots at the end of a stopped fork, and whether a fetch has been answered there.
@@ -152,6 +162,8 @@ impl Default for FetchSession {
             dirty_slots,
             delayed_reads: DelayedReads::default(),
             leases,
+            follower_tokens: BTreeMap::new(),
+            redirects: Redirects::default(),
             change_flags: HashMap::default(),
             stopped_slots: BTreeMap::new(),
             subscriber,
@@ -261,6 +273,9 @@ impl FetchSession {
                 tail: None,
                 is_dirty: true,
                 last_response_number: 0,
+                sampled_bytes: 0,
+                redirect_time: None,
+                preferred_replica: None,
             });
             self.slots.len() as u32 - 1
         })
@@ -375,6 +390,18 @@ impl FetchSession {
             let slot = &mut self.slots[slot_index];
             if slot.source.as_ref().is_some_and(|(shard_id, _)| shard_ids.contains(shard_id)) {
                 slot.tail = None;
+                self.mark_dirty(slot_index as u32);
+            }
+        }
+    }
+
+    /// Like [`Self::unwatch_shards`], for watchers that can have ended without a notification.
+    pub fn cancel_shard_watches(&mut self, shard_id: ShardId) {
+        self.leases.remove(&shard_id);
+        for slot_index in 0..self.slots.len() {
+            let slot = &mut self.slots[slot_index];
+            if slot.source.as_ref().is_some_and(|(id, _)| *id == shard_id) {
+                slot.cancel_watch();
                 self.mark_dirty(slot_index as u32);
             }
         }

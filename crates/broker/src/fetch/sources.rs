@@ -11,6 +11,7 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{SlotRead, Target};
 use smallvec::SmallVec;
 
+use super::followers::add_follower_tokens;
 use super::pass::Pass;
 use super::session::FetchSession;
 use super::workers::{join_reader, spawn_reader};
@@ -105,6 +106,7 @@ pub(super) async fn prepare_reads(
             Err(error) => pass.add_failure(slot_index, error),
         }
     }
+    add_follower_tokens(client, session, slot_indexes).await;
     let (session, principal) = (&session, &client.principal);
     let create_read = |slot_index: u32| {
         let slot = &session.slots[slot_index as usize];
@@ -114,6 +116,7 @@ pub(super) async fn prepare_reads(
         let (fetch_offset, max_bytes) = (slot.fetch_offset, session.get_max_read_bytes(slot_index));
         let watch_token = (!slot.is_watched).then(|| Arc::downgrade(&slot.watch_token));
         let is_continuation = slot.continuation_offset == Some(fetch_offset);
+        let follower_token = session.follower_tokens.get(&shard_id).filter(|_| !target.is_fork());
         Some(SlotRead {
             slot_index,
             address,
@@ -121,6 +124,7 @@ pub(super) async fn prepare_reads(
             max_bytes,
             is_continuation,
             watch_token,
+            follower_token: follower_token.cloned().flatten(),
         })
     };
     slot_indexes.iter().copied().filter_map(create_read).collect()

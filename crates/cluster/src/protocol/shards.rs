@@ -51,6 +51,8 @@ define_requests! {
             shards: BTreeMap<ShardId, Vec<LogId>>,
             requires_quorum: bool,
         } -> Vec<(LogId, i64)> = 81;
+        /// The leader's term, and an applied index that covers every acknowledged command.
+        GetReadIndex { shard_id: ShardId } -> (u64, u64) = 110;
         GetShardSnapshot { shard_id: ShardId } -> Bytes = 6;
         /// A segment whose chunks were all deleted has no manifest.
         DescribeSegment { segment_id: SegmentId, class: TransferClass } -> Option<SegmentManifest> = 7;

@@ -36,6 +36,8 @@ pub struct FetchedPartition {
     pub log_start_offset: i64,
     /// The leader's node ID and epoch (KIP-951); sent from version 16, which adds its address.
     pub current_leader: Option<(i32, i32)>,
+    /// The node that the client should fetch from (KIP-392); sent from version 11.
+    pub preferred_replica: Option<i32>,
     pub batches: Vec<StoredBatch>,
 }
 
@@ -141,7 +143,7 @@ impl FetchEncoder<'_> {
         }
         self.put_length(0); // aborted_transactions
         if self.version >= 11 {
-            self.output.put_i32(-1); // preferred_read_replica
+            self.output.put_i32(partition.preferred_replica.unwrap_or(-1));
         }
         self.put_length(partition.batches.iter().map(|batch| batch.bytes.len()).sum());
         for batch in &partition.batches {

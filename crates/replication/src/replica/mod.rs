@@ -7,6 +7,7 @@ mod configurations;
 mod divergence;
 mod election;
 mod erasure;
+mod follower_reads;
 mod followers;
 mod impairments;
 mod leadership;
@@ -167,6 +168,7 @@ pub struct Replica<M: StateMachine> {
     jobs: mpsc::UnboundedSender<Job<M>>,
     installation: Installation<M>,
     is_checkpoint_damaged: bool,
+    follower_reads: follower_reads::FollowerReads,
     impairments: impairments::Impairments,
     divergence: divergence::DivergenceState,
     checkpoints: persistence::CheckpointProgress,
@@ -265,6 +267,7 @@ impl<M: StateMachine> Replica<M> {
             installation: Installation::None,
             is_checkpoint_damaged: false,
             impairments: Default::default(),
+            follower_reads: Default::default(),
             divergence: divergence::DivergenceState::new(restored.term_starts),
             checkpoints: persistence::CheckpointProgress::new(restored.position, context.now),
             is_poll_required: true,

@@ -225,6 +225,7 @@ impl<M: StateMachine> Replica<M> {
         if self.has_filled_checkpoint_interval(context) || self.machine.is_checkpoint_due() {
             self.propose_checkpoint();
         }
+        self.advance_follower_reads(context.now);
     }
 
     fn has_filled_checkpoint_interval(&self, context: &Context) -> bool {

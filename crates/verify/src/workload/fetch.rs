@@ -20,6 +20,8 @@ pub struct Fetcher {
     pub max_wait_ms: i32,
     pub partition_max_bytes: i32,
     pub uses_session: bool,
+    /// It sends a leader epoch that is never outdated, so a follower serves it too.
+    pub accepts_follower: bool,
     pub session: FetchSession,
 }
 
@@ -42,6 +44,7 @@ impl Fetcher {
             .map(|(partition, offset)| {
                 FetchPartition::default()
                     .with_partition(*partition)
+                    .with_current_leader_epoch(if self.accepts_follower { i32::MAX } else { -1 })
                     .with_fetch_offset(*offset)
                     .with_partition_max_bytes(self.partition_max_bytes)
             })

@@ -19,6 +19,8 @@ const GROUPS: [&str; 2] = ["verify-a", "verify-b"];
 pub const LARGE_READ_BYTES: i32 = 256 << 10;
 /// A prober keeps its connection through a pause of this many request timeouts.
 const PROBE_TIMEOUT_FACTOR: u32 = 4;
+const FOLLOWER_PROBE_PERIOD: i64 = 4;
+const FOLLOWER_PROBE_DISTANCE: i64 = 20;
 
 impl Client {
     /// Reads from a random offset, which is sometimes just outside the readable range.
@@ -115,7 +117,11 @@ pub async fn run_tail_reader(mut client: Client) {
 
 pub async fn follow_tail(client: &mut Client, topic: &Topic) {
     let partition = client.choose_partition();
-    let node = client.connect_to_leader(topic, partition).await;
+    let accepts_follower = !topic.is_fork && client.random.random_ratio(1, 2);
+    let node = match accepts_follower {
+        true => client.connect_to_any_node().await,
+        false => client.connect_to_leader(topic, partition).await,
+    };
     let routes = topic.lock_routes(client.node_role).clone();
     let partitions = (0..)
         .zip(routes)
@@ -125,6 +131,7 @@ pub async fn follow_tail(client: &mut Client, topic: &Topic) {
         max_wait_ms: client.random.random_range(0..300),
         partition_max_bytes: LARGE_READ_BYTES,
         uses_session: client.random.random_ratio(2, 3),
+        accepts_follower,
         ..Fetcher::default()
     };
     for _ in 0..client.random.random_range(1..30) {
@@ -159,7 +166,10 @@ pub async fn run_prober(mut client: Client, node_index: usize) {
         if let Some(node) = client.connect_to_node_at(node_index).await
             && let Some(acknowledgement) = choose_acknowledgement(&mut client, node.node_id)
         {
-            probes.push(send_probe(node, acknowledgement, client.random.random_range(0..8)));
+            let acknowledgements = &client.shared.registry.lock().acknowledgements;
+            let latest = acknowledgements.iter().rfind(|entry| !entry.topic.is_fork).cloned();
+            let probe = send_probe(node.clone(), acknowledgement, client.random.random_range(0..8));
+            probes.push(futures::future::join(probe, probe_follower(node, latest)).map(drop));
         }
     }
 }
@@ -178,6 +188,21 @@ fn choose_acknowledgement(client: &mut Client, node_id: i32) -> Option<Acknowled
     let preferred =
         find_latest(prefers_previous_leader).or_else(|| find_latest(!prefers_previous_leader));
     preferred.or(acknowledgements.back()).cloned()
+}
+
+/// Reads from a little before the acknowledged end, which a follower that lags can serve too.
+async fn probe_follower(node: NodeConnection, acknowledgement: Option<Acknowledgement>) {
+    let Some(Acknowledgement { topic, partition, end_offset }) = acknowledgement else { return };
+    if end_offset % FOLLOWER_PROBE_PERIOD == 0 {
+        let offsets = [(partition, (end_offset - FOLLOWER_PROBE_DISTANCE).max(0))].into();
+        let mut fetcher = Fetcher {
+            offsets,
+            partition_max_bytes: 1,
+            accepts_follower: true,
+            ..Fetcher::default()
+        };
+        node.fetch(&topic, &mut fetcher).await;
+    }
 }
 
 async fn send_probe(node: NodeConnection, acknowledgement: Acknowledgement, kind: usize) {
