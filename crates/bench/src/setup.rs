@@ -104,7 +104,7 @@ async fn write_partitions(
     mut partitions: Vec<u32>,
 ) -> anyhow::Result<()> {
     let (format, layout) = (plan.get_record_format(), plan.get_history_layout());
-    let batch_size = plan.workload.history_batch_kb << 10;
+    let batch_size = (plan.workload.history_batch_kb << 10).max(1);
     let config = ProducerConfig {
         linger: Duration::from_millis(100),
         batch_size,

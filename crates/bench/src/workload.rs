@@ -170,7 +170,7 @@ define_workload! {
     commit_interval_ms: u64,
     /// Preloaded history that agents replay, in MB before replication
     history_mb: u64,
-    /// Size of the preloaded batches
+    /// Size of the preloaded batches; with 0 each has one record
     history_batch_kb: usize,
     /// Retention of the topic, and lease of the agents' forks, which then start in recent history;
     /// 0 keeps the cluster's default
@@ -238,7 +238,7 @@ const FREIGHT: Workload = Workload {
     partitions_per_group: 20,
     commit_interval_ms: 5000,
     history_mb: 10_800,
-    history_batch_kb: 64,
+    history_batch_kb: 0,
     retention_ms: 0,
     agents: 3000,
     forks_per_minute: 500.0,
@@ -356,7 +356,7 @@ impl Workload {
             ("commit-interval-ms", self.commit_interval_ms as f64, 1.0, 1e7),
             ("replay-mb", self.replay_mb, 0.01, 1e6),
             ("history-mb", self.history_mb as f64, history_minimum, 1e9),
-            ("history-batch-kb", self.history_batch_kb as f64, 1.0, 900.0),
+            ("history-batch-kb", self.history_batch_kb as f64, 0.0, 900.0),
             ("agents", self.agents.into(), 0.0, 1e6),
             ("forks-per-minute", self.forks_per_minute, 0.01, 1e7),
             ("fork-records", self.fork_records.into(), 0.0, 1e6),
