@@ -19,7 +19,7 @@ import pytest
 from support.backups import back_up_cluster, restore_cluster
 from support.clients import ConfluentClient, KafkaPythonClient, Record
 from support.cluster import Cluster, get_binary, run_cluster
-from support.http import HttpClient, get_records_path
+from support.http import HttpClient, create_random_value, get_records_path
 from support.object_store import (
     BUCKET,
     Fault,
@@ -113,6 +113,8 @@ def test_evicted_history_is_read_pinned_and_deleted(
     # The values take 6 MB before compression.
     assert 3_000_000 < stored_bytes < 6_000_000
     assert sum_metric(cluster.storage_nodes, "object_written_bytes") < 1.01 * stored_bytes
+    # MinIO confirms the checksum of each upload.
+    assert sum_metric(cluster.storage_nodes, "object_read_bytes") < stored_bytes / 2
     proxy.delay_s = 0.03
     assert confluent.read_topic(name) == expected
     assert KafkaPythonClient(confluent.bootstrap_servers).read_topic(name) == expected
@@ -356,3 +358,50 @@ def test_sweep_deletes_the_staged_file_of_a_killed_upload(tmp_path: Path, name: 
         staged_path.write_bytes(b"partial content")
         wait_until(lambda: not staged_path.exists(), "the staged file to be deleted")
         assert client.read_topic(name) == expected
+
+
+def test_takeover_writes_the_owner_conditionally(cluster: Cluster, proxy: FaultProxy) -> None:
+    proxy.owner_write_conditions.clear()
+    cluster.run_command("cluster", "claim-objects")
+    assert proxy.owner_write_conditions
+    assert None not in proxy.owner_write_conditions
+    wait_until(lambda: not cluster.get_status()["problems"], "the store to be usable")
+
+
+class WriteRefusingProxy(FaultProxy):
+    refuses_writes = False
+
+    def choose_fault(self, method: str) -> Fault | None:
+        return Fault.EXPIRED_TOKEN if self.refuses_writes and method == "PUT" else None
+
+
+def test_leader_that_cannot_write_a_manifest_hands_over(
+    proxy: FaultProxy, tmp_path: Path, name: str
+) -> None:
+    settings = ["initial_shard_count=1", "segment_size_kb=64", "object_manifest_chunks=8"]
+    with contextlib.ExitStack() as stack:
+        url = f"s3://{BUCKET}/{name}"
+        cluster = stack.enter_context(run_cluster(tmp_path, [*settings, f"object_store_url={url}"]))
+        raw, proxies = stack.enter_context(contextlib.closing(RawClient(cluster))), {}
+        cluster.kill_nodes(cluster.nodes)
+        for node_id, node in cluster.nodes.items():
+            proxies[node_id] = stack.enter_context(WriteRefusingProxy(proxy.store))
+            node.environment = proxies[node_id].create_environment()
+        cluster.restart_nodes(cluster.nodes)
+        client = ConfluentClient(cluster.bootstrap_servers)
+        client.create_topic(name, configs=EVICTED)
+        wait_until(lambda: not cluster.get_status()["problems"], "the store to be usable")
+        produce_records(client, name, 1)
+        wait_until(lambda: proxy.store.list_objects(name), "an upload")
+        proxies[raw.find_leader(name)].refuses_writes = True
+        magics: dict[str, bytes] = {}
+
+        def append_and_find_manifest() -> bool:
+            cluster.open_failover_http().append_values(name, [create_random_value(100_000)])
+            for key, length in proxy.store.list_objects(name).items():
+                # The object of a probe is shorter, and is deleted at once.
+                if key not in magics and length > 8:
+                    magics[key] = proxy.store.send_request("GET", f"/{BUCKET}/{key}")[:8]
+            return b"FLOGMNFT" in magics.values()
+
+        wait_until(append_and_find_manifest, "a manifest", 45, interval_s=0.2)

@@ -181,6 +181,9 @@ class ProxyHandler(QuietHandler):
         if self.path.endswith("?delete"):
             # As on the S3 servers that lack DeleteObjects.
             return self.send_text(501, ERROR_BODY.format("NotImplemented"))
+        if self.command == "PUT" and self.path.endswith("/owner"):
+            condition = self.headers["If-Match"] or self.headers["If-None-Match"]
+            self.server.owner_write_conditions.append(condition)
         fault = self.server.choose_fault(self.command)
         time.sleep(self.server.delay_s)
         if fault == Fault.THROTTLING:
@@ -215,6 +218,7 @@ class FaultProxy(LoopbackServer):
         self.faults: list[Fault | None] = [None]
         self.fault_counts: Counter[Fault | None] = Counter()
         self.method_counts: Counter[str] = Counter()
+        self.owner_write_conditions: list[str | None] = []
         self.random = random.Random(1)
         super().__init__(ProxyHandler)
 

@@ -28,7 +28,7 @@ pub use disk::{
 };
 pub use network::{Listener, Network, Stream, WindowMonitor};
 
-pub use self::object_store::{ObjectStore, ObjectStores};
+pub use self::object_store::{ObjectStore, ObjectStores, STORE_THROTTLED, WriteReceipt};
 
 /// A hash map whose iteration order depends only on its history.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -93,7 +93,7 @@ impl ObjectBuilder {
         client: &StoreClient,
         shard_id: ShardId,
         epoch: u32,
-    ) -> Result<Vec<(LogId, Chunk, ObjectRange)>, SegmentError> {
+    ) -> io::Result<Vec<(LogId, Chunk, ObjectRange)>> {
         let object_id = client.upload_object(shard_id, epoch, self.parts).await?;
         let locate_chunk = |(log_id, chunk, position, header_length)| {
             (log_id, chunk, ObjectRange { object_id, position, header_length })

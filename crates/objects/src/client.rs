@@ -47,7 +47,7 @@ pub struct StoreClient {
 }
 
 /// Returns the length and the checksum of the concatenated `parts`.
-async fn compute_checksum(parts: &[Bytes]) -> (u64, u64) {
+async fn compute_checksum(parts: Vec<Bytes>) -> (u64, u64) {
     let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
     for part in parts {
         for step in part.chunks(CHECKSUM_STEP_LENGTH) {
@@ -133,8 +133,8 @@ impl StoreClient {
         if marker.get_owner_uid() == map.cluster_uid { Ok(()) } else { Err(COPY_MESSAGE.into()) }
     }
 
-    /// Writes a new object of `epoch`, and reads it back. After an error, a sweep removes whatever
-    /// was or will be written.
+    /// Writes a new object of `epoch`, and reads it back unless the store has confirmed its checksum.
+    /// After an error, a sweep removes whatever was or will be written.
     pub async fn upload_object(
         &self,
         shard_id: ShardId,
@@ -142,19 +142,24 @@ impl StoreClient {
         parts: Vec<Bytes>,
     ) -> io::Result<ObjectId> {
         let object_id = ObjectId::new(epoch, self.cluster.environment.generate_random_u64());
-        let (key, expected) = (self.get_key(shard_id, object_id), compute_checksum(&parts).await);
-        let max_duration = REQUEST_TIMEOUT + TIMEOUT_PER_BYTE.mul_f64(expected.0 as f64);
-        let write = self.store.write_object(&key, parts);
-        self.send_request_within(max_duration, RequestKind::Put, write).await?;
-        self.metrics.written_bytes.inc_by(expected.0);
+        let (key, length) =
+            (self.get_key(shard_id, object_id), parts.iter().map(Bytes::len).sum::<usize>());
+        let max_duration = REQUEST_TIMEOUT + TIMEOUT_PER_BYTE.mul_f64(length as f64);
+        let write = self.store.write_object(&key, parts.clone());
+        let receipt = self.send_request_within(max_duration, RequestKind::Put, write).await?;
+        self.metrics.written_bytes.inc_by(length as u64);
         // The directory below a lost mount also accepts the object and returns it.
         let marker = self.fetch_marker().await?;
         check_marker(marker.as_ref(), &self.cluster.map.load()).map_err(io::Error::other)?;
         marker.iter().try_for_each(|marker| self.check_use(marker)).map_err(io::Error::other)?;
+        if receipt.is_verified {
+            return Ok(object_id);
+        }
+        let expected = compute_checksum(parts).await;
         let read = self.store.read_object(&key, None);
         let content = self.send_request_within(max_duration, RequestKind::Get, read).await?;
         self.metrics.read_bytes.inc_by(content.len() as u64);
-        if compute_checksum(&[content]).await != expected {
+        if compute_checksum(vec![content]).await != expected {
             let message = format!("the object {key} differs from what was written");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }

@@ -57,7 +57,7 @@ impl ShardService {
                 MoveStore => objects::move_store,
                 ReadPrefixClaim => objects::read_prefix_claim,
                 ReadObjectLengths => objects::read_lengths,
-                ProbeDeletion => objects::probe_deletion,
+                ProbeStore => objects::probe_store,
                 GetDeletionDelay => objects::get_deletion_delay,
                 CheckLocalCopies => objects::check_local_copies,
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_env::{ObjectStore, ObjectStores};
+use forklog_env::{ObjectStore, ObjectStores, STORE_THROTTLED, WriteReceipt};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::{Mutex, MutexGuard};
@@ -25,6 +25,8 @@ pub struct ObjectStoreFaults {
     pub latency: Latency,
     /// A request fails without an effect, as when it is throttled.
     pub refusal_probability: f64,
+    /// Every unconditional write is throttled.
+    pub throttles_uploads: bool,
     /// A request has no effect and no response.
     pub hang_probability: f64,
     /// A write or a deletion fails, and takes effect within `max_effect_delay`.
@@ -32,7 +34,8 @@ pub struct ObjectStoreFaults {
     pub max_effect_delay: Duration,
     /// A response is truncated or has a flipped bit.
     pub corrupt_read_probability: f64,
-    /// A write of a new key succeeds, but stores nothing or corrupt content.
+    /// A write of a new key succeeds, but stores nothing or corrupt content. Such a store confirms no
+    /// checksum.
     pub corrupt_write_probability: f64,
     /// Their requests are denied, as with expired credentials.
     pub denied_hosts: BTreeSet<String>,
@@ -45,6 +48,7 @@ pub struct ObjectStoreFaults {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ObjectStoreCounts {
     pub request_count: u64,
+    pub throttled_upload_count: u64,
     pub written_bytes: u64,
     pub read_bytes: u64,
 }
@@ -153,7 +157,7 @@ impl Client {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, "ExpiredToken"));
         }
         if self.store.sample_fault(faults.refusal_probability) {
-            return Err(io::Error::other("503 SlowDown"));
+            return Err(io::Error::new(STORE_THROTTLED, "503 SlowDown"));
         }
         if self.store.sample_fault(faults.hang_probability) {
             return std::future::pending().await;
@@ -197,8 +201,12 @@ impl Client {
 
 #[async_trait]
 impl ObjectStore for Client {
-    async fn write_object(&self, key: &str, parts: Vec<Bytes>) -> io::Result<()> {
+    async fn write_object(&self, key: &str, parts: Vec<Bytes>) -> io::Result<WriteReceipt> {
         let faults = self.send_request().await?;
+        if faults.throttles_uploads {
+            self.store.lock_state().counts.throttled_upload_count += 1;
+            return Err(io::Error::new(STORE_THROTTLED, "503 SlowDown"));
+        }
         let mut content = Some(Bytes::from(parts.concat()));
         if self.get_content(key).is_err()
             && self.store.sample_fault(faults.corrupt_write_probability)
@@ -206,7 +214,8 @@ impl ObjectStore for Client {
             let stored = content.filter(|_| self.store.sample_fault(0.7));
             content = stored.map(|content| self.store.corrupt_content(&content));
         }
-        self.change_object(&faults, key, content)
+        self.change_object(&faults, key, content)?;
+        Ok(WriteReceipt { is_verified: faults.corrupt_write_probability == 0.0 })
     }
 
     async fn create_object(&self, key: &str, content: Bytes) -> io::Result<()> {

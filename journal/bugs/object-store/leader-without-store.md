@@ -10,7 +10,10 @@ leaders hand over to followers that are not. A peer's status would not do: it is
 **A leader that could only read** still kept leading, because the probes only read (found by the review of this fix). After a failed deletion, a node now deletes a key that never exists once a
 second, and asks its peers to do so (`ProbeDeletion`). It is impaired while its own probe fails, once theirs have succeeded for 5 s. A probe that writes was rejected: a failed one can leave an object behind.
 
-**Not covered.** A credential that may delete but not write passes the probe, so that leader's folding waits (`unwritable_store_keeps_leader`). So does a directory that refuses only the deletion of files that exist.
+**A leader that could delete but not write** passed that probe, so its folding waited. A failed manifest now starts the probe too, which is renamed `ProbeStore`. On a replica it also
+uploads five bytes in the shard's current epoch and deletes them. A sweep removes what a failed probe leaves, which answers the objection above. Only replicas are asked. Throttling starts no probe.
+
+**Not covered.** A probe succeeds in a store that refuses only large objects.
 There is no handover below protocol 5.
 
 **Tests.** `a_leader_that_cannot_reach_the_store_hands_over`, `a_leader_that_cannot_delete_objects_hands_over_unless_no_node_can`, `a_common_outage_of_the_store_moves_no_leader`. **Cost:** the other nodes lead more shards meanwhile.

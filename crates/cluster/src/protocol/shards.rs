@@ -104,8 +104,8 @@ define_requests! {
         } -> Vec<PartitionAnswer> = 26;
         /// Stops the attempts that started up to `catalog_index`, also of a dropped fork.
         FencePromotions { shard_id: ShardId, catalog_index: u64, fork_log_ids: Vec<LogId> } -> () = 27;
-        /// Deletes an object that never exists, to test the receiver's permission.
-        ProbeDeletion { shard_id: ShardId } -> () = 28;
+        /// Tests the receiver's permissions to delete and to write. Release 0.3 tests only the first.
+        ProbeStore { shard_id: ShardId } -> () = 28;
         /// The producer's latest batches, if `header` is that of a batch which starts a later epoch.
         ListEarlierBatches {
             shard_id: ShardId,

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::Semaphore;
 
 use super::object_store::UPLOAD_POOL;
-use crate::ObjectStore;
+use crate::{ObjectStore, WriteReceipt};
 
 /// The three clients of a node stay below the pool's 512 blocking threads.
 const MAX_CONCURRENT_REQUESTS: usize = 128;
@@ -48,7 +48,7 @@ impl DirectoryStore {
 
 #[async_trait]
 impl ObjectStore for DirectoryStore {
-    async fn write_object(&self, key: &str, parts: Vec<Bytes>) -> io::Result<()> {
+    async fn write_object(&self, key: &str, parts: Vec<Bytes>) -> io::Result<WriteReceipt> {
         self.run_request(key, |store, key| store.write_object(key, parts)).await
     }
 
@@ -98,6 +98,21 @@ mod tests {
 
     use super::super::object_store::SystemObjectStores;
     use crate::ObjectStores;
+
+    #[tokio::test]
+    async fn one_of_concurrent_replacements_succeeds() {
+        let directory = tempfile::tempdir().unwrap();
+        let url = format!("file://{}", directory.path().display());
+        let store = SystemObjectStores.open_store(&url).unwrap();
+        store.create_object("owner", "first".into()).await.unwrap();
+        for round in 0..20 {
+            let expected = store.read_object("owner", None).await.unwrap();
+            let replace =
+                |index| store.replace_object("owner", expected.clone(), vec![round, index].into());
+            let results = futures::future::join_all((0..8).map(replace)).await;
+            assert_eq!(results.iter().flatten().count(), 1, "{results:?}");
+        }
+    }
 
     /// Opening a FIFO blocks until it has a writer, as any call does on a hung mount.
     #[test]

@@ -1,5 +1,6 @@
 //! The environment of a real process on Linux.
 
+mod checksum_receipts;
 mod directory_store;
 mod disk;
 mod durable_write;

@@ -11,23 +11,29 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    Error, GetOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion,
+    ClientConfigKey, Error, GetOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+    RetryError, UpdateVersion,
 };
 use tokio::runtime::Handle;
 
+use super::checksum_receipts::{ConfirmedChecksum, ReceiptConnector};
 use super::directory_store::DirectoryStore;
 use super::runtime::start_pool;
 use super::staged_files::{delete_staged_file, list_names_with_staged};
-use crate::{ObjectStore, ObjectStores};
+use crate::{ObjectStore, ObjectStores, STORE_THROTTLED, WriteReceipt};
 
 /// The crate's default of 10 retries in 3 minutes would hold a fetch. Callers retry too.
 const MAX_RETRY_COUNT: usize = 3;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each caller has a shorter timeout. The crate's default of 30 s would end a large upload before that.
+const REQUEST_TIMEOUT: &str = "10m";
+/// Too Many Requests, and the status of S3's `SlowDown`.
+const THROTTLING_STATUSES: [u16; 2] = [429, 503];
 
 /// A request's signature hashes the whole object without yielding, for tens of milliseconds. It also
 /// runs all requests to a directory, so that a hung mount blocks no thread of the node's own disk.
@@ -48,6 +54,11 @@ fn open_bucket(bucket: &str) -> io::Result<AmazonS3> {
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
     // Not every S3 server implements DeleteObjects.
     let builder = builder.with_disable_bulk_delete(true);
+    // The signature needs the SHA-256 of the content anyway.
+    let builder = builder
+        .with_checksum_algorithm(Checksum::SHA256)
+        .with_http_connector(ReceiptConnector)
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT);
     let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
     let is_plaintext = match keys.iter().find_map(|key| builder.get_config_value(key)) {
         Some(endpoint) if endpoint.starts_with("http://") => true,
@@ -84,7 +95,12 @@ impl ObjectStores for SystemObjectStores {
 }
 
 fn convert_error(error: Error) -> io::Error {
+    let sources = std::iter::successors(std::error::Error::source(&error), |error| error.source());
+    let status = sources.clone().find_map(|source| source.downcast_ref::<RetryError>()?.status());
     let kind = match error {
+        _ if status.is_some_and(|status| THROTTLING_STATUSES.contains(&status.as_u16())) => {
+            STORE_THROTTLED
+        }
         Error::NotFound { .. } => io::ErrorKind::NotFound,
         Error::AlreadyExists { .. } | Error::Precondition { .. } => io::ErrorKind::AlreadyExists,
         Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
@@ -93,36 +109,55 @@ fn convert_error(error: Error) -> io::Error {
         _ => io::ErrorKind::Other,
     };
     // The message of a transport error leaves out its cause, such as a refused connection.
-    let sources = std::iter::successors(std::error::Error::source(&error), |error| error.source());
     let (message, cause) = (error.to_string(), sources.last().map(ToString::to_string));
     let cause = cause.filter(|cause| !message.contains(cause)).map(|cause| format!(": {cause}"));
     io::Error::new(kind, (message + &cause.unwrap_or_default()).replace('\n', " "))
+}
+
+/// NFS grants an exclusive lock only on a file that is open for writing.
+async fn lock_file(path: PathBuf) -> io::Result<std::fs::File> {
+    let lock = || {
+        let file = std::fs::File::options().write(true).open(path)?;
+        file.lock().map(|()| file)
+    };
+    tokio::task::spawn_blocking(lock).await?
 }
 
 /// The path is the directory of a `file://` URL.
 struct SystemObjectStore(Arc<dyn object_store::ObjectStore>, Option<PathBuf>);
 
 impl SystemObjectStore {
-    async fn put_payload(&self, key: &str, payload: PutPayload, mode: PutMode) -> io::Result<()> {
+    async fn put_payload(
+        &self,
+        key: &str,
+        payload: PutPayload,
+        mode: PutMode,
+    ) -> io::Result<WriteReceipt> {
         let (store, path) = (self.0.clone(), Path::from(key));
         let put = async move { store.put_opts(&path, payload, mode.into()).await };
         let (task, result) = put.remote_handle();
         UPLOAD_POOL.spawn(task);
-        result.await.map(drop).map_err(convert_error)
+        let extensions = result.await.map_err(convert_error)?.extensions;
+        Ok(WriteReceipt { is_verified: extensions.get::<ConfirmedChecksum>().is_some() })
     }
 }
 
 #[async_trait]
 impl ObjectStore for SystemObjectStore {
-    async fn write_object(&self, key: &str, parts: Vec<Bytes>) -> io::Result<()> {
+    async fn write_object(&self, key: &str, parts: Vec<Bytes>) -> io::Result<WriteReceipt> {
         self.put_payload(key, parts.into_iter().collect(), PutMode::Overwrite).await
     }
 
     async fn create_object(&self, key: &str, content: Bytes) -> io::Result<()> {
-        self.put_payload(key, content.into(), PutMode::Create).await
+        self.put_payload(key, content.into(), PutMode::Create).await.map(drop)
     }
 
     async fn replace_object(&self, key: &str, expected: Bytes, content: Bytes) -> io::Result<()> {
+        // A waiter gets the lock of a file that is already replaced, and then fails the comparison.
+        let _lock = match &self.1 {
+            Some(root) => Some(lock_file(root.join(key)).await?),
+            None => None,
+        };
         let response = self.0.get(&key.into()).await.map_err(convert_error)?;
         let version = UpdateVersion { e_tag: response.meta.e_tag.clone(), version: None };
         if response.bytes().await.map_err(convert_error)? != expected {
@@ -130,7 +165,7 @@ impl ObjectStore for SystemObjectStore {
         }
         // `LocalFileSystem` does not implement `PutMode::Update`.
         let mode = if self.1.is_some() { PutMode::Overwrite } else { PutMode::Update(version) };
-        self.put_payload(key, content.into(), mode).await
+        self.put_payload(key, content.into(), mode).await.map(drop)
     }
 
     async fn read_object(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {

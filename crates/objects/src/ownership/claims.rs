@@ -11,7 +11,7 @@ use forklog_cluster::protocol::{ClaimPrefix, ReadPrefixClaim};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogCommand, PrefixClaim, StoreBinding, StoreCommand};
-use forklog_storage::SegmentError;
+use forklog_storage::{ObjectFormat, SegmentError};
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, future};
 use tokio::time::{Instant, timeout};
@@ -35,6 +35,10 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) fn get_claim_interval(config: &NodeConfig) -> Duration {
     Duration::from_millis(config.object_deletion_delay_ms / CLAIMS_PER_GRACE_PERIOD)
         .clamp(CLAIM_INTERVALS[0], CLAIM_INTERVALS[1])
+}
+
+fn create_changed_marker_error() -> RequestError {
+    RequestError::timed_out(format!("the object {MARKER_KEY:?} has changed meanwhile"))
 }
 
 /// What this process has learned about the store since its start, or since its last doubt.
@@ -92,8 +96,8 @@ impl RenewalTimer {
             .then(|| self.mismatch_time.unwrap_or_else(Instant::now));
     }
 
-    /// Nodes that start together write their claims concurrently, so in a `file://` store an
-    /// earlier claim can still overwrite a recent one.
+    /// Nodes that start together write their claims concurrently, so in a `file://` store whose
+    /// locks are local to each machine, an earlier claim can still overwrite a recent one.
     pub fn has_recent_change(&self) -> bool {
         self.change_time.elapsed() < 2 * PASS_INTERVAL
     }
@@ -208,7 +212,32 @@ impl Ownership {
                 result => return Ok(result.map_err(SegmentError::Io)?),
             }
         }
-        Err(RequestError::timed_out(format!("the object {MARKER_KEY:?} has changed meanwhile")))
+        Err(create_changed_marker_error())
+    }
+
+    /// Writes `marker` over a missing or corrupt one, or one of a lower generation, whoever owns that.
+    /// The write is conditional, so a delayed one undoes no later claim, takeover or move.
+    async fn take_over_marker(&self, marker: &Marker) -> Result<()> {
+        let (client, store) = (&self.client, &self.client.store);
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let read = store.read_object(MARKER_KEY, None);
+            let write = match client.send_request(RequestKind::Get, read).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    store.create_object(MARKER_KEY, marker.encode())
+                }
+                Err(error) => return Err(SegmentError::Io(error).into()),
+                Ok(content) => match ObjectFormat::Marker.decode_value::<Marker>(&content) {
+                    Ok(stored) if stored.claim == marker.claim => return Ok(()),
+                    Ok(stored) if stored.claim.generation >= marker.claim.generation => break,
+                    _ => store.replace_object(MARKER_KEY, content, marker.encode()),
+                },
+            };
+            match client.send_request(RequestKind::Put, write).await {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                result => return Ok(result.map_err(SegmentError::Io)?),
+            }
+        }
+        Err(create_changed_marker_error())
     }
 
     async fn advance_claim(&self, store_id: u64, generation: u64, is_takeover: bool) -> Result<()> {
@@ -217,8 +246,7 @@ impl Ownership {
         self.commit_command(CatalogCommand::ObjectStore(StoreCommand::Claim(claim))).await?;
         let marker = self.create_marker(store_id, claim);
         if is_takeover {
-            let request = self.client.store.write_object(MARKER_KEY, vec![marker.encode()]);
-            self.client.send_request(RequestKind::Put, request).await.map_err(SegmentError::Io)?;
+            self.take_over_marker(&marker).await?;
         } else {
             self.advance_marker(&marker).await?;
         }

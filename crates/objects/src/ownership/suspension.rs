@@ -43,7 +43,8 @@ impl Ownership {
         *due_time = Instant::now() + ANNOUNCEMENT_INTERVAL;
         let content = ObjectFormat::Marker.encode_value(&self.get_time_ms());
         let request = self.client.store.write_object(ANNOUNCEMENT_KEY, vec![content]);
-        Ok(self.client.send_request(RequestKind::Put, request).await.map_err(SegmentError::Io)?)
+        self.client.send_request(RequestKind::Put, request).await.map_err(SegmentError::Io)?;
+        Ok(())
     }
 
     /// Fails while a suspended copy of the cluster runs.

@@ -3,7 +3,7 @@
 use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{
     CheckLocalCopies, ClaimPrefix, GetDeletionDelay, GetObjectStatus, ListObjectProblems,
-    MoveStore, ProbeDeletion, ReadObjectLengths, ReadPrefixClaim, ResponseTo,
+    MoveStore, ProbeStore, ReadObjectLengths, ReadPrefixClaim, ResponseTo,
 };
 
 use crate::service::ShardService;
@@ -57,11 +57,11 @@ pub(super) async fn read_lengths(
     service.get_tiering()?.read_object_lengths(shard_id, object_ids).await
 }
 
-pub(super) async fn probe_deletion(
+pub(super) async fn probe_store(
     service: &ShardService,
-    ProbeDeletion { shard_id }: ProbeDeletion,
-) -> ResponseTo<ProbeDeletion> {
-    service.get_tiering()?.probe_deletion(shard_id).await
+    ProbeStore { shard_id }: ProbeStore,
+) -> ResponseTo<ProbeStore> {
+    service.get_tiering()?.probe_store(shard_id).await
 }
 
 pub(super) async fn get_deletion_delay(

@@ -81,7 +81,7 @@ async fn delete_objects(
         stream::iter(ids.iter().copied()).map(delete_object).buffer_unordered(CONCURRENT_DELETIONS);
     while let Some(result) = results.next().await {
         deleted_ids.push(result.map_err(|error| {
-            *tiering.failed_deletion_shard_id.lock() = Some(shard_id);
+            *tiering.failed_change_shard_id.lock() = Some(shard_id);
             SegmentError::Io(error)
         })?);
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use forklog_cluster::Result;
 use forklog_core::shard::{Chunk, ObjectCommand, ObjectId, Shard};
 use forklog_core::{LogId, ShardId};
+use forklog_env::STORE_THROTTLED;
 use forklog_storage::SegmentError;
 
 use super::object_lengths::is_chunk_stored;
@@ -72,7 +73,12 @@ pub(super) async fn fold_old_chunks(
             continue;
         }
         let upload = tiering.objects.client.upload_manifest(shard_id, epoch, log_id, &chunks);
-        let range = upload.await.map_err(SegmentError::Io)?;
+        let range = upload.await.map_err(|error| {
+            if error.kind() != STORE_THROTTLED {
+                *tiering.failed_change_shard_id.lock() = Some(shard_id);
+            }
+            SegmentError::Io(error)
+        })?;
         let manifest = (range.object_id, range.header_length.get().into());
         tiering.confirm_lengths(shard_id, [manifest]).await?;
         tiering

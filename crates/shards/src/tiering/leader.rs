@@ -13,7 +13,7 @@ use forklog_core::shard::{Chunk, ObjectCommand, PendingChunks, Shard};
 use forklog_core::{LogId, ShardId};
 use forklog_env::Pool;
 use forklog_replication::{Channel, Priority};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future, stream};
 use tokio::time::{Instant, sleep};
 
 use super::deletion::{delete_unknown_shards, delete_unused_objects};
@@ -21,7 +21,7 @@ use super::folding::fold_old_chunks;
 use super::planning::{PlannedObject, plan_objects};
 use super::state::Tiering;
 use super::sweep::{get_sweep_interval_ms, sweep_objects};
-use super::upload::upload_chunks;
+use super::upload::{THROTTLED, upload_chunks};
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
 
@@ -29,16 +29,30 @@ const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const DELETION_INTERVAL: Duration = Duration::from_secs(2);
 const FOLDING_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_SWEEP_RETRY_DELAY: Duration = Duration::from_secs(3600);
+/// The longest mean delay between the rounds of a shard whose uploads are all throttled.
+const MAX_THROTTLING_DELAY: Duration = Duration::from_secs(16);
 /// For how long a chunk waits for others to fill its object, unless `local.retention.ms` is shorter.
 const UPLOAD_DELAY_MS: i64 = 30_000;
 /// Nothing waits once a replica's disk is this full.
 const URGENT_DISK_PERCENT: u64 = 50;
-/// An object takes six requests, so 1.5 GB/s takes 360 a second.
+/// An object takes five requests, so 1.5 GB/s takes 300 a second.
 const TARGET_OBJECT_BYTES: u64 = 24 << 20;
 /// Bounds one call on the replication thread, and one entry.
 const MAX_PLANNED_CHUNKS: usize = 512;
 const CONCURRENT_UPLOADS: usize = 4;
 const FIRST_LOG_ID: LogId = LogId { owner_id: 0, partition: 0 };
+
+fn is_throttled<T>(result: &Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.is(THROTTLED))
+}
+
+/// What one round of uploads passes to the next.
+struct UploadState {
+    next_log_id: LogId,
+    target_bytes: u64,
+    /// The mean delay after a throttled round.
+    throttling_delay: Duration,
+}
 
 struct ShardLeader {
     service: Arc<ShardService>,
@@ -93,6 +107,7 @@ impl ShardLeader {
     }
 
     /// Tries the followers that are in sync, and then this node, whose link also serves the clients.
+    /// The store throttles the shard's prefix and not a node, so no other replica is tried then.
     async fn upload_on_any_replica(&self, epoch: u32, chunks: PlannedObject) -> Result<()> {
         let (cluster, shard_id) = (&self.tiering.cluster, self.shard_id);
         let status = self.tiering.router.host_for(shard_id).get_status().get(&shard_id).cloned();
@@ -102,28 +117,37 @@ impl ShardLeader {
         followers.rotate_left(rotation);
         for follower in followers {
             let request = UploadChunks { shard_id, epoch, chunks: chunks.clone() };
-            if cluster.peers.call(follower, Channel::RepairRpc, request).await.is_ok() {
-                return Ok(());
+            let result = cluster.peers.call(follower, Channel::RepairRpc, request).await;
+            if result.is_ok() || is_throttled(&result) {
+                return result;
             }
         }
         upload_chunks(&self.service, UploadChunks { shard_id, epoch, chunks }).await
     }
 
     /// Returns whether more is due. It halves `target_bytes` if all uploads fail, since a slow store
-    /// may finish smaller ones in time.
-    async fn upload_round(&self, next_log_id: &mut LogId, target_bytes: &mut u64) -> Result<bool> {
+    /// may finish smaller ones in time. Throttling needs fewer requests instead, so it ends the round.
+    async fn upload_round(&self, state: &mut UploadState) -> Result<bool> {
+        let UploadState { next_log_id, target_bytes, throttling_delay } = state;
         let (epoch, first_log_id) = (self.fence_if_due().await?, *next_log_id);
         let list_chunks = move |ShardMachine { shard, durable_index, .. }: &mut ShardMachine| {
             shard.list_pending_chunks(first_log_id, *durable_index, MAX_PLANNED_CHUNKS)
         };
         let pending = self.service.access_shard(Priority::Low, self.shard_id, list_chunks).await?;
         *next_log_id = pending.next_log_id.unwrap_or(FIRST_LOG_ID);
+        let was_throttled = AtomicBool::new(false);
         let uploads = stream::iter(self.plan_round(&pending, *target_bytes))
-            .map(|chunks| self.upload_on_any_replica(epoch, chunks));
-        let results: Vec<_> = uploads.buffer_unordered(CONCURRENT_UPLOADS).collect().await;
+            .take_while(|_| future::ready(!was_throttled.load(Relaxed)))
+            .map(|chunks| self.upload_on_any_replica(epoch, chunks))
+            .buffer_unordered(CONCURRENT_UPLOADS)
+            .inspect(|result| _ = was_throttled.fetch_or(is_throttled(result), Relaxed));
+        let results: Vec<_> = uploads.collect().await;
         let has_progress = results.iter().any(Result::is_ok);
         if has_progress {
             *target_bytes = self.get_max_target_bytes().min(*target_bytes * 4);
+            *throttling_delay = PASS_INTERVAL;
+        } else if was_throttled.into_inner() {
+            *throttling_delay = MAX_THROTTLING_DELAY.min(*throttling_delay * 2);
         } else if !results.is_empty() {
             *target_bytes = (*target_bytes / 2).max(TARGET_OBJECT_BYTES / 64);
         }
@@ -143,15 +167,25 @@ impl ShardLeader {
     }
 
     async fn repeat_uploads(&self) {
-        let (mut next_log_id, mut target_bytes) = (FIRST_LOG_ID, self.get_max_target_bytes());
+        let mut state = UploadState {
+            next_log_id: FIRST_LOG_ID,
+            target_bytes: self.get_max_target_bytes(),
+            throttling_delay: PASS_INTERVAL,
+        };
         let mut delay = Duration::ZERO;
         loop {
             self.wait_until_owner(delay).await;
-            delay = PASS_INTERVAL;
-            match self.upload_round(&mut next_log_id, &mut target_bytes).await {
-                Ok(true) => delay = Duration::ZERO,
-                Ok(false) => {}
-                Err(error) => self.tiering.record_error(self.shard_id, "upload chunks", error),
+            let result = self.upload_round(&mut state).await;
+            delay = match result {
+                Ok(true) => Duration::ZERO,
+                _ if is_throttled(&result) => {
+                    let percent = 50 + self.tiering.cluster.environment.generate_random_u64() % 100;
+                    state.throttling_delay * percent as u32 / 100
+                }
+                _ => PASS_INTERVAL,
+            };
+            if let Err(error) = result {
+                self.tiering.record_error(self.shard_id, "upload chunks", error);
             }
         }
     }

@@ -40,8 +40,8 @@ pub(crate) struct Tiering {
     /// By shard: how many objects of a lost state its last sweep has kept, and its first epoch.
     pub(super) kept_objects: Mutex<BTreeMap<ShardId, (usize, u32)>>,
     pub(super) move_checks: MoveChecks,
-    /// That of a deletion that the store has refused, until a probe succeeds.
-    pub(super) failed_deletion_shard_id: Mutex<Option<ShardId>>,
+    /// That of a deletion or a manifest that the store has refused, until a probe succeeds.
+    pub(super) failed_change_shard_id: Mutex<Option<ShardId>>,
     pub(super) last_error: Mutex<Option<(Instant, String)>>,
 }
 
@@ -64,7 +64,7 @@ impl Tiering {
             missing_counts: Mutex::default(),
             kept_objects: Mutex::default(),
             move_checks: MoveChecks::default(),
-            failed_deletion_shard_id: Mutex::default(),
+            failed_change_shard_id: Mutex::default(),
             last_error: Mutex::default(),
         })
     }

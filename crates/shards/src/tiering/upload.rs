@@ -1,6 +1,7 @@
 //! Writes one object from this replica's segments, and has the shard commit it.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,8 @@ use forklog_cluster::protocol::{CommitUpload, UploadChunks};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::shard::{Chunk, ObjectCommand};
 use forklog_core::{LogId, ShardId};
-use forklog_env::Pool;
+use forklog_env::{Pool, STORE_THROTTLED};
+use forklog_kafka::protocol::ResponseError;
 use forklog_objects::ObjectBuilder;
 use forklog_storage::{ChunkIndex, SegmentError, SegmentId, StoredSummaries, VerifiedBlock};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -25,6 +27,16 @@ const SUMMARY_TIMEOUT: Duration = Duration::from_secs(3);
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(28);
 
 type ChunkContent = Arc<(ChunkIndex, Vec<VerifiedBlock>)>;
+
+/// The code of an upload that the store has throttled.
+pub(super) const THROTTLED: ResponseError = ResponseError::ThrottlingQuotaExceeded;
+
+fn convert_upload_error(error: io::Error) -> RequestError {
+    match error.kind() {
+        STORE_THROTTLED => RequestError::new(THROTTLED, error),
+        _ => SegmentError::Io(error).into(),
+    }
+}
 
 /// The leader plans uploads from its own segments. One that this replica has not written yet is not
 /// damaged.
@@ -101,8 +113,8 @@ pub(super) async fn write_chunks(
             |_| RequestError::timed_out("the store is slower than the uploads that are due"),
         )?;
     let builder = build_object(service, shard_id, chunks).await?;
-    let chunks = builder.upload_object(&tiering.objects.client, shard_id, epoch).await?;
-    Ok(CommitUpload { shard_id, chunks })
+    let chunks = builder.upload_object(&tiering.objects.client, shard_id, epoch).await;
+    Ok(CommitUpload { shard_id, chunks: chunks.map_err(convert_upload_error)? })
 }
 
 pub(crate) async fn upload_chunks(service: &ShardService, request: UploadChunks) -> Result<()> {

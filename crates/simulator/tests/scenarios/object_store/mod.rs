@@ -6,6 +6,7 @@ mod fork_points;
 mod lost_objects;
 mod moves;
 mod ownership;
+mod requests;
 mod restores;
 mod stalls;
 mod tiering;
