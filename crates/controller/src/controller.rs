@@ -20,6 +20,7 @@ use crate::planning::plan_placement;
 use crate::quotas::{ClusterQuotas, maintain_quotas};
 use crate::replay_nodes::ReplayNodeMonitor;
 use crate::replica::CatalogReplica;
+use crate::slow_nodes::find_slow_nodes;
 use crate::usage::UsageCache;
 
 /// Bounds the entries that cluster control can find ahead of its own.
@@ -64,7 +65,10 @@ impl Controller {
         environment.spawn(Pool::Fork, close_forks(replica.clone()));
         environment.spawn(Pool::Background, maintain_pin_table(replica.clone(), pin_table.clone()));
         environment.spawn(Pool::Background, maintain_quotas(replica.clone(), quotas.clone()));
-        environment.spawn(Pool::Background, plan_placement(replica.clone(), pin_budget.clone()));
+        let (demotion_sender, demoted_nodes) = tokio::sync::watch::channel(None);
+        environment.spawn(Pool::Background, find_slow_nodes(replica.clone(), demotion_sender));
+        let planner = plan_placement(replica.clone(), pin_budget.clone(), demoted_nodes);
+        environment.spawn(Pool::Background, planner);
         environment.spawn(Pool::Background, controller.replay_nodes.clone().maintain_set());
         let point_budget = controller.admission.memory.budget.branch_points;
         environment.spawn(Pool::Fork, record_branch_points(replica.clone(), point_budget));

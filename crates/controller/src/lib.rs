@@ -22,6 +22,7 @@ mod resolution;
 mod restore;
 mod revocation;
 mod service;
+mod slow_nodes;
 mod usage;
 mod use_reports;
 

@@ -11,13 +11,15 @@ use forklog_cluster::{TrafficClass, change_topology};
 use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::{
-    Health, NodeObservation, Observation, Plan, ShardObservation, SlownessDetector, Topology,
-    TopologyCommand, create_plan,
+    Health, NodeObservation, Observation, Plan, ShardObservation, Topology, TopologyCommand,
+    create_plan,
 };
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::pin_budget::PinBudget;
 use crate::replica::CatalogReplica;
+use crate::slow_nodes::DemotedNodes;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,31 +33,22 @@ struct Observer {
     /// When each node was last up, or first known.
     up_times: BTreeMap<NodeId, Instant>,
     reports: BTreeMap<NodeId, LoadReport>,
-    slowness: SlownessDetector,
+    demoted_nodes: DemotedNodes,
     last_poll_time: Option<Instant>,
 }
 
 impl Observer {
     async fn poll_nodes(&mut self, replica: &CatalogReplica) {
         let poll_node = async |node_id| {
-            let start_time = Instant::now();
             let call = replica.cluster.call(node_id, TrafficClass::Production, GetLoad);
-            let report = timeout(LOAD_TIMEOUT, call).await.ok().and_then(Result::ok);
-            (node_id, start_time.elapsed(), report)
+            Some((node_id, timeout(LOAD_TIMEOUT, call).await.ok()?.ok()?))
         };
         self.last_poll_time = Some(Instant::now());
         let node_ids: Vec<_> =
             replica.cluster.gossip.get_view().live_nodes.keys().copied().collect();
         self.reports.retain(|node_id, _| node_ids.contains(node_id));
-        let mut latencies = BTreeMap::new();
-        for (node_id, round_trip, report) in
-            futures::future::join_all(node_ids.into_iter().map(poll_node)).await
-        {
-            let sync_latency = report.as_ref().map_or(Duration::ZERO, |r| r.sync_latency);
-            latencies.insert(node_id, round_trip + sync_latency);
-            self.reports.extend(report.map(|report| (node_id, report)));
-        }
-        self.slowness.add_round(&latencies);
+        let reports = futures::future::join_all(node_ids.into_iter().map(poll_node)).await;
+        self.reports.extend(reports.into_iter().flatten());
     }
 
     fn observe(&mut self, replica: &CatalogReplica, topology: &Topology) -> Observation {
@@ -80,7 +73,10 @@ impl Observer {
                     NodeObservation {
                         health: Health::Up,
                         is_slow: replica.cluster.config.balancing_enabled
-                            && self.slowness.is_slow(node_id),
+                            && self
+                                .demoted_nodes
+                                .as_ref()
+                                .is_some_and(|ids| ids.contains(&node_id)),
                         disk_used_bytes: report.disk_used_bytes,
                         disk_capacity_bytes: report.disk_capacity_bytes,
                     }
@@ -160,7 +156,11 @@ async fn defer_unchecked_moves(
     !deferred.is_empty()
 }
 
-pub(crate) async fn plan_placement(replica: Arc<CatalogReplica>, pin_budget: Arc<PinBudget>) {
+pub(crate) async fn plan_placement(
+    replica: Arc<CatalogReplica>,
+    pin_budget: Arc<PinBudget>,
+    demoted_nodes: watch::Receiver<DemotedNodes>,
+) {
     let (mut observer, mut planned_version) = (Observer::default(), 0);
     loop {
         sleep(CHECK_INTERVAL).await;
@@ -168,6 +168,9 @@ pub(crate) async fn plan_placement(replica: Arc<CatalogReplica>, pin_budget: Arc
         if !replica.is_leader() || map.version == 0 {
             observer = Observer::default();
             continue;
+        }
+        if observer.demoted_nodes != *demoted_nodes.borrow() {
+            (observer.demoted_nodes, planned_version) = (demoted_nodes.borrow().clone(), 0);
         }
         let has_new_shards = map.topology.shards.len() > map.topology.active_shard_count as usize;
         if observer.last_poll_time.is_none_or(|time| time.elapsed() >= LOAD_SAMPLE_INTERVAL) {
@@ -181,7 +184,7 @@ pub(crate) async fn plan_placement(replica: Arc<CatalogReplica>, pin_budget: Arc
         observation.pin_headroom_percent = pin_budget.compute_prefix_percent(stored_bytes);
         // A new leader would otherwise give a slow node its leaderships back.
         let is_balancing =
-            replica.cluster.config.balancing_enabled && observer.slowness.is_conclusive();
+            replica.cluster.config.balancing_enabled && observer.demoted_nodes.is_some();
         let mut plan = create_plan(&map.topology, &observation, is_balancing);
         let is_deferred = defer_unchecked_moves(&replica, &map, &observation, &mut plan).await;
         planned_version = if is_deferred { 0 } else { map.version };

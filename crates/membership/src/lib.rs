@@ -6,6 +6,7 @@ mod disk_confirmation;
 mod forced_recovery;
 mod formation;
 mod join;
+mod latency;
 mod load;
 mod membership;
 mod offers;

@@ -13,6 +13,7 @@ use forklog_storage::SyncMonitor;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::latency::LatencyMeter;
 use crate::offers::DeclinedOffers;
 
 pub(crate) struct Formation {
@@ -47,6 +48,7 @@ pub struct Membership {
     pub(crate) controller: Arc<ControllerService>,
     pub(crate) sync_monitor: Arc<SyncMonitor>,
     pub(crate) load: Mutex<LoadReport>,
+    pub(crate) latency_meter: Mutex<LatencyMeter>,
     pub(crate) formation: Formation,
 }
 
@@ -59,7 +61,15 @@ impl Membership {
     ) -> Self {
         let member_count = cluster.map.load().topology.iter_members().count();
         let formation = Formation::new(cluster.get_process_identity().boot_id, member_count == 1);
-        Self { cluster, shards, controller, sync_monitor, load: Mutex::default(), formation }
+        Self {
+            cluster,
+            shards,
+            controller,
+            sync_monitor,
+            load: Mutex::default(),
+            latency_meter: Mutex::default(),
+            formation,
+        }
     }
 }
 

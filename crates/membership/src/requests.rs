@@ -6,7 +6,7 @@ use forklog_cluster::protocol::{
     AnnounceAddress, ConfirmDisk, ForceController, ForceSoleVoter, GetControllerCommitIndex,
     GetForcedEndOffsets, GetFormationState, GetLoad, GetReplicaHealth, GetReplicaSummaries,
     GetSeenCounters, ListDivergedGroups, MembershipRequest, ReplicaHealth, StartFormation,
-    encode_error, respond, respond_now,
+    TakeLatencyReport, encode_error, respond, respond_now,
 };
 use forklog_core::NodeId;
 use forklog_core::membership::Group;
@@ -20,6 +20,7 @@ use crate::forced_recovery::{
 };
 use crate::formation::{get_formation_state, start_formation, verify_formation_state};
 use crate::join::{answer_join, check_guest};
+use crate::latency::take_latency_report;
 use crate::load::create_load_report;
 use crate::membership::{Membership, list_replica_statuses};
 
@@ -69,8 +70,12 @@ impl Membership {
             MembershipRequest::ConfirmDisk(request) => {
                 respond(request, |ConfirmDisk| confirm_local_disk(self)).await
             }
+            MembershipRequest::TakeLatencyReport(request) => {
+                respond(request, |TakeLatencyReport| async { Ok(take_latency_report(self).await) })
+                    .await
+            }
             MembershipRequest::GetLoad(request) => {
-                respond(request, |GetLoad| async { Ok(create_load_report(self).await) }).await
+                respond(request, |GetLoad| async { Ok(create_load_report(self)) }).await
             }
             MembershipRequest::GetReplicaSummaries(request) => {
                 respond(request, |GetReplicaSummaries| async { Ok(summarize_replicas(self).await) })

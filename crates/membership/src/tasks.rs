@@ -5,6 +5,7 @@ use std::sync::Arc;
 use forklog_env::Pool;
 
 use crate::join::{contact_absent_members, maintain_registration};
+use crate::latency::measure_scheduling_delay;
 use crate::load::measure_load;
 use crate::membership::Membership;
 use crate::replicas::{follow_maps, record_configurations};
@@ -19,5 +20,6 @@ impl Membership {
         environment.spawn(Pool::Background, follow_maps(self.clone()));
         environment.spawn(Pool::Background, record_configurations(self.clone()));
         environment.spawn(Pool::Background, measure_load(self.clone()));
+        environment.spawn(Pool::Production, measure_scheduling_delay(self.clone()));
     }
 }

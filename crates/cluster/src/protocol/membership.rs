@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use forklog_api::NodeConfig;
 use forklog_core::catalog::ClusterMap;
-use forklog_core::membership::Group;
+use forklog_core::membership::{Group, LatencyReport};
 use forklog_core::{LogId, NodeId, ShardId, TopicId};
 use forklog_replication::{ReplicaSummary, SuffixReplacement};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,7 @@ define_requests! {
         GetSeenCounters -> SeenCounters = 12;
         /// Only for a node whose release has `Feature::Restores`.
         ConfirmDisk -> () = 70;
+        TakeLatencyReport -> LatencyReport = 90;
     }
 }
 
@@ -72,7 +73,7 @@ pub struct ShardLoad {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LoadReport {
     pub shards: BTreeMap<ShardId, ShardLoad>,
-    /// Includes the mean wait for the process to run.
+    /// How long the WAL sync in progress has taken.
     pub sync_latency: Duration,
     pub disk_used_bytes: u64,
     pub disk_capacity_bytes: u64,

@@ -10,7 +10,7 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{NameHistory, StoreBinding, TopicConfig};
-use crate::membership::{NodeState, Topology, TopologyError};
+use crate::membership::{NodeState, SlowResource, Topology, TopologyError};
 use crate::replay::ReplaySet;
 use crate::shard::{IDEMPOTENCY_KEY_LIFETIME_MS, MIN_IDEMPOTENCY_KEY_LIFETIME_MS};
 use crate::{Feature, NodeId, Placement, ShardId, ShardTable, TopicId};
@@ -65,6 +65,9 @@ pub struct ClusterMap {
     /// The last log ID that the latest restore has skipped.
     #[tag(71)]
     pub(super) last_skipped_id: TopicId,
+    /// The nodes that are slower than the others, and the main cause for each.
+    #[tag(90)]
+    pub slow_nodes: BTreeMap<NodeId, SlowResource>,
     /// Every member speaks this version of the peer protocol, so its commands may be committed.
     pub protocol_version: u32,
     pub topology: Topology,

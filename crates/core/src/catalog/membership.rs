@@ -36,6 +36,9 @@ impl Catalog {
                 lineage.push((previous_version, boot_id));
                 lineage.drain(..lineage.len().saturating_sub(MAX_LINEAGE_LENGTH));
             }
+            TopologyCommand::SetSlowNodes(ref nodes) => {
+                self.get_map_mut().slow_nodes = nodes.clone()
+            }
             TopologyCommand::RecordRestore { cluster_uid, predecessor_uids, time_ms } => {
                 self.record_restore(cluster_uid, predecessor_uids, time_ms);
                 return Ok(());

@@ -22,7 +22,7 @@ pub use self::placement::{assign_replicas, get_controller_size};
 pub use self::planner::{
     Health, MAX_INCOMING_REPLICAS, NodeObservation, Observation, ShardObservation, create_plan,
 };
-pub use self::slowness::SlownessDetector;
+pub use self::slowness::{LATENCY_ROUND_INTERVAL, LatencyReport, SlowResource, SlownessDetector};
 pub use self::topology::{Plan, Topology, TopologyCommand, TopologyError};
 use crate::{NodeId, ShardId};
 

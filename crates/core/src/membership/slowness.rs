@@ -1,64 +1,169 @@
-//! Finds the nodes that answer, but far more slowly than the others.
+//! Finds the nodes that answer, but more slowly than the others, and selects those that stop leading.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+
+use forklog_encoding::wire_format;
 
 use crate::NodeId;
 
-/// A sample is slow if it exceeds both this and a multiple of the median.
-const MIN_SLOW_LATENCY: Duration = Duration::from_millis(50);
-const MEDIAN_MULTIPLE: u32 = 5;
-/// A node is slow if this many of its last 8 samples are.
-const MIN_SLOW_SAMPLES: u32 = 6;
-/// The rounds for which a node still counts as slow once it has recovered. Its leaderships may have
-/// been the cause, so the number doubles with each recurrence.
-const MIN_PENALTY_ROUNDS: u64 = 30;
-const MAX_PENALTY_ROUNDS: u64 = 2000;
+pub const LATENCY_ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// A sample is slow if it exceeds the median by this much, and by the median itself.
+const MIN_EXCESS: Duration = Duration::from_millis(12);
+const SAMPLE_COUNT: u32 = 6;
+/// A node becomes slow with this many slow samples among its last [`SAMPLE_COUNT`], and recovers with none.
+const MIN_SLOW_SAMPLES: u32 = 5;
+/// The rounds for which a node that has recovered does not lead. Its leaderships may have been the
+/// cause, so the number doubles with each recurrence.
+const MIN_PENALTY_ROUNDS: u64 = 60;
+const MAX_PENALTY_ROUNDS: u64 = 7200;
+/// At most one of this many nodes is demoted or down, so the others take at most a quarter more load.
+const NODES_PER_DEMOTION: usize = 5;
+
+/// What a node has measured since its previous report.
+#[wire_format]
+#[derive(Clone, Debug, Default)]
+pub struct LatencyReport {
+    /// The mean round trip of its heartbeats to each follower.
+    pub round_trips: BTreeMap<NodeId, Duration>,
+    pub mean_sync_latency: Duration,
+    /// The longest time for which a production task waited to run.
+    pub max_scheduling_delay: Duration,
+}
+
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SlowResource {
+    Network = 0,
+    Disk = 1,
+    Cpu = 2,
+}
+
+const RESOURCES: [SlowResource; 3] = [SlowResource::Network, SlowResource::Disk, SlowResource::Cpu];
+
+/// A latency for each of [`RESOURCES`].
+type Sample = [Duration; RESOURCES.len()];
+
+/// A round trip includes the delays of both ends, so each node is judged by its fastest one.
+fn create_samples(reports: &BTreeMap<NodeId, LatencyReport>) -> BTreeMap<NodeId, Sample> {
+    let mut samples = BTreeMap::<NodeId, Sample>::new();
+    for (&leader, report) in reports {
+        for (&follower, &round_trip) in &report.round_trips {
+            for node_id in [leader, follower] {
+                let initial = [round_trip, Duration::ZERO, Duration::ZERO];
+                let [network, ..] = samples.entry(node_id).or_insert(initial);
+                *network = round_trip.min(*network);
+            }
+        }
+    }
+    for (&node_id, report) in reports {
+        let [_, disk, cpu] = samples.entry(node_id).or_default();
+        (*disk, *cpu) = (report.mean_sync_latency, report.max_scheduling_delay);
+    }
+    samples
+}
+
+fn compute_median(latencies: impl Iterator<Item = Duration>) -> Duration {
+    let mut sorted = Vec::from_iter(latencies);
+    sorted.sort_unstable();
+    sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+}
 
 #[derive(Default)]
 struct History {
-    /// One bit for each sample, set for a slow one.
+    /// One bit for each of the last [`SAMPLE_COUNT`] samples, set for a slow one.
     samples: u8,
+    /// Set while the node is slow.
+    resource: Option<SlowResource>,
+    /// By how much its latest slow sample exceeded the median.
+    excess: Duration,
     penalty_rounds: u64,
     penalty_end_round: u64,
+}
+
+impl History {
+    fn extend_penalty(&mut self, round: u64) {
+        if round >= self.penalty_end_round {
+            let is_recurrence = round < self.penalty_end_round + MAX_PENALTY_ROUNDS;
+            let round_count = if is_recurrence { 2 * self.penalty_rounds } else { 0 };
+            self.penalty_rounds = round_count.clamp(MIN_PENALTY_ROUNDS, MAX_PENALTY_ROUNDS);
+        }
+        self.penalty_end_round = round + self.penalty_rounds;
+    }
 }
 
 #[derive(Default)]
 pub struct SlownessDetector {
     round: u64,
     histories: BTreeMap<NodeId, History>,
+    demoted_ids: BTreeSet<NodeId>,
 }
 
 impl SlownessDetector {
-    /// Takes one sample of each node that is up.
-    pub fn add_round(&mut self, latencies: &BTreeMap<NodeId, Duration>) {
+    /// Continues from an earlier detector's [`Self::list_slow_nodes`].
+    pub fn new(slow_nodes: &BTreeMap<NodeId, SlowResource>) -> Self {
+        let create_history = |(&node_id, &resource)| {
+            let (samples, resource) = ((1 << SAMPLE_COUNT) - 1, Some(resource));
+            (node_id, History { samples, resource, ..History::default() })
+        };
+        Self { histories: slow_nodes.iter().map(create_history).collect(), ..Self::default() }
+    }
+
+    /// Takes the reports of the nodes that have answered.
+    pub fn add_round(&mut self, reports: &BTreeMap<NodeId, LatencyReport>) {
         self.round += 1;
-        let mut sorted: Vec<_> = latencies.values().copied().collect();
-        sorted.sort_unstable();
-        let Some(median) = sorted.get(sorted.len().saturating_sub(1) / 2) else { return };
-        let limit = MIN_SLOW_LATENCY.max(*median * MEDIAN_MULTIPLE);
-        for (&node_id, &latency) in latencies {
-            let history = self.histories.entry(node_id).or_default();
-            history.samples = history.samples << 1 | u8::from(latency > limit);
-            if history.samples.count_ones() < MIN_SLOW_SAMPLES {
-                continue;
+        let samples = create_samples(reports);
+        let median = compute_median(samples.values().map(|sample| sample.iter().sum()));
+        let medians: Sample =
+            std::array::from_fn(|index| compute_median(samples.values().map(|s| s[index])));
+        for &node_id in samples.keys() {
+            self.histories.entry(node_id).or_default();
+        }
+        for (node_id, history) in &mut self.histories {
+            let sample = samples.get(node_id).copied().unwrap_or_default();
+            let excess = sample.iter().sum::<Duration>().saturating_sub(median);
+            // With one limit, a node near it would recover and become slow in turn.
+            let limit = MIN_EXCESS.max(median) / if history.resource.is_some() { 2 } else { 1 };
+            history.samples =
+                (history.samples << 1 | u8::from(excess > limit)) % (1 << SAMPLE_COUNT);
+            if excess > limit {
+                history.excess = excess;
             }
-            if self.round >= history.penalty_end_round {
-                let is_recurrence = self.round < history.penalty_end_round + MAX_PENALTY_ROUNDS;
-                history.penalty_rounds = (history.penalty_rounds
-                    * if is_recurrence { 2 } else { 0 })
-                .clamp(MIN_PENALTY_ROUNDS, MAX_PENALTY_ROUNDS);
+            if history.samples == 0 {
+                history.resource = None;
+            } else if history.samples.count_ones() >= MIN_SLOW_SAMPLES && history.resource.is_none()
+            {
+                let get_excess = |&index: &usize| sample[index].saturating_sub(medians[index]);
+                history.resource = (0..sample.len()).max_by_key(get_excess).map(|i| RESOURCES[i]);
             }
-            history.penalty_end_round = self.round + history.penalty_rounds;
+            if history.resource.is_some() {
+                history.extend_penalty(self.round);
+            }
         }
     }
 
-    pub fn is_slow(&self, node_id: NodeId) -> bool {
-        self.histories.get(&node_id).is_some_and(|history| self.round < history.penalty_end_round)
+    pub fn list_slow_nodes(&self) -> BTreeMap<NodeId, SlowResource> {
+        self.histories.iter().filter_map(|(&id, history)| Some((id, history.resource?))).collect()
     }
 
-    /// Whether there are enough samples for a slow node to show.
-    pub fn is_conclusive(&self) -> bool {
-        self.round >= u8::BITS.into()
+    /// Returns the nodes that must not lead. `up_ids` are those of the `member_count` nodes that are up.
+    pub fn select_demoted_nodes(
+        &mut self,
+        up_ids: &BTreeSet<NodeId>,
+        member_count: usize,
+    ) -> &BTreeSet<NodeId> {
+        let down_count = member_count.saturating_sub(up_ids.len());
+        let max_count = (member_count / NODES_PER_DEMOTION).max(1).saturating_sub(down_count);
+        let mut candidates = Vec::from_iter(self.histories.iter().filter(|(node_id, history)| {
+            up_ids.contains(node_id) && self.round < history.penalty_end_round
+        }));
+        // A node displaces a demoted one that has recovered, or whose excess is half of its own.
+        candidates.sort_by_key(|(node_id, history)| {
+            let weight = if self.demoted_ids.contains(node_id) { 2 } else { 1 };
+            Reverse((history.resource.is_some(), history.excess * weight))
+        });
+        self.demoted_ids = candidates.into_iter().take(max_count).map(|(&id, _)| id).collect();
+        &self.demoted_ids
     }
 }

@@ -66,6 +66,7 @@ pub enum TopologyCommand {
         predecessor_uids: Vec<u64>,
         time_ms: i64,
     } = 70,
+    SetSlowNodes(BTreeMap<NodeId, super::SlowResource>) = 90,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,6 +192,7 @@ impl Topology {
             TopologyCommand::ApplyPlan { plan, .. } => self.apply_plan(plan),
             TopologyCommand::RecordLeader { .. }
             | TopologyCommand::RecordRestore { .. }
+            | TopologyCommand::SetSlowNodes(_)
             | TopologyCommand::SkipAbandonedIds { .. }
             | TopologyCommand::SkipUsedIds { .. } => {}
         }

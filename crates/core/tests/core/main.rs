@@ -26,6 +26,7 @@ mod reads;
 mod replay_nodes;
 mod replica;
 mod retention;
+mod slowness;
 mod timestamp_limits;
 mod usage;
 mod wide_forks;

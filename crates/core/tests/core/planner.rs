@@ -1,7 +1,6 @@
 //! Properties of the placement planner, on random clusters whose moves finish in random order.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use forklog_core::NodeId;
 use forklog_core::membership::*;
@@ -413,25 +412,6 @@ fn last_three_nodes_cannot_leave_and_an_id_is_never_reused() {
     );
     let result = model.topology.check_registration(3, "other", true);
     assert!(matches!(result, Err(TopologyError::NodeIdInUse { .. })));
-}
-
-#[test]
-fn slowness_needs_a_persistent_outlier_and_a_recurrence_extends_the_penalty() {
-    let mut detector = SlownessDetector::default();
-    let mut add_rounds = |round_count, latencies_ms: [u64; 3]| {
-        let latencies = BTreeMap::from_iter((1..).zip(latencies_ms.map(Duration::from_millis)));
-        (0..round_count).for_each(|_| detector.add_round(&latencies));
-        Vec::from_iter((1..=3).filter(|&node_id| detector.is_slow(node_id)))
-    };
-    assert_eq!(add_rounds(20, [400, 300, 200]), [0; 0], "all nodes are slow");
-    assert_eq!(add_rounds(20, [40, 1, 1]), [0; 0], "the outlier is fast enough");
-    assert_eq!(add_rounds(5, [400, 1, 1]), [0; 0]);
-    assert_eq!(add_rounds(1, [400, 1, 1]), [1]);
-    assert_eq!(add_rounds(25, [1, 1, 1]), [1]);
-    assert_eq!(add_rounds(10, [1, 1, 1]), [0; 0]);
-    assert_eq!(add_rounds(6, [400, 1, 1]), [1]);
-    assert_eq!(add_rounds(55, [1, 1, 1]), [1]);
-    assert_eq!(add_rounds(10, [1, 1, 1]), [0; 0]);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use forklog_cluster::protocol::ListDivergedGroups;
 use forklog_cluster::{Cluster, ClusterView, NodeReport, RequestError, TrafficClass};
 use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
-use forklog_core::membership::Group;
+use forklog_core::membership::{Group, SlowResource};
 use tokio::time::timeout;
 
 pub(super) const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -147,6 +147,19 @@ fn explain_absence(view: &ClusterView, node_id: NodeId, replica_count: u32) -> P
         },
     );
     let message = format!("node {node_id} is down, with {replica_count} replicas: {cause}");
+    (Health::Degraded, message)
+}
+
+fn explain_slow_node(node_id: NodeId, resource: SlowResource, leader_count: u32) -> Problem {
+    let cause = match resource {
+        SlowResource::Network => "network round trips take longer",
+        SlowResource::Disk => "disk takes longer to sync",
+        SlowResource::Cpu => "CPU keeps requests waiting longer",
+    };
+    let message = format!(
+        "node {node_id} is slow: its {cause} than the other nodes', and it leads {leader_count} \
+         shards; check its machine"
+    );
     (Health::Degraded, message)
 }
 
@@ -308,6 +321,9 @@ pub(crate) fn find_problems(
             )),
             None => problems.push(explain_absence(view, member.node_id, member.replica_count)),
         }
+        let slow_resource = map.slow_nodes.get(&member.node_id).filter(|_| member.is_alive);
+        let explain = |&resource| explain_slow_node(member.node_id, resource, member.leader_count);
+        problems.extend(slow_resource.map(explain));
     }
     problems
 }

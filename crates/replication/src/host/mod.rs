@@ -254,6 +254,11 @@ impl<M: StateMachine> Host<M> {
         self.run(Priority::High, move |replicas| replicas.context.cut_links.set_peers(&peers));
     }
 
+    /// Returns the mean round trip of the heartbeats to each follower since the last call.
+    pub async fn take_round_trips(&self) -> BTreeMap<NodeId, Duration> {
+        self.call(Priority::High, |replicas| replicas.context.round_trips.take_means()).await
+    }
+
     pub fn get_status(&self) -> Arc<StatusTable> {
         self.0.status.load_full()
     }

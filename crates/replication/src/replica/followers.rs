@@ -81,6 +81,7 @@ impl<M: StateMachine> Replica<M> {
         }
         let round_trip = leadership.get_stamp_age(stamp);
         context.catch_up_limits.record_round_trip(node_id, round_trip);
+        context.round_trips.add_sample(node_id, round_trip);
         if let Some(progress) = self.raft.raft.mut_prs().get_mut(message.from) {
             progress.recent_active = true;
         }

@@ -18,6 +18,7 @@ mod peer_silences;
 mod persistence;
 pub(crate) mod recovery;
 mod recovery_exchange;
+mod round_trips;
 #[cfg(test)]
 mod tests;
 
@@ -75,6 +76,7 @@ pub(crate) struct Context {
     /// Those of the whole node.
     pub impairments: impairments::Impairments,
     pub cut_links: impairments::CutLinks,
+    pub round_trips: round_trips::RoundTrips,
     /// A replica has sent a Raft message, or been outside recovery, since the start. Until then
     /// nothing depends on this disk, so peers keep their memory of the node's previous one.
     pub has_participated: bool,
@@ -105,6 +107,7 @@ impl Context {
             is_disk_stalled: false,
             impairments: Default::default(),
             cut_links: Default::default(),
+            round_trips: Default::default(),
             has_participated: false,
             checkpoint_bytes: u64::MAX,
             has_spare_memory: true,

@@ -5,6 +5,7 @@ mod sockets;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_env::Network;
 use parking_lot::Mutex;
@@ -113,6 +114,8 @@ struct NetworkState {
     profile: NetworkProfile,
     topology: Topology,
     framed_ports: BTreeSet<u16>,
+    /// By host index.
+    send_delays: BTreeMap<usize, Duration>,
     /// The backlog of connection IDs for each (host index, port).
     listeners: BTreeMap<(usize, u16), mpsc::UnboundedSender<u64>>,
     connections: BTreeMap<u64, Connection>,
@@ -178,6 +181,11 @@ impl SimulatedNetwork {
 
     pub fn set_profile(&self, profile: NetworkProfile) {
         self.state.lock().profile = profile;
+    }
+
+    /// Adds `delay` to all data that `host` sends.
+    pub fn set_send_delay(&self, host: &Host, delay: Duration) {
+        self.state.lock().send_delays.insert(host.index, delay);
     }
 
     pub fn set_frame_faults(&self, frame_faults: FrameFaults) {

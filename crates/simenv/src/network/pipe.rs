@@ -53,8 +53,14 @@ impl Pipe {
         self.reader.take().into_iter().chain(self.writer.take()).for_each(Waker::wake);
     }
 
-    pub fn send_bytes(&mut self, data: &[u8], profile: &NetworkProfile, random: &mut impl Rng) {
-        let arrival_time = Instant::now() + profile.latency.sample_delay(random);
+    pub fn send_bytes(
+        &mut self,
+        data: &[u8],
+        send_delay: Duration,
+        profile: &NetworkProfile,
+        random: &mut impl Rng,
+    ) {
+        let arrival_time = Instant::now() + send_delay + profile.latency.sample_delay(random);
         self.ordered_arrival_time = self.ordered_arrival_time.max(arrival_time);
         let Some(partial_frame) = &mut self.partial_frame else {
             return self.insert_packet(Bytes::copy_from_slice(data), Duration::ZERO);

@@ -203,7 +203,8 @@ impl AsyncWrite for SimulatedStream {
         task_context: &mut Context<'_>,
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let NetworkState { connections, topology, profile, .. } = &mut *self.network.state.lock();
+        let NetworkState { connections, topology, profile, send_delays, .. } =
+            &mut *self.network.state.lock();
         let (local, remote) = get_sockets(connections.get_mut(&self.connection_id), self.side)?;
         let is_remote_gone = remote.state != SocketState::Open
             && topology.allows_round_trip(local.host_index, remote.host_index);
@@ -222,7 +223,13 @@ impl AsyncWrite for SimulatedStream {
         let data = &data[..data.len().min(free_bytes)];
         if !data.is_empty() {
             self.network.context.record_event((self.connection_id, data));
-            local.outgoing.send_bytes(data, profile, &mut *self.network.context.lock_random());
+            let delay = send_delays.get(&local.host_index).copied().unwrap_or_default();
+            local.outgoing.send_bytes(
+                data,
+                delay,
+                profile,
+                &mut *self.network.context.lock_random(),
+            );
         }
         Poll::Ready(Ok(data.len()))
     }

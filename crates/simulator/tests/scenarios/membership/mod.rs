@@ -8,6 +8,7 @@ mod moves;
 mod placement;
 mod races;
 mod recovery_races;
+mod slow_nodes;
 
 use std::time::Duration;
 

@@ -1,0 +1,73 @@
+//! Which nodes count as slow, and which of them stop leading.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use forklog_core::NodeId;
+use forklog_core::membership::{LatencyReport, SlowResource, SlownessDetector};
+
+/// Returns the demoted nodes after rounds in which the disk of node `i + 1` takes `latencies_ms[i]`.
+fn add_rounds(detector: &mut SlownessDetector, count: u32, latencies_ms: &[u64]) -> Vec<NodeId> {
+    let create_report = |&latency_ms| LatencyReport {
+        mean_sync_latency: Duration::from_millis(latency_ms),
+        ..LatencyReport::default()
+    };
+    let reports = BTreeMap::from_iter((1..).zip(latencies_ms.iter().map(create_report)));
+    let (up_ids, mut demoted_ids) = (BTreeSet::from_iter(reports.keys().copied()), BTreeSet::new());
+    for _ in 0..count {
+        detector.add_round(&reports);
+        demoted_ids = detector.select_demoted_nodes(&up_ids, up_ids.len()).clone();
+    }
+    Vec::from_iter(demoted_ids)
+}
+
+#[test]
+fn slowness_needs_a_persistent_outlier_and_a_recurrence_extends_the_penalty() {
+    let detector = &mut SlownessDetector::default();
+    assert_eq!(add_rounds(detector, 20, &[400, 300, 200]), [0; 0], "all nodes are slow");
+    assert_eq!(add_rounds(detector, 20, &[12, 1, 1]), [0; 0], "the outlier is fast enough");
+    assert_eq!(add_rounds(detector, 4, &[21, 1, 1]), [0; 0]);
+    assert_eq!(add_rounds(detector, 1, &[21, 1, 1]), [1]);
+    assert_eq!(add_rounds(detector, 200, &[12, 1, 1]), [1], "it is still near the limit");
+    assert_eq!(detector.list_slow_nodes(), [(1, SlowResource::Disk)].into());
+    assert_eq!(add_rounds(detector, 60, &[1, 1, 1]), [1]);
+    assert_eq!(detector.list_slow_nodes(), [].into());
+    assert_eq!(add_rounds(detector, 10, &[1, 1, 1]), [0; 0]);
+    assert_eq!(add_rounds(detector, 5, &[400, 1, 1]), [1]);
+    assert_eq!(add_rounds(detector, 120, &[1, 1, 1]), [1]);
+    assert_eq!(add_rounds(detector, 10, &[1, 1, 1]), [0; 0]);
+}
+
+#[test]
+fn slow_link_is_attributed_to_the_node_without_a_fast_round_trip() {
+    let create_report = |leader: NodeId| {
+        let measure = |follower| {
+            (follower, Duration::from_millis(if leader == 2 || follower == 2 { 22 } else { 2 }))
+        };
+        let round_trips = [leader % 6 + 1, (leader + 1) % 6 + 1].map(measure).into();
+        (leader, LatencyReport { round_trips, ..LatencyReport::default() })
+    };
+    let (reports, mut detector) =
+        ((1..=6).map(create_report).collect(), SlownessDetector::default());
+    (0..5).for_each(|_| detector.add_round(&reports));
+    assert_eq!(detector.list_slow_nodes(), [(2, SlowResource::Network)].into());
+}
+
+#[test]
+fn at_most_a_fifth_of_the_nodes_are_demoted_or_down() {
+    let detector = &mut SlownessDetector::default();
+    assert_eq!(add_rounds(detector, 5, &[30, 50, 40, 20, 1, 1, 1, 1, 1, 1]), [2, 3]);
+    assert_eq!(detector.list_slow_nodes().len(), 4);
+    assert_eq!(add_rounds(detector, 9, &[60, 50, 40, 20, 1, 1, 1, 1, 1, 1]), [2, 3], "no flapping");
+    assert_eq!(add_rounds(detector, 1, &[200, 50, 40, 20, 1, 1, 1, 1, 1, 1]), [1, 2]);
+    assert_eq!(add_rounds(detector, 6, &[200, 1, 40, 20, 1, 1, 1, 1, 1, 1]), [1, 3]);
+    assert_eq!(*detector.select_demoted_nodes(&(1..=9).collect(), 10), [1].into());
+    assert_eq!(*detector.select_demoted_nodes(&(1..=7).collect(), 10), [].into());
+}
+
+#[test]
+fn new_controller_leader_keeps_a_slow_node_demoted() {
+    let detector = &mut SlownessDetector::new(&[(3, SlowResource::Cpu)].into());
+    assert_eq!(add_rounds(detector, 1, &[1, 1, 1]), [3]);
+    assert_eq!(add_rounds(detector, 70, &[1, 1, 1]), [0; 0]);
+}
