@@ -1,0 +1,126 @@
+"""Measures production's p99 in each 5 s around one fault or operation, on a new local cluster.
+
+The load is the `freight` profile without agents. The fault starts with the third interval.
+"""
+
+import argparse
+import contextlib
+import json
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from support.cluster import Cluster
+from support.node import get_binary
+
+INTERVAL_S = 5
+BASELINE_INTERVAL_COUNT = 2
+ZONE_COUNT = 3
+# The time for a throttled node's pauses, and their period.
+PAUSE_S, THROTTLE_PERIOD_S = 0.03, 0.1
+
+
+def throttle_node(cluster: Cluster, duration_s: float) -> None:
+    for _ in range(int(duration_s / THROTTLE_PERIOD_S)):
+        cluster.nodes[1].pause()
+        time.sleep(PAUSE_S)
+        cluster.nodes[1].resume()
+        time.sleep(THROTTLE_PERIOD_S - PAUSE_S)
+
+
+def pause_node(cluster: Cluster, duration_s: float) -> None:
+    cluster.nodes[1].pause()
+    time.sleep(duration_s)
+    cluster.nodes[1].resume()
+
+
+def kill_and_start(cluster: Cluster, node_ids: list[int], duration_s: float) -> None:
+    cluster.kill_nodes(node_ids)
+    time.sleep(duration_s)
+    cluster.start_nodes(node_ids)
+
+
+def restart_each_node(cluster: Cluster, _: float) -> None:
+    for node_id in cluster.nodes:
+        cluster.stop_nodes([node_id])
+        cluster.restart_nodes([node_id])
+
+
+def drain_node(cluster: Cluster, _: float) -> None:
+    cluster.run_text_command("cluster", "drain", "1")
+
+
+def rebuild_node(cluster: Cluster, _: float) -> None:
+    cluster.stop_nodes([1])
+    shutil.rmtree(cluster.nodes[1].data_dir)
+    cluster.restart_nodes([1])
+
+
+FAULTS: dict[str, Callable[[Cluster, float], None]] = {
+    "throttle": throttle_node,
+    "pause": pause_node,
+    "kill": lambda cluster, duration_s: kill_and_start(cluster, [1], duration_s),
+    "zone": lambda cluster, duration_s: kill_and_start(
+        cluster, list(cluster.nodes)[::ZONE_COUNT], duration_s
+    ),
+    "rolling-restart": restart_each_node,
+    "drain": drain_node,
+    "rebuild": rebuild_node,
+}
+
+
+def start_load(cluster: Cluster, arguments: argparse.Namespace) -> subprocess.Popen[str]:
+    """Returns when the measured phase starts."""
+    command = [
+        *(str(get_binary()), "bench", "--profile=freight", "--json"),
+        *("--agents=0", "--idle-forks=0", "--warmup-s=5"),
+        f"--bootstrap-server={cluster.bootstrap_servers}",
+        f"--phase-s={arguments.phase_s}",
+        f"--history-mb={arguments.history_mb}",
+        *arguments.bench_options,
+    ]
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    output = ""
+    for line in process.stderr or ():
+        if line.startswith("Measuring"):
+            return process
+        output += line
+    raise SystemExit(f"forklog bench ended before its measured phase:\n{output}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=12)
+    parser.add_argument("--history-mb", type=int, default=0)
+    parser.add_argument("--fault-s", type=float, default=15)
+    parser.add_argument("--phase-s", type=int, default=40)
+    parser.add_argument("fault", choices=FAULTS)
+    parser.add_argument("bench_options", nargs=argparse.REMAINDER, help="for `forklog bench`")
+    arguments = parser.parse_args()
+    with contextlib.ExitStack() as cleanup:
+        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        cluster = Cluster(directory, {"memory_limit_mb": 1024, "production_threads": 2})
+        cleanup.callback(cluster.close)
+        cluster.create_nodes(arguments.nodes)
+        for node_id, node in cluster.nodes.items():
+            node.update_settings(rack=f"zone-{node_id % ZONE_COUNT}")
+        cluster.initialize()
+        load = start_load(cluster, arguments)
+        cleanup.callback(load.terminate)
+        time.sleep(BASELINE_INTERVAL_COUNT * INTERVAL_S)
+        start_time = time.monotonic()
+        FAULTS[arguments.fault](cluster, arguments.fault_s)
+        print(f"{arguments.fault} took {time.monotonic() - start_time:.1f} s")
+        print("problems at its end:", cluster.get_status([2])["problems"])
+        report, log = load.communicate()
+        phase = json.loads(report)["control"]
+        for name in "interval_p99_ms", "interval_max_ms":
+            print(name, *(f"{latency_ms:.1f}" for latency_ms in phase[name]))
+        print(log.splitlines()[-1])
+
+
+if __name__ == "__main__":
+    main()
