@@ -1,0 +1,39 @@
+# Finding slow nodes
+
+## Problem
+
+With 40 ms of delay on what one of 12 machines sent, p99 went from 8 to 128 ms. That node kept leading, and the status said `healthy`.
+The detector had three faults:
+
+- Its floor was 50 ms, above the whole latency budget.
+- It needed 6 samples, 2 s apart.
+- Its only view of a link was the controller leader's own request. A slow link of that leader made all others look equally slow, and itself fast.
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What measures a link? | Probes between random pairs; the time from an append to its acknowledgement; Raft's heartbeats | Heartbeats. They cost nothing more, exist on an idle cluster, and still reach a node that leads nothing. The others were not built. |
+| Which end of a slow round trip is at fault? | The median of a node's round trips; their minimum | The minimum. With two followers for each node, one slow peer is half of a healthy node's samples, while one fast round trip proves its own link. |
+| What measures the CPU? | The mean wait of a timer; its longest wait in a sample | The longest. Pauses of 30 ms in each 100 ms have a mean wait of 4.5 ms, but set p99. |
+| Which thread does that timer run on? | Background; production | Production, so an overloaded pool counts too. Then the node's own leaderships can be the cause, which the doubling penalty and the limit of a fifth contain. |
+| Where is the result? | In the controller leader's memory; in the map | In the map. The slow node can be that leader, and its successor must not give the leaderships back. |
+
+The limit is relative, because healthy machines under load have round trips of 5 to 13 ms. A node recovers only below half of it, since with one
+limit a node near it would lead and stop in turn. The timer costs each node 48 wake-ups a second.
+
+## Measurements
+
+One busy 32-core host, 12 nodes, and one of them stopped for 30 ms of every 100 ms from the third interval:
+
+```sh
+PYTHONPATH=tests python benchmarks/measure_faults.py --phase-s 25 throttle --ingest-mb-s 4 --partitions 400
+```
+
+| p99 of each 5 s, ms; one run each | | | Fault | | |
+| --- | --- | --- | --- | --- | --- |
+| Before | 3.6 | 7.4 | 23 | 24 | 23 |
+| After | 9.0 | 5.9 | 51 | 6.9 | 4.4 |
+
+The interval with the transfers is worse than without them: their records wait for up to 250 ms.
+In the simulator, a node with 20 ms more on its link, its disk or its CPU leads nothing after 5 s, also if it led the controller.
