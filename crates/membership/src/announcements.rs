@@ -1,5 +1,5 @@
 //! A node's new address enters the map through the controller, whose majority can need that node.
-//! Until then, the node announces the address to each peer.
+//! Until then, the node announces the address to each peer, and afterwards to each absent one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -43,6 +43,13 @@ pub(crate) async fn accept_announcement(
     Ok(list_addresses(cluster))
 }
 
+/// Returns the addresses that the node at `address` knows, or none if it does not answer.
+pub(crate) async fn send_announcement(cluster: &Cluster, address: &str) -> Vec<String> {
+    let peer_address = cluster.config.get_advertised_peer_address().into();
+    let call = cluster.peers.call_address(address, AnnounceAddress { peer_address });
+    timeout(ANNOUNCEMENT_TIMEOUT, call).await.ok().and_then(Result::ok).unwrap_or_default()
+}
+
 /// Announces this node's address to its contacts, its peers and `further_addresses`. Returns the
 /// addresses that they know, which can be those of other nodes that have moved.
 pub(crate) async fn announce_address(
@@ -53,12 +60,6 @@ pub(crate) async fn announce_address(
     further_addresses.extend(list_contacts(&cluster.config).into_iter().map(str::to_owned));
     further_addresses.extend(list_addresses(cluster));
     further_addresses.remove(own_address);
-    let announce = |address: String| {
-        timeout(ANNOUNCEMENT_TIMEOUT, async move {
-            let request = AnnounceAddress { peer_address: own_address.into() };
-            cluster.peers.call_address(&address, request).await.ok()
-        })
-    };
-    let results = join_all(further_addresses.into_iter().map(announce)).await;
-    results.into_iter().filter_map(|result| result.ok()?).flatten().collect()
+    let announcements = further_addresses.iter().map(|address| send_announcement(cluster, address));
+    join_all(announcements).await.into_iter().flatten().collect()
 }

@@ -16,7 +16,7 @@ use forklog_core::membership::{NodeState, Topology, TopologyCommand};
 use forklog_replication::ProcessIdentity;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::announcements::announce_address;
+use crate::announcements::{announce_address, send_announcement};
 use crate::contacts::{
     are_contacts_in_different_clusters, detect_foreign_directory, is_own_address_taken,
     list_contacts,
@@ -263,11 +263,17 @@ pub(crate) async fn contact_absent_members(cluster: Arc<Cluster>) {
         let addresses = list_peer_addresses(&cluster.config, &map.topology);
         if let Some(index) = turn.checked_rem(absent_ids.len()) {
             let request = JoinCluster::new(&cluster.config, &map);
-            let call = cluster.peers.call_address(&addresses[&absent_ids[index]], request);
-            if let Ok(Err(error)) = timeout(CONTACT_TIMEOUT, call).await
-                && error.message == FOREIGN_CONTACT_MESSAGE
-            {
-                stop_if_superseded(cluster.clone()).await;
+            let address = &addresses[&absent_ids[index]];
+            match timeout(CONTACT_TIMEOUT, cluster.peers.call_address(address, request)).await {
+                Ok(Ok(_)) => {}
+                Ok(Err(error)) if error.message == FOREIGN_CONTACT_MESSAGE => {
+                    stop_if_superseded(cluster.clone()).await
+                }
+                // A member whose map has this node's former address needs the controller to answer.
+                _ if view.controller_leader.is_none() => {
+                    send_announcement(&cluster, address).await;
+                }
+                _ => {}
             }
         }
     }

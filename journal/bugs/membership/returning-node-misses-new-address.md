@@ -6,6 +6,7 @@
 
 **Cause.** `maintain_registration` announces an address only while the node's own map lacks it. Node 2's request to join has the new address, but `answer_join` needs the controller for a known sender.
 
-**Fix.** None was attempted.
+**Fix.** Each node already contacts one absent member every 500 ms. If that fails while it knows no controller leader, it now announces its address to that member too.
+Announcing to all peers whenever the controller is down would open 7,000 connections a second in a cluster of 60.
 
-**Test.** The expected failure `returning_node_misses_new_address`.
+**Test.** `tests/operations/test_changed_address.py`, which was the expected failure.

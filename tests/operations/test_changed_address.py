@@ -1,17 +1,15 @@
-#!/usr/bin/env python3
-"""All nodes use `seed_addresses`. While node 3 is down, node 2 restarts at another address and
-registers it. Node 1 then fails, and node 3 returns. Node 2 contacts node 3, but no longer announces
-its address, so the intact majority elects no leader.
+"""A returning node and a peer that has changed its address meanwhile form a majority."""
 
---control: node 2 keeps its address.
-"""
-
+import contextlib
 import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
 
 from support.clients import attempt_appends
 from support.cluster import Cluster
 from support.node import ADDRESS_SETTINGS
-from support.scenario import Verdict, run_scenario
 
 VALUES = {partition: [b"value"] for partition in range(3)}
 
@@ -20,7 +18,15 @@ def count_acknowledgements(cluster: Cluster, node_ids: list[int]) -> int:
     return len(attempt_appends(cluster.get_bootstrap_servers(node_ids), "orders", VALUES))
 
 
-def run_test(cluster: Cluster, is_control: bool) -> Verdict:
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with contextlib.closing(Cluster(tmp_path, {"initial_shard_count": 3})) as cluster:
+        cluster.create_nodes(3)
+        cluster.initialize()
+        yield cluster
+
+
+def test_returning_node_learns_a_new_address_without_the_controller(cluster: Cluster) -> None:
     first, second, third = cluster.nodes.values()
     cluster.wait_until_healthy()
     cluster.create_topic("orders", 3)
@@ -32,16 +38,11 @@ def run_test(cluster: Cluster, is_control: bool) -> Verdict:
         cluster.wait_until_healthy()
     cluster.stop_nodes([3])
     cluster.stop_nodes([2])
-    if not is_control:
-        second.update_settings(**{key: cluster.allocate_address() for key in ADDRESS_SETTINGS})
+    second.update_settings(**{key: cluster.allocate_address() for key in ADDRESS_SETTINGS})
     cluster.restart_nodes([2])
     assert count_acknowledgements(cluster, [1, 2]) == 3
     # The registration of the address follows the controller's election.
     time.sleep(5)
     cluster.kill_nodes([1])
     cluster.start_nodes([3])
-    append_count = count_acknowledgements(cluster, [2, 3])
-    return append_count < 3, f"nodes 2 and 3 acknowledged {append_count} of 3 appends"
-
-
-run_scenario(run_test)
+    assert count_acknowledgements(cluster, [2, 3]) == 3
