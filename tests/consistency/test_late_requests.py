@@ -177,6 +177,7 @@ def test_new_connections_that_reuse_a_name_are_refused_only_after_a_stall(
     ]
     # A node has seen its backlog empty since the request before its previous one.
     start_times = collections.deque(maxlen=2 * len(requests) + 1)
+    refusal_count = 0
     for send_request in requests * 50:
         start_times.append(time.monotonic())
         try:
@@ -186,7 +187,9 @@ def test_new_connections_that_reuse_a_name_are_refused_only_after_a_stall(
             may_have_stalled = time.monotonic() - start_times[0] > MAX_BACKLOG_AGE_S
             if not (may_have_stalled and "the request may be outdated" in str(error)):
                 raise
+            refusal_count += 1
             send_request()
+    assert refusal_count <= len(requests), "more refusals than one stall of the host explains"
 
 
 def test_pipelined_http_request_is_as_old_as_the_one_before_it(

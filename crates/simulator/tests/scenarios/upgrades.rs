@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use forklog_client::{Client, ClientConfig};
+use forklog_kafka::protocol::ResponseError;
 use forklog_simulator::{Cluster, ClusterSettings, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;
@@ -37,14 +38,18 @@ fn version_rises_with_the_last_node_and_then_excludes_older_nodes() {
         scenario.cluster.wait_until_healthy().await?;
         scenario.client.create_topic(TOPIC, 1, &[]).await?;
 
+        let gated_config = [("partitioner".into(), "crc32".into())];
         // The second step undoes the first.
         let steps = [(0, 6), (0, 5), (0, 6), (1, 6), (2, 6)];
         for (first_id, (index, max_version)) in (0..).step_by(10).zip(steps) {
             assert_eq!(get_cluster_version(&scenario).await?, 5);
+            let error = scenario.client.create_topic("keyed", 1, &gated_config).await.unwrap_err();
+            assert_eq!(error.get_code(), Some(ResponseError::UnsupportedVersion));
             restart_node(&mut scenario, index, max_version).await?;
             scenario.append_records(TOPIC, first_id..first_id + 10).await?;
         }
         assert_eq!(get_cluster_version(&scenario).await?, 6);
+        scenario.client.create_topic("keyed", 1, &gated_config).await?;
         scenario.check_records(TOPIC, 0..50).await?;
 
         restart_node(&mut scenario, 1, 5).await?;
