@@ -48,8 +48,13 @@ impl LogAccess {
         let address =
             principal.create_address(target, shard_id, target.get_source(partition).into());
         let PartitionAddress { class, shard_id, .. } = address;
+        let byte_count = batch.len() as u64;
         let append = DirectAppend { address, batch, condition };
-        self.cluster.call_shard_leader(class, shard_id, append).await
+        let result = self.cluster.call_shard_leader(class, shard_id, append).await?;
+        let meter = &self.metrics.throughput;
+        Ok(result.inspect(|_| {
+            meter.add_bytes(crate::Direction::Append, principal, (target, partition), byte_count)
+        }))
     }
 }
 

@@ -17,6 +17,7 @@ mod node_health;
 mod principal;
 mod refused_producers;
 mod security;
+mod throughput_meter;
 
 pub use self::authorization::Permission;
 pub use self::direct_append::handle_direct_append;
@@ -35,3 +36,4 @@ pub use self::security::{
     ConnectionSlot, Listener, Login, PrincipalSlot, Security, SecuritySettings, TlsReloader,
     load_tls,
 };
+pub use self::throughput_meter::Direction;

@@ -40,6 +40,7 @@ impl MapDependence {
         use AdminRequest::*;
         match request {
             ClusterStatus
+            | GetThroughput { .. }
             | GetTraffic { .. }
             | InitCluster
             | ClaimObjects

@@ -80,15 +80,18 @@ impl Default for ClassMetrics {
 }
 
 #[derive(Default)]
-pub struct TrafficMetrics([ClassMetrics; 2]);
+pub struct TrafficMetrics {
+    classes: [ClassMetrics; 2],
+    pub throughput: crate::throughput_meter::ThroughputMeter,
+}
 
 impl TrafficMetrics {
     pub fn get_class(&self, class: TrafficClass) -> &ClassMetrics {
-        &self.0[class as usize]
+        &self.classes[class as usize]
     }
 
     pub(crate) fn register_metrics(&self, registry: &mut Registry) {
-        for (name, class) in ["production", "fork"].into_iter().zip(self.0.clone()) {
+        for (name, class) in ["production", "fork"].into_iter().zip(self.classes.clone()) {
             class.register_metrics(registry.sub_registry_with_prefix(name));
         }
     }

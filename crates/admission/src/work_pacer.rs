@@ -90,6 +90,7 @@ impl ForkWork {
             ClusterStatus
             | ListTopics { .. }
             | DescribeAppendConfigs { .. }
+            | GetThroughput { .. }
             | GetTraffic { .. }
             | ReadRecords(_)
             | WaitForRecords { .. }

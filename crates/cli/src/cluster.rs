@@ -5,6 +5,7 @@ use forklog_client::Client;
 
 use crate::membership::{MembershipCommand, run_membership};
 use crate::output::{Output, format_fields, format_list, format_optional, format_table};
+use crate::throughput::print_throughput;
 use crate::values::format_size;
 
 #[derive(clap::Args)]
@@ -25,6 +26,13 @@ enum ClusterCommand {
         #[arg(long = "check")]
         requires_health: bool,
     },
+    /// Show the busiest topics, partitions and principals
+    #[command(after_help = "Example:\n  forklog cluster throughput --limit 20")]
+    Throughput {
+        /// The rows of each kind
+        #[arg(long, default_value_t = 10)]
+        limit: usize,
+    },
     #[command(flatten)]
     Membership(MembershipCommand),
 }
@@ -37,6 +45,9 @@ pub async fn run_cluster(
     let (includes_shards, requires_health) = match arguments.command {
         ClusterCommand::Status { includes_shards, requires_health } => {
             (includes_shards, requires_health)
+        }
+        ClusterCommand::Throughput { limit } => {
+            return print_throughput(limit, client, output).await;
         }
         ClusterCommand::Membership(command) => {
             return run_membership(command, client, output).await;

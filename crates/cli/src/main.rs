@@ -21,6 +21,7 @@ mod produce;
 mod progress;
 mod security;
 mod server;
+mod throughput;
 mod tls_reloading;
 mod topic;
 mod user;

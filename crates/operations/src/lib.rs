@@ -10,6 +10,7 @@ mod name_reuse;
 mod operations;
 mod promotion;
 mod records;
+mod throughput;
 mod topic_configs;
 mod topics;
 mod traffic;

@@ -13,6 +13,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
 use crate::lag_metrics::{TopicLag, register_lag_metrics};
+use crate::throughput::{register_throughput_metrics, sample_throughput};
 use crate::traffic::{RecentTraffic, sample_traffic};
 
 /// The administration requests that act on a node's replicas. They work without the controller.
@@ -36,30 +37,38 @@ pub struct Operations {
     pub access: Arc<LogAccess>,
     pub control: Arc<dyn ClusterControl>,
     pub traffic: RecentTraffic,
+    pub throughput: ArcSwap<forklog_api::ThroughputReport>,
     pub(crate) created_forks: Counter,
     /// Largest first.
     pub(crate) consumer_lags: ArcSwap<Vec<TopicLag>>,
 }
 
 impl Operations {
-    /// Starts the task that samples the node's traffic.
+    /// Starts the tasks that sample the node's traffic.
     pub fn start(access: Arc<LogAccess>, control: Arc<dyn ClusterControl>) -> Arc<Self> {
-        let (traffic, created_forks, consumer_lags) = Default::default();
-        let operations = Arc::new(Self { access, control, traffic, created_forks, consumer_lags });
+        let (traffic, throughput, created_forks, consumer_lags) = Default::default();
+        let operations =
+            Arc::new(Self { access, control, traffic, throughput, created_forks, consumer_lags });
         let sampled = operations.clone();
         operations.access.cluster.environment.spawn(Pool::Background, async move {
-            sample_traffic(&sampled.access, &sampled.created_forks, &sampled.traffic).await
+            tokio::join!(
+                sample_traffic(&sampled.access, &sampled.created_forks, &sampled.traffic),
+                sample_throughput(&sampled.access, &sampled.throughput)
+            );
         });
         operations
     }
 
-    /// The metrics name only the groups that `principal` may use.
+    /// The metrics name only the groups that `principal` may use, and throughputs only for an administrator.
     pub fn register_metrics(&self, registry: &mut Registry, principal: &Principal) {
         registry.register(
             "created_forks",
             "Forks created through this node",
             self.created_forks.clone(),
         );
+        if principal.require_admin().is_ok() {
+            register_throughput_metrics(registry, &self.throughput.load());
+        }
         register_lag_metrics(registry, &self.consumer_lags.load(), |group_id| {
             principal.can_use_group(group_id)
         });

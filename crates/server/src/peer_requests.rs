@@ -104,6 +104,9 @@ impl RpcHandler for Services {
             Request::GetNodeHealth(request) => {
                 respond_now(request, |_| Ok(self.access.get_node_health()))
             }
+            Request::GetThroughput(request) => {
+                respond_now(request, |_| Ok(self.operations.throughput.load_full()))
+            }
             Request::GetTraffic(request) => respond_now(request, |GetTraffic { after_ms }| {
                 Ok(self.operations.traffic.list_samples(after_ms))
             }),

@@ -55,6 +55,7 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
         | ListTopics { .. }
         | DescribeTopic { .. }
         | DescribeAppendConfigs { .. }
+        | GetThroughput { .. }
         | GetTraffic { .. }
         | ReadRecords(_)
         | WaitForRecords { .. }

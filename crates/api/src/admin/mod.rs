@@ -14,6 +14,7 @@ mod lag;
 mod membership;
 mod promotion;
 mod records;
+mod throughput;
 mod topics;
 mod traffic;
 mod users;
@@ -30,6 +31,7 @@ pub use self::lag::*;
 pub use self::membership::*;
 pub use self::promotion::*;
 pub use self::records::*;
+pub use self::throughput::*;
 pub use self::topics::*;
 pub use self::traffic::*;
 pub use self::users::*;
@@ -84,6 +86,10 @@ pub enum AdminRequest {
     /// Returns the configs that a producer must follow. Like an append, it needs no controller.
     DescribeAppendConfigs {
         name: String,
+    },
+    /// Returns the `limit` busiest topics, partitions and principals.
+    GetThroughput {
+        limit: usize,
     },
     /// Returns the samples after `after_ms`.
     GetTraffic {
@@ -199,6 +205,7 @@ pub enum AdminResponse {
     ListTopics(TopicPage),
     DescribeTopic(TopicDescription),
     DescribeAppendConfigs(AppendConfigs),
+    GetThroughput(ThroughputReport),
     GetTraffic(TrafficHistory),
     ReadRecords(RecordPage),
     WaitForRecords(()),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use forklog_access::Direction;
 use forklog_cluster::{RequestError, TrafficClass};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::fetch_response::NodeEndpoint;
@@ -61,6 +62,11 @@ fn describe_slot(
                 slot.sampled_bytes += byte_count;
             }
             metrics.fetched_bytes.inc_by(byte_count);
+            if let Ok(target) = &topic.target {
+                let (meter, log) =
+                    (&client.access.metrics.throughput, (target, slot.partition as u32));
+                meter.add_bytes(Direction::Fetch, &client.principal, log, byte_count);
+            }
             client.access.reader.record_served_bytes(byte_count as usize);
             if class == TrafficClass::Fork {
                 client.access.security.charge_replay(&client.principal, byte_count);

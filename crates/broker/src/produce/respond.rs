@@ -2,6 +2,7 @@
 
 use std::io;
 
+use forklog_access::Direction;
 use forklog_cluster::{RequestError, TrafficClass};
 use forklog_core::shard::{AppendError, Appended, is_sequence_after};
 use forklog_kafka::protocol::ResponseError;
@@ -86,7 +87,13 @@ impl<'a> ResponseBuilder<'a> {
         (partition.error_code, partition.error_message) = split_error(&append.result);
         match append.result {
             Ok(appended) => {
-                metrics.appended_bytes.inc_by(append.header.map_or(0, |header| header.size as u64));
+                let byte_count = append.header.map_or(0, |header| header.size as u64);
+                metrics.appended_bytes.inc_by(byte_count);
+                if let Ok(target) = target {
+                    let (meter, log) =
+                        (&client.access.metrics.throughput, (target, append.partition as u32));
+                    meter.add_bytes(Direction::Append, &client.principal, log, byte_count);
+                }
                 (partition.base_offset, partition.log_start_offset) =
                     (appended.base_offset, appended.start_offset);
                 if let Some(header) = append.header

@@ -31,6 +31,7 @@ define_requests! {
         Shard(ShardRequest) = 5;
         Membership(MembershipRequest) = 6;
         GetTraffic { after_ms: i64 } -> Vec<Arc<NodeSample>> = 7;
+        GetThroughput -> Arc<forklog_api::ThroughputReport> = 190;
         /// Carries an encoded request to `receiver`, and its response back.
         Relay { sender: NodeId, receiver: NodeId, channel: Channel, request: Bytes } = 8;
         /// Release 0.3 replicates its readers' positions with these three, whose fields are ignored.

@@ -1,7 +1,7 @@
 //! The state of the cluster, and the caller's identity.
 
 use axum::{Extension, Json};
-use forklog_api::{ClusterStatus, Role, TrafficHistory, execute_admin};
+use forklog_api::{ClusterStatus, Role, ThroughputReport, TrafficHistory, execute_admin};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -47,4 +47,22 @@ pub(super) async fn get_traffic(
     Query(TrafficParameters { after_ms }): Query<TrafficParameters>,
 ) -> ApiResult<Json<TrafficHistory>> {
     Ok(Json(execute_admin!(caller, GetTraffic { after_ms: after_ms.unwrap_or(0) })?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ThroughputParameters {
+    /// The rows of each kind: 10 by default, and 1,000 at most.
+    limit: Option<usize>,
+}
+
+/// Get the busiest topics, partitions and principals
+#[utoipa::path(get, path = "/v1/cluster/throughput", tag = "cluster", params(ThroughputParameters),
+    responses((status = OK, body = ThroughputReport, description = "Sums over all nodes")))]
+pub(super) async fn get_throughput(
+    Extension(caller): Extension<Caller>,
+    Query(ThroughputParameters { limit }): Query<ThroughputParameters>,
+) -> ApiResult<Json<ThroughputReport>> {
+    Ok(Json(execute_admin!(caller, GetThroughput { limit: limit.unwrap_or(10) })?))
 }

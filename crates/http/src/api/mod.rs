@@ -42,6 +42,7 @@ struct ApiDocument;
 pub(crate) fn create_routes() -> (Router, RouteInputs, impl IntoResponse + Clone) {
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(cluster::get_cluster_status))
+        .routes(routes!(cluster::get_throughput))
         .routes(routes!(cluster::get_traffic))
         .routes(routes!(cluster::get_principal))
         .routes(routes!(topics::list_topics))

@@ -21,6 +21,7 @@ use crate::lag::get_group_lag;
 use crate::operations::Operations;
 use crate::promotion::promote_fork;
 use crate::records::{append_records, diff_fork, read_records, search_records, wait_for_records};
+use crate::throughput::get_throughput;
 use crate::traffic::get_traffic;
 
 /// The requests that do not take an administrator. The handler of each must reach topics and forks
@@ -127,6 +128,9 @@ async fn dispatch_request(
         ),
         AdminRequest::DescribeTopic { name } => {
             AdminResponse::DescribeTopic(describe_topic(access, principal, name).await?)
+        }
+        AdminRequest::GetThroughput { limit } => {
+            AdminResponse::GetThroughput(get_throughput(&access.cluster, limit).await?)
         }
         AdminRequest::GetTraffic { after_ms } => {
             AdminResponse::GetTraffic(get_traffic(&access.cluster, after_ms).await)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use forklog_access::Direction;
 use forklog_access::{LogAccess, Permission, Principal};
 use forklog_api::{MAX_WAIT_MS, ReadRequest, RecordPage};
 use forklog_cluster::protocol::{AwaitRecord, Filter, Scan, ScanContinuous, ScanPartition};
@@ -45,6 +46,8 @@ impl TargetReader<'_> {
         let records = page.records.iter().filter(|record| !record.is_placeholder());
         let byte_count: usize = records.map(forklog_api::Record::get_size).sum();
         self.access.metrics.get_class(self.class).fetched_bytes.inc_by(byte_count as u64);
+        let (meter, log) = (&self.access.metrics.throughput, (self.target, partition));
+        meter.add_bytes(Direction::Fetch, self.principal, log, byte_count as u64);
         Ok(RecordPage { topic_id: self.target.get_id(), ..page })
     }
 }

@@ -99,6 +99,7 @@ impl Services {
             | Request::RecordCatalogIndex(_)
             | Request::GetProcessTime(_)
             | Request::GetNodeHealth(_)
+            | Request::GetThroughput(_)
             | Request::GetTraffic(_)
             | Request::RevokeLeases(_)
             | Request::ExchangeOpenPositions(_)

@@ -213,7 +213,7 @@ async fn lag_metrics_name_only_the_groups_of_a_service() {
         let operation = Operation::Http("get", "/metrics", None);
         fixture.get_sender(caller).send_operation(operation, &Operands::default()).await.text
     };
-    while !fetch_metrics(Caller::Admin).await.contains("other-") {
+    while !fetch_metrics(Caller::Admin).await.contains("group=\"other-") {
         assert!(Instant::now() < deadline, "the metrics have no lag");
         tokio::time::sleep(Duration::from_millis(500)).await;
     }

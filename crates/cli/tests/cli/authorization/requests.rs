@@ -128,6 +128,7 @@ pub fn build_admin_request(variant: &str, operands: &Operands) -> Option<Value> 
         "move_store" => json!({"url": "file:///missing"}),
         "recover_cluster" => json!({"lost_node_ids": [99], "accepts_data_loss": false}),
         "list_topics" | "list_forks" | "list_branches" | "get_fork_usage" => json!({"limit": 1000}),
+        "get_throughput" => json!({"limit": 1}),
         "get_traffic" => json!({"after_ms": 0}),
         "list_audit_events" => json!({"after_sequence": 0, "limit": 10}),
         "describe_topic"
