@@ -89,17 +89,8 @@ def test_compaction_cannot_be_turned_on(confluent: ConfluentClient, topic: str) 
     with kafka.KafkaAdminClient(bootstrap_servers=confluent.bootstrap_servers) as admin:
         resource = kafka.admin.ConfigResource("topic", topic, {"cleanup.policy": "compact"})
         result = admin.alter_configs([resource], raise_on_unknown=False)
-    assert "only cleanup.policy=delete" in str(result)
+    assert "cleanup.policy must be" in str(result)
     assert confluent.describe_configs(topic)["cleanup.policy"] == "delete"
-
-
-def test_min_insync_replicas_accepts_only_the_applied_value(
-    confluent: ConfluentClient, name: str
-) -> None:
-    with pytest.raises(KafkaException, match=r"only min\.insync\.replicas=2"):
-        confluent.create_topic(name, configs={"min.insync.replicas": "1"})
-    confluent.create_topic(name, configs={"min.insync.replicas": "2"})
-    assert confluent.describe_configs(name)["min.insync.replicas"] == "2"
 
 
 def test_ambiguous_creations_are_refused(raw: RawClient, name: str) -> None:

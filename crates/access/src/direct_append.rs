@@ -4,8 +4,8 @@ use bytes::Bytes;
 use forklog_cluster::protocol::{DirectAppend, PartitionAddress};
 use forklog_cluster::{RequestError, Result};
 use forklog_core::shard::{AppendCondition, AppendError, AppendItem, AppendResult};
-use forklog_kafka::records::validate_batch;
-use forklog_logs::{FORK_WORK_TIMEOUT, ShardAppend, Target};
+use forklog_kafka::records::{stamp_append_time, validate_and_visit_batch};
+use forklog_logs::{FORK_WORK_TIMEOUT, RecordSummary, ShardAppend, Target};
 use smallvec::smallvec;
 use tokio::time::{Instant, timeout_at};
 
@@ -28,9 +28,14 @@ impl LogAccess {
     ) -> Result<AppendResult> {
         let partition = target.check_partition(partition)?;
         target.check_batch_size(&batch)?;
-        let (header, batch) = validate_batch(batch)
-            .map_err(|error| RequestError::new(error.get_error_code(), error))?;
-        target.check_timestamp(&self.cluster, header.max_timestamp)?;
+        let mut summary = RecordSummary::default();
+        let (_, mut batch, _) =
+            validate_and_visit_batch(batch, |record| summary.add_record(record))
+                .map_err(|error| RequestError::new(error.get_error_code(), error))?;
+        target.check_records(&self.cluster, &summary)?;
+        if let Some(time_ms) = target.get_log_append_time(&self.cluster) {
+            batch = stamp_append_time(batch, time_ms);
+        }
         self.append_trusted_batch(principal, target, partition, batch, condition).await
     }
 

@@ -24,6 +24,16 @@ pub const RETENTION_BYTES: &str = "retention.bytes";
 pub const LOCAL_RETENTION_MS: &str = "local.retention.ms";
 pub const MAX_MESSAGE_BYTES: &str = "max.message.bytes";
 pub const MESSAGE_TIMESTAMP_AFTER_MAX_MS: &str = "message.timestamp.after.max.ms";
+pub const MESSAGE_TIMESTAMP_BEFORE_MAX_MS: &str = "message.timestamp.before.max.ms";
+pub const MESSAGE_TIMESTAMP_TYPE: &str = "message.timestamp.type";
+/// A value of [`MESSAGE_TIMESTAMP_TYPE`].
+pub const LOG_APPEND_TIME: &str = "LogAppendTime";
+pub const COMPRESSION_TYPE: &str = "compression.type";
+pub const CLEANUP_POLICY: &str = "cleanup.policy";
+pub const DELETE_RETENTION_MS: &str = "delete.retention.ms";
+pub const MIN_COMPACTION_LAG_MS: &str = "min.compaction.lag.ms";
+pub const MAX_COMPACTION_LAG_MS: &str = "max.compaction.lag.ms";
+pub const MIN_CLEANABLE_DIRTY_RATIO: &str = "min.cleanable.dirty.ratio";
 pub const PARTITIONER: &str = "partitioner";
 pub const PRODUCER_IDEMPOTENCE_REQUIRED: &str = "producer.idempotence.required";
 /// A config of a creation alone, which no topic or fork keeps.

@@ -12,6 +12,7 @@ use forklog_api::{
     format_fork_offsets, format_partitions,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::catalog::TopicConfig;
 use forklog_core::fork::ForkDescriptor;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::describe_configs_response::{
@@ -24,7 +25,9 @@ use forklog_kafka::protocol::messages::{
 };
 use forklog_kafka::protocol::protocol::StrBytes;
 use forklog_logs::{Target, get_mode, list_inherited_partitions};
-use forklog_operations::{FIXED_CONFIGS, alter_topic, resolve_fork_points, summarize_fork};
+use forklog_operations::{
+    alter_topic, is_kafka_config, list_kafka_configs, resolve_fork_points, summarize_fork,
+};
 
 use crate::call_memory::LISTING_BYTES;
 use crate::client::Client;
@@ -72,9 +75,10 @@ async fn describe_fork(
     keys: &[StrBytes],
 ) -> Result<Vec<(String, String)>> {
     let (mut configs, partitions) = (fork.configs.clone(), list_inherited_partitions(fork));
-    // The caller reports the limit and the partitioner in effect.
+    // The caller reports the values in effect.
     configs.retain(|(name, _)| {
-        name != MAX_MESSAGE_BYTES && name != PARTITIONER && name != FORK_MIN_CREATED_AT_MS
+        ![MAX_MESSAGE_BYTES, PARTITIONER, FORK_MIN_CREATED_AT_MS].contains(&name.as_str())
+            && !is_kafka_config(name)
     });
     if !configs.iter().any(|(name, _)| name == FORK_PARTITIONS) {
         configs.push((FORK_PARTITIONS.into(), format_partitions(&partitions)));
@@ -134,8 +138,14 @@ async fn describe_topic(
     let partitioner = target.get_key_placement(&access.cluster.map.load()).partitioner;
     entries
         .extend(partitioner.map(|value| create_entry(PARTITIONER, value, false, target.is_fork())));
-    entries
-        .extend(FIXED_CONFIGS.map(|(name, value)| create_entry(name, value, !is_set(name), true)));
+    let kafka_configs = match &target {
+        Target::Topic(topic) => topic.config.kafka_configs.clone(),
+        Target::Fork { descriptor, .. } => descriptor.configs.iter().cloned().collect(),
+    };
+    entries.extend(
+        list_kafka_configs(&TopicConfig { kafka_configs, ..TopicConfig::default() })
+            .map(|(name, value, is_set)| create_entry(name, value, !is_set, target.is_fork())),
+    );
     match &target {
         Target::Topic(topic) => {
             let config = &topic.config;
@@ -411,7 +421,7 @@ pub(crate) async fn update_configs(
                 SET_OPERATION => parse_assignment(&config.name, config.value.as_deref()),
                 DELETE_OPERATION => Ok((config.name.as_str(), None)),
                 _ => Err(RequestError::invalid_config(
-                    "no config is a list, so only SET and DELETE are supported",
+                    "APPEND and SUBTRACT are not supported; SET the whole list",
                 )),
             });
             let changes = changes.collect::<Result<Vec<_>>>()?;

@@ -75,4 +75,6 @@ define_features! {
     /// A connection's earlier request never makes its later one late, and nodes exchange catalog
     /// indexes and monotonic times.
     RequestOrder since 6,
+    /// Topics store Kafka's configs as text, and an append returns its `LogAppendTime`.
+    KafkaConfigs since 6,
 }

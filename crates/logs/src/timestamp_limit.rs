@@ -27,7 +27,7 @@ impl Target {
     }
 
     /// `timestamp` is the highest of a batch.
-    pub fn check_timestamp(&self, cluster: &Cluster, timestamp: i64) -> Result<()> {
+    pub(crate) fn check_timestamp(&self, cluster: &Cluster, timestamp: i64) -> Result<()> {
         let max_lead_ms = self.get_max_timestamp_lead_ms(cluster);
         let min_time_ms = timestamp.saturating_sub(max_lead_ms);
         // This node's clock alone refuses nothing.

@@ -4,6 +4,7 @@
 mod admin;
 mod branches;
 mod forks;
+mod kafka_configs;
 mod lag;
 mod lag_metrics;
 mod name_reuse;
@@ -18,7 +19,7 @@ mod traffic;
 pub use self::admin::execute_admin;
 pub use self::branches::{clamp_copied_offsets, get_initial_offsets};
 pub use self::forks::{create_fork, resolve_fork_points, summarize_fork};
+pub use self::kafka_configs::{is_kafka_config, list_kafka_configs};
 pub use self::operations::{ClusterControl, Operations};
 pub use self::records::handle_record_request;
-pub use self::topic_configs::FIXED_CONFIGS;
 pub use self::topics::{add_partitions, alter_topic, create_topic, drop_topic_or_fork};

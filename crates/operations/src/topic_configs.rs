@@ -8,14 +8,8 @@ use forklog_cluster::{RequestError, Result};
 use forklog_core::catalog::{INHERITED_LOCAL_RETENTION, TopicConfig};
 use forklog_logs::MAX_BATCH_BYTES;
 
-/// Kafka configs that have one possible value here. Any other value is refused, never ignored.
-pub const FIXED_CONFIGS: [(&str, &str); 5] = [
-    ("cleanup.policy", "delete"),
-    ("compression.type", "producer"),
-    ("message.timestamp.type", "CreateTime"),
-    ("min.insync.replicas", "2"),
-    ("unclean.leader.election.enable", "false"),
-];
+use crate::kafka_configs::{is_kafka_config, validate_kafka_config};
+
 pub(crate) fn parse_integer(name: &str, value: &str, minimum: i64) -> Result<i64> {
     let number = value.trim().parse().ok().filter(|number| *number >= minimum);
     number.ok_or_else(|| {
@@ -81,26 +75,20 @@ pub(crate) fn set_config(config: &mut TopicConfig, name: &str, value: Option<&st
             config.key_placement.partitioner =
                 value.map(str::parse).transpose().map_err(RequestError::invalid_config)?
         }
-        _ => match FIXED_CONFIGS.iter().find(|(fixed_name, _)| *fixed_name == name) {
-            Some((_, fixed)) if value.is_none_or(|value| value.trim() == *fixed) => {
-                set_explicit_default(config, name, value.is_some())
-            }
-            Some((_, fixed)) => {
-                return Err(RequestError::invalid_config(format!(
-                    "only {name}={fixed} is supported"
-                )));
-            }
-            None if name.starts_with("fork.") => {
-                return Err(RequestError::invalid_config(format!(
-                    "{name:.80} is not supported without fork.parent"
-                )));
-            }
-            None => {
-                return Err(RequestError::invalid_config(format!(
-                    "the topic config {name:.80} is not supported"
-                )));
-            }
-        },
+        _ if is_kafka_config(name) => {
+            match value.and_then(|value| validate_kafka_config(name, value)).transpose()? {
+                Some(value) => config.kafka_configs.insert(name.into(), value),
+                None => config.kafka_configs.remove(name),
+            };
+        }
+        _ if name.starts_with("fork.") => {
+            let message = format!("{name:.80} is not supported without fork.parent");
+            return Err(RequestError::invalid_config(message));
+        }
+        _ => {
+            let message = format!("the topic config {name:.80} is not supported");
+            return Err(RequestError::invalid_config(message));
+        }
     }
     Ok(())
 }

@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::branches::create_private_topic;
 use crate::forks::confirm_topic_starts;
+use crate::kafka_configs::{check_compaction_lags, is_legacy_default};
 use crate::name_reuse::{check_name_history, parse_name_reuse};
 use crate::topic_configs::set_config;
 
@@ -64,9 +65,18 @@ fn omit_unsupported_fields(cluster: &Cluster, config: &mut TopicConfig) {
     if !cluster.supports(Feature::ExplicitDefaults) {
         config.explicit_defaults.clear();
     }
+    if !cluster.supports(Feature::KafkaConfigs) {
+        config.kafka_configs.retain(|name, value| !is_legacy_default(name, value));
+    }
 }
 
-fn check_config_version(access: &LogAccess, config: &TopicConfig) -> Result<()> {
+fn check_config(access: &LogAccess, config: &TopicConfig) -> Result<()> {
+    check_compaction_lags(config)?;
+    for (name, value) in &config.kafka_configs {
+        if !is_legacy_default(name, value) {
+            access.cluster.require_feature(Feature::KafkaConfigs, &format!("{name}={value}"))?;
+        }
+    }
     if config.key_placement.partitioner.is_some() {
         access.cluster.require_feature(Feature::PartitionerConfig, forklog_api::PARTITIONER)?;
     }
@@ -97,7 +107,7 @@ pub async fn create_topic(
     };
     let mut stored_configs = configs.iter().filter(|(name, _)| *name != NAME_REUSE);
     stored_configs.try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
-    check_config_version(access, &config)?;
+    check_config(access, &config)?;
     omit_unsupported_fields(&access.cluster, &mut config);
     if is_dry_run {
         check_name_history(&access.cluster, principal, name, name_reuse, true).await?;
@@ -156,7 +166,7 @@ pub async fn alter_topic(
     let now_ms = access.cluster.gossip.get_view().clock.get_time_ms();
     config.key_placement =
         topic.config.key_placement.with_partitioner(config.key_placement.partitioner, now_ms);
-    check_config_version(access, &config)?;
+    check_config(access, &config)?;
     omit_unsupported_fields(&access.cluster, &mut config);
     if !is_dry_run {
         let (topic_id, expected) = (topic.placement.root_id, topic.config.clone());

@@ -8,6 +8,8 @@
 
 **Fix.** It is refused, like every other value that has no effect. Storing and describing 1 would have been a wrong answer.
 
-**Test.** `pytest::test_min_insync_replicas_accepts_only_the_applied_value`.
+Since release 0.4 the value 1 is accepted again, and reads back as set: frameworks set it, and two synced replicas exceed it.
+
+**Test.** `pytest::test_configs_read_back_as_set`.
 
 **Cost.** A program that sets 1 must set 2, or omit the config.

@@ -120,11 +120,14 @@ async fn compare_batches(
 ) -> Result<EpochComparison> {
     let (record_count, batch) = (i64::from(header.record_count), StoredBatch::from_encoded(batch));
     let compared_offset = earlier_batches.last().map(|stored| stored.offsets.end);
+    // Then the stored batches' headers do not bound their producer's timestamps.
+    let is_stamped = batch.get_log_append_time().is_some();
     earlier_batches.retain(
         |EarlierBatch { offsets, digest, may_be_unanswered, timestamp_bounds }| {
             let can_contain_batch = offsets.end - offsets.start > record_count + 1
-                && timestamp_bounds
-                    .is_none_or(|(min, max)| (min..=max).contains(&header.max_timestamp));
+                && timestamp_bounds.is_none_or(|(min, max)| {
+                    is_stamped || (min..=max).contains(&header.max_timestamp)
+                });
             digest.is_none() || (*may_be_unanswered && can_contain_batch)
         },
     );
@@ -135,7 +138,8 @@ async fn compare_batches(
         // The shard cache then has those batches.
         reader.logs.confirm_offsets(&reader.address).await?;
     }
-    let candidates = select_candidates(reader, earlier_batches, header.base_timestamp).await?;
+    let timestamp = if is_stamped { 0 } else { header.base_timestamp };
+    let candidates = select_candidates(reader, earlier_batches, timestamp).await?;
     for EarlierBatch { offsets, digest, .. } in candidates {
         let stored = reader.read_offsets(offsets.end - 1..offsets.end, 0).await?.pop();
         let stored = stored
@@ -164,9 +168,9 @@ async fn compare_batches(
 
 /// Returns the offset at which `stored` has the first record of `batch`.
 fn find_first_record(batch: &StoredBatch, stored: &StoredBatch) -> Result<Option<i64>, BatchError> {
-    let batch = batch.decode()?;
+    let batch = batch.decode()?.with_create_times();
     let first = batch.iter().next().expect("a validated batch has a record")?;
-    for record in stored.decode()?.iter() {
+    for record in stored.decode()?.with_create_times().iter() {
         let record = record?;
         if record == (Record { offset: record.offset, ..first.clone() }) {
             return Ok(Some(record.offset));

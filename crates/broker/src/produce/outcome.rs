@@ -53,6 +53,7 @@ impl PartitionAppend {
             error.is(ResponseError::MessageTooLarge)
                 || error.is(ResponseError::InvalidTimestamp)
                 || error.is(ResponseError::PolicyViolation)
+                || error.message.contains(forklog_api::CLEANUP_POLICY)
         }) && matches!(topics[self.topic_index].1, Ok(Target::Topic(_)))
     }
 }

@@ -96,6 +96,7 @@ impl<'a> ResponseBuilder<'a> {
                 }
                 (partition.base_offset, partition.log_start_offset) =
                     (appended.base_offset, appended.start_offset);
+                partition.log_append_time_ms = appended.log_append_time_ms.map_or(-1, i64::from);
                 if let Some(header) = append.header
                     && could_imply_missing_batch(client, header, appended)
                 {

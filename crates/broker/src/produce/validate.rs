@@ -6,8 +6,10 @@ use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::shard::{AppendItem, BatchEvidence, FirstSequence, SessionId};
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::records::{BATCH_HEADER_SIZE, BatchHeader, validate_produced_batch};
-use forklog_logs::{MAX_BATCH_BYTES, Target};
+use forklog_kafka::records::{
+    BATCH_HEADER_SIZE, BatchHeader, stamp_append_time, validate_and_visit_batch,
+};
+use forklog_logs::{MAX_BATCH_BYTES, RecordSummary, Target};
 use tokio::time::Instant;
 
 use super::new_epoch::compare_new_epoch;
@@ -45,7 +47,9 @@ pub(super) async fn prepare_batch(
         Ok(target) => check_limits(client, target, &records, context)?,
         Err(_) => None,
     };
-    let (header, mut batch, mut content) = validate_produced_batch(records).map_err(|error| {
+    let mut summary = RecordSummary::default();
+    let validation = validate_and_visit_batch(records, |record| summary.add_record(record));
+    let (header, mut batch, mut content) = validation.map_err(|error| {
         refusal.clone().unwrap_or_else(|| RequestError::new(error.get_error_code(), error))
     })?;
     let target = target.as_ref().map_err(Clone::clone)?;
@@ -62,7 +66,7 @@ pub(super) async fn prepare_batch(
                        producer, or producer.idempotence.required=false on the topic";
         return Err(RequestError::new(ResponseError::PolicyViolation, message));
     }
-    let refusal = match target.check_timestamp(&client.access.cluster, header.max_timestamp) {
+    let refusal = match target.check_records(&client.access.cluster, &summary) {
         Err(error) if header.producer_id < 0 || !context.is_response_expected => {
             return Err(error);
         }
@@ -70,6 +74,9 @@ pub(super) async fn prepare_batch(
     };
     if let Some(content) = content.as_mut().filter(|_| !context.has_batch_timestamps) {
         content.min_timestamp = None;
+    }
+    if let Some(time_ms) = target.get_log_append_time(&client.access.cluster) {
+        batch = stamp_append_time(batch, time_ms);
     }
     let shard_id = target.get_shard_id(&client.access.cluster, partition);
     let source = context.sources.get_source(target, partition)?;

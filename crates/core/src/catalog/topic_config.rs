@@ -42,9 +42,11 @@ pub struct TopicConfig {
     pub max_timestamp_lead_ms: Option<i64>,
     #[tag(90)]
     pub key_placement: super::KeyPlacement,
-    /// The configs that were set, but whose default is their only value or has no `None` here.
+    /// The configs that were set to a default that has no `None` here.
     #[tag(110)]
     pub explicit_defaults: BTreeSet<String>,
+    #[tag(120)]
+    pub kafka_configs: super::KafkaConfigs,
 }
 
 type BaseFields = (Option<i64>, Option<i64>, Option<bool>, u8, Option<u32>);

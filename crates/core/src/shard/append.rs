@@ -156,6 +156,7 @@ impl Shard {
             base_offset: self.get_visible_offset(log_id, original.base_offset),
             start_offset: log.get_start_offset(),
             is_first: false,
+            log_append_time_ms: None,
             is_retry: true,
             is_unverified: original.digest.is_none(),
             may_follow_gap: producers.may_lack_first_batch(produced.header.producer_id),

@@ -276,6 +276,9 @@ pub struct Appended {
     /// The client may still wait for the outcome of an earlier batch.
     #[serde(skip)]
     pub may_follow_unanswered_batch: bool,
+    /// The timestamp of the stored batch, if the log has `LogAppendTime`.
+    #[tag(120)]
+    pub log_append_time_ms: Option<std::num::NonZeroI64>,
 }
 
 #[wire_format]

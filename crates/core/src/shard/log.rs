@@ -1,6 +1,7 @@
 //! One log: its offsets, a summary of its sealed batches, its unsealed batches and its producers.
 
 use std::borrow::Cow;
+use std::num::NonZeroI64;
 use std::ops::Range;
 
 use forklog_encoding::{deserialize_trailing, wire_format};
@@ -220,7 +221,12 @@ impl Log {
         let state = self.get_state_mut();
         let original = state.producers.accept_batch(produced, base_offset, append_time_ms)?;
         let may_follow_gap = state.producers.may_lack_first_batch(produced.header.producer_id);
+        let log_append_time_ms = batch.get_log_append_time().and_then(|time_ms| {
+            let original_bounds = original.as_ref().and_then(|original| original.timestamp_bounds);
+            NonZeroI64::new(original_bounds.map_or(time_ms, |(_, max_timestamp)| max_timestamp))
+        });
         let appended = Appended {
+            log_append_time_ms,
             base_offset,
             start_offset,
             may_follow_gap,

@@ -4,6 +4,7 @@
 //! [`StoredBatch`]. A client writes batches with [`BatchBuilder`], and reads them with
 //! [`split_batches`] and [`StoredBatch::decode`].
 
+mod append_time;
 mod builder;
 mod compression;
 mod digest;
@@ -16,6 +17,7 @@ mod slice;
 mod stored;
 mod validate;
 
+pub use append_time::stamp_append_time;
 pub use builder::{BatchBuilder, ProducerStamp, restamp_batch};
 pub use compression::Compression;
 pub use digest::{BatchContent, BatchDigest, Fingerprint};
@@ -24,7 +26,7 @@ pub use gap::{GAP_PRODUCER_ID, GAP_TIMESTAMP, MAX_GAP_LENGTH, create_gap_batches
 pub use header::BatchHeader;
 pub use record::{Record, RecordHeader, RecordHeaders, Records};
 pub use stored::{DecodedBatch, RecordPosition, StoredBatch, split_batches};
-pub use validate::{validate_batch, validate_produced_batch};
+pub use validate::{validate_and_visit_batch, validate_batch, validate_produced_batch};
 
 /// Bytes in a batch before its first record.
 pub const BATCH_HEADER_SIZE: usize = 61;

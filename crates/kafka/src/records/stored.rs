@@ -117,7 +117,8 @@ impl StoredBatch {
         Ok(DecodedBatch { header, is_control, log_append_time, records })
     }
 
-    pub(super) fn get_log_append_time(&self) -> Option<i64> {
+    /// The timestamp of all records, if a broker has stamped the batch.
+    pub fn get_log_append_time(&self) -> Option<i64> {
         (ATTRIBUTES.get(&self.bytes) & LOG_APPEND_TIME_FLAG != 0).then(|| self.get_max_timestamp())
     }
 }
@@ -137,6 +138,11 @@ impl DecodedBatch {
     pub fn iter(&self) -> Records<'_> {
         let input = if self.is_control { &[] } else { &self.records[..] };
         Records::new(&self.header, self.log_append_time, input)
+    }
+
+    /// Gives the records their producer's timestamps, also in a batch with `LogAppendTime`.
+    pub fn with_create_times(self) -> Self {
+        Self { log_append_time: None, ..self }
     }
 
     /// The bytes of the records after decompression.

@@ -7,7 +7,7 @@ use super::header::{
     ATTRIBUTES, COMPRESSION_MASK, LAST_OFFSET_DELTA, MAX_TIMESTAMP, TRANSACTION_FLAGS, check_crc,
     seal_batch,
 };
-use super::{BATCH_HEADER_SIZE, BatchContent, BatchError, BatchHeader, Records};
+use super::{BATCH_HEADER_SIZE, BatchContent, BatchError, BatchHeader, Record, Records};
 
 /// Checks one partition's `records` of a Produce request, so that no later slice, lookup or
 /// read of the batch can fail.
@@ -25,12 +25,21 @@ pub fn validate_batch(records: Bytes) -> Result<(BatchHeader, Bytes), BatchError
 pub fn validate_produced_batch(
     records: Bytes,
 ) -> Result<(BatchHeader, Bytes, Option<BatchContent>), BatchError> {
+    validate_and_visit_batch(records, |_| ())
+}
+
+/// Like [`validate_produced_batch`], and calls `visit` with each record.
+pub fn validate_and_visit_batch(
+    records: Bytes,
+    visit: impl FnMut(&Record),
+) -> Result<(BatchHeader, Bytes, Option<BatchContent>), BatchError> {
     let header = BatchHeader::parse_exact(&records)?;
     check_crc(&records)?;
     check_header_fields(&header, &records)?;
-    let (max_timestamp, content) = header
-        .compression
-        .with_decompressed(&records[BATCH_HEADER_SIZE..], |input| check_records(&header, input))?;
+    let (max_timestamp, content) =
+        header.compression.with_decompressed(&records[BATCH_HEADER_SIZE..], |input| {
+            check_records(&header, input, visit)
+        })?;
     if max_timestamp == header.max_timestamp {
         return Ok((header, records, content));
     }
@@ -67,6 +76,7 @@ fn check_header_fields(header: &BatchHeader, batch: &[u8]) -> Result<(), BatchEr
 fn check_records(
     header: &BatchHeader,
     input: &[u8],
+    mut visit: impl FnMut(&Record),
 ) -> Result<(i64, Option<BatchContent>), BatchError> {
     let mut hasher = ContentHasher::default();
     let mut index = 0;
@@ -83,6 +93,7 @@ fn check_records(
         }
         max_timestamp = max_timestamp.max(record.timestamp);
         hasher.add_record(header, record.timestamp, records.last_content);
+        visit(&record);
         index += 1;
     }
     if index != header.record_count {

@@ -313,7 +313,7 @@ pub(crate) async fn create_private_topic(
     let fork = NewFork {
         name_reuse,
         requires_idempotence: config.requires_idempotence,
-        configs: configs.into_iter().flatten().collect(),
+        configs: configs.into_iter().flatten().chain(config.kafka_configs.clone()).collect(),
         ..create_new_fork(&access.cluster, principal, name.clone(), PrefixTable::new(&[]))
     };
     let command = CatalogCommand::CreatePrivateTopic { fork: Box::new(fork), partition_count };

@@ -245,7 +245,12 @@ pub(crate) async fn prepare_fork(
         expected_partition_count: Some(parent_partition_count),
         lease_ms: options.lease_ms,
         requires_idempotence: options.requires_idempotence,
-        configs: options.stored_configs.into_iter().chain(partitioner).collect(),
+        configs: options
+            .stored_configs
+            .into_iter()
+            .chain(partitioner)
+            .chain(parent.iter_inherited_configs())
+            .collect(),
         name_reuse: parse_name_reuse(&access.cluster, principal, configs)?,
         request_digest: compute_request_digest(principal, configs),
         ..create_new_fork(&access.cluster, principal, name, prefixes)

@@ -74,10 +74,15 @@ fn build_batch(records: &[NewRecord], now_ms: i64) -> Bytes {
     builder.finish(Compression::None, ProducerStamp::NONE)
 }
 
-/// For a condition that never appends.
+/// For a condition that never appends. No config refuses its key or its timestamp.
 fn build_placeholder_batch() -> Bytes {
-    let record = NewRecord { key: None, value: None, headers: Vec::new(), timestamp_ms: None };
-    build_batch(&[record], 0)
+    let record = NewRecord {
+        key: Some(Default::default()),
+        value: None,
+        headers: Vec::new(),
+        timestamp_ms: None,
+    };
+    build_batch(&[record], -1)
 }
 
 fn convert_refusal(error: AppendError) -> AdminError {

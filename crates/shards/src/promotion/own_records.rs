@@ -10,7 +10,7 @@ use forklog_cluster::{RequestError, Result, convert_batch_error};
 use forklog_core::shard::{OwnRun, ReadError};
 use forklog_kafka::records::{
     BatchBuilder, Compression, ProducerStamp, Record, StoredBatch, create_gap_batches,
-    validate_batch,
+    stamp_append_time, validate_batch,
 };
 use forklog_logs::{PartitionReader, ReadPlan, Target};
 
@@ -35,6 +35,8 @@ pub(crate) struct OwnRecords {
     byte_count: u64,
     /// The own offsets after the last record in `builders`.
     uncovered_offsets: Range<i64>,
+    /// Present if the parent has `LogAppendTime`.
+    log_append_time_ms: Option<i64>,
     pub finder: ConflictFinder,
     /// The fork had the parent's records below this offset when it wrote the first record.
     pub parent_offset: Option<i64>,
@@ -77,6 +79,7 @@ impl OwnRecords {
             return Err(create_size_error(format!("{} records", offsets.end - offsets.start)));
         }
         let mut records = Self { uncovered_offsets: offsets.clone(), ..Self::default() };
+        records.log_append_time_ms = parent.get_log_append_time(&service.cluster);
         while !offsets.is_empty() {
             let (source, Range { start, end }) = (reader.address.source.clone(), offsets.clone());
             let plan_read = move |machine: &mut ShardMachine| {
@@ -178,6 +181,9 @@ impl OwnRecords {
             })
         };
         let gaps = create_gap_batches(std::mem::take(&mut self.uncovered_offsets), 0);
-        self.builders.drain(..).map(finish_batch).chain(gaps.map(|gap| Ok(gap.bytes))).collect()
+        let stamp_batch =
+            |batch| self.log_append_time_ms.into_iter().fold(batch, stamp_append_time);
+        let batches = self.builders.drain(..).map(|builder| finish_batch(builder).map(stamp_batch));
+        batches.chain(gaps.map(|gap| Ok(gap.bytes))).collect()
     }
 }

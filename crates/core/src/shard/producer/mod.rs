@@ -78,7 +78,7 @@ pub(super) struct RecentBatch {
     session_id: SessionId,
     /// They show that a record is not inside the batch, also once the batch cannot be read.
     #[tag(90)]
-    timestamp_bounds: Option<(i64, i64)>,
+    pub timestamp_bounds: Option<(i64, i64)>,
 }
 
 impl RecentBatch {
