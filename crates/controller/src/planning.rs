@@ -79,12 +79,20 @@ impl Observer {
                                 .is_some_and(|ids| ids.contains(&node_id)),
                         disk_used_bytes: report.disk_used_bytes,
                         disk_capacity_bytes: report.disk_capacity_bytes,
+                        missed_copy_bytes: 0,
                     }
                 }
                 None if now >= *up_time + rebuild_timeout => {
                     NodeObservation { health: Health::Lost, ..NodeObservation::default() }
                 }
-                None => NodeObservation::default(),
+                None => {
+                    let missed_mb =
+                        (now - *up_time).as_secs() * replica.cluster.config.move_rate_mb;
+                    NodeObservation {
+                        missed_copy_bytes: missed_mb << 20,
+                        ..NodeObservation::default()
+                    }
+                }
             };
             observation.nodes.insert(node_id, observed);
         }

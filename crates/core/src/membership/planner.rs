@@ -26,6 +26,8 @@ pub struct NodeObservation {
     pub is_slow: bool,
     pub disk_used_bytes: u64,
     pub disk_capacity_bytes: u64,
+    /// What a move could have copied since the node was last up.
+    pub missed_copy_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,6 +62,7 @@ pub fn create_plan(topology: &Topology, observation: &Observation, is_balancing:
     let led_groups = groups.into_iter().filter(|&group| layout.get_observation(group).has_leader);
     let led_groups: Vec<_> = led_groups.collect();
     cancel_needless_moves(&mut layout, &led_groups);
+    led_groups.iter().for_each(|&group| cancel_stalled_moves(&mut layout, group));
     // Groups that lack a replica get the nodes' capacity first.
     for is_urgent in [true, false] {
         for &group in &led_groups {
@@ -127,6 +130,19 @@ fn find_destination(
         })
         .min_by(|&left, &right| get_cost(left).partial_cmp(&get_cost(right)).expect("no NaN"))
         .map_or(Destination::Busy, Destination::Node)
+}
+
+/// Cancels the move to a node that has been down for as long as a new copy takes. So a restart
+/// discards no long copy, and a failure at most doubles the move's duration.
+fn cancel_stalled_moves(layout: &mut Layout, group: Group) {
+    for voter in layout.targets[&group].clone() {
+        if layout.is_copy_required(group, voter)
+            && layout.nodes[&voter].observation.missed_copy_bytes
+                > layout.get_observation(group).disk_bytes
+        {
+            abandon_voter(layout, group, voter);
+        }
+    }
 }
 
 /// With `is_urgent`, replaces the voters that are gone, and otherwise those that are draining.

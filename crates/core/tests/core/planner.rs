@@ -96,7 +96,16 @@ impl Model {
             let health = self.health.get(&node_id).copied().unwrap_or(Health::Up);
             let (is_slow, disk_capacity_bytes) =
                 (self.slow_ids.contains(&node_id), DISK_CAPACITY_BYTES);
-            (node_id, NodeObservation { health, is_slow, disk_used_bytes, disk_capacity_bytes })
+            (
+                node_id,
+                NodeObservation {
+                    health,
+                    is_slow,
+                    disk_used_bytes,
+                    disk_capacity_bytes,
+                    ..Default::default()
+                },
+            )
         };
         let nodes = self.sum_by_node(3, |load| load.0).into_iter().map(observe_node).collect();
         let (mut shards, mut replica_bytes) = (Vec::new(), BTreeMap::new());

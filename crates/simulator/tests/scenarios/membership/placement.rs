@@ -165,3 +165,18 @@ fn cluster_of_one_node_grows_to_three_replicas() {
         scenario.check_records(FORK, 0..500).await
     });
 }
+
+#[test]
+fn drain_finishes_although_a_destination_has_just_failed() {
+    let mut settings = create_settings(6, 0, 12);
+    settings.node_config.rebuild_timeout_ms = 3_600_000;
+    run_scenario_with(&settings, async |scenario| {
+        let observer = scenario.cluster.get_node(2);
+        scenario.append_records(TOPIC, 0..1000).await?;
+        sleep(Duration::from_secs(5)).await;
+        scenario.cluster.get_node(6).host.set_paused(true);
+        scenario.execute_until_accepted(observer, AdminRequest::DrainNode { node_id: 1 }).await?;
+        scenario.wait_until_vacant(observer, 1).await?;
+        scenario.check_records(TOPIC, 0..1000).await
+    });
+}
