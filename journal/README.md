@@ -65,6 +65,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Placing replicas and leaders](decisions/placement.md)
 - [Positions under a reused name](decisions/reused-names.md)
 - [Promotion](decisions/promotion.md)
+- [Splitting shards](decisions/shard-splits.md)
 - [Reading objects](decisions/object-reads.md)
 - [Reads on replay nodes](decisions/replay-reads.md)
 - [Recovery of a replica that has forgotten something](decisions/replica-recovery.md)

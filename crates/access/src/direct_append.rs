@@ -73,7 +73,12 @@ pub async fn handle_direct_append(
         access.open_partition(address).resolve_source().await?.address;
     let byte_count = batch.len();
     let shard_append = ShardAppend {
-        items: smallvec![AppendItem::new(&source, catalog_index, &batch)],
+        items: smallvec![AppendItem::new(
+            &source,
+            catalog_index,
+            &batch,
+            &access.cluster.map.load()
+        )],
         batches: smallvec![batch],
         byte_count,
         condition: Some(condition),

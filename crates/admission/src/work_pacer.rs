@@ -76,6 +76,7 @@ impl ForkWork {
             | DrainNode { .. }
             | ResumeNode { .. }
             | RemoveNode { .. }
+            | SplitShard { .. }
             | RecoverCluster { .. } => Self::CatalogChange,
             // These ask every shard, or walk many forks on the controller's thread.
             DescribeTopic { .. }

@@ -50,6 +50,7 @@ pub(crate) fn check_broker_list(client: &Client) -> io::Result<()> {
         true => cluster.get_last_replay_move(),
         false => shard_ids.filter_map(|id| find_last_move(&view, id)).max(),
     };
+    let last_move = last_move.max(cluster.get_last_split_time());
     if client.profile.is_forklog_client() || last_move <= Some(client.accept_time) {
         return Ok(());
     }
@@ -90,6 +91,9 @@ impl GroupCaller<'_> {
         let cluster = &self.broker.operations.access.cluster;
         let (view, led_ids) = (cluster.gossip.get_view(), self.broker.replicas.list_led_shards());
         let is_old = |term_start| self.precedes_listing(term_start, arrival_time);
+        if !cluster.get_last_split_time().is_none_or(is_old) {
+            return false;
+        }
         cluster.map.load().list_coordinator_shards().into_iter().all(|shard_id| {
             let shard = view.get_shard(shard_id);
             let is_own = shard.leader.map(|leader| leader == cluster.config.node_id);

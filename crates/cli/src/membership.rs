@@ -78,6 +78,14 @@ A node is added by starting it: forklog server --node-id 7 --seed-addresses HOST
 Example:
   forklog cluster remove 4 5 6")]
     Remove(DrainArguments),
+    /// Move a shard's highest partitions, and half of its consumer groups, to a new shard
+    #[command(after_help = "Example:\n  forklog cluster split-shard 7 --first-partition 1000")]
+    SplitShard {
+        shard_id: u32,
+        /// The lowest partition number that moves, in each topic
+        #[arg(long)]
+        first_partition: u32,
+    },
     /// Continue after the majority of a shard or of the controller is lost permanently
     #[command(after_help = format!("{DATA_LOSS_WARNING}
 
@@ -124,6 +132,12 @@ pub async fn run_membership(
             let state = execute_admin!(client, ResumeNode { node_id })?;
             let progress = NodeProgress { node_id, state, replicas_to_move: 0 };
             output.print_result(&progress, || progress.format_text())
+        }
+        MembershipCommand::SplitShard { shard_id, first_partition } => {
+            execute_admin!(client, SplitShard { shard_id, first_partition })?;
+            output.print_result(&json!({ "shard_id": shard_id, "first_partition": first_partition }), || {
+                format!("Shard {shard_id} is being split. `forklog cluster status` counts the new shard as moving until that has finished.")
+            })
         }
         MembershipCommand::MoveStore { url } => {
             execute_admin!(client, MoveStore { url: url.clone() })?;

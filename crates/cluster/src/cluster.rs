@@ -45,6 +45,8 @@ pub struct Cluster {
     /// A time since boot.
     pub(crate) start_time: Duration,
     pub(crate) freshness: FreshnessState,
+    /// See [`Self::get_last_split_time`].
+    pub(crate) last_split_time: parking_lot::Mutex<Option<Instant>>,
     /// See [`Self::get_last_replay_move`].
     pub(crate) last_replay_move: parking_lot::Mutex<Option<Instant>>,
     /// Weak, because the services own the `Cluster`.
@@ -100,6 +102,7 @@ impl Cluster {
             gossip: Gossip::new(&environment),
             config_admin: config.admin_password_hash.clone().map(create_config_admin),
             gained_leaderships: Counter::default(),
+            last_split_time: parking_lot::Mutex::default(),
             last_replay_move: parking_lot::Mutex::default(),
             claiming_cluster_uid: AtomicU64::new(0),
             start_time: environment.get_time_since_boot(),

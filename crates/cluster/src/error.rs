@@ -88,7 +88,7 @@ impl From<ReadError> for RequestError {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::Dropped => Self::new(ResponseError::UnknownTopicOrPartition, error),
-            ReadError::Unavailable => Self::not_leader(error),
+            ReadError::Unavailable | ReadError::Moved => Self::not_leader(error),
         }
     }
 }
@@ -120,6 +120,7 @@ impl From<AppendError> for RequestError {
             AppendError::TooManyRuns => ResponseError::KafkaStorageError,
             AppendError::AlreadyPromoted
             | AppendError::KeyFenced
+            | AppendError::Moved
             | AppendError::PossiblyOutdated
             | AppendError::StagedBatchesDiscarded => ResponseError::NotLeaderOrFollower,
             AppendError::TooManyPromotions

@@ -33,6 +33,9 @@ pub fn publish_map(cluster: &Cluster, map: Arc<ClusterMap>) {
     {
         *cluster.last_replay_move.lock() = Some(Instant::now());
     }
+    if is_successor(&current) && current.shard_table != map.shard_table {
+        *cluster.last_split_time.lock() = Some(Instant::now());
+    }
     let previous = cluster
         .map
         .rcu(|current| if is_successor(current) { map.clone() } else { current.clone() });
@@ -111,6 +114,11 @@ pub async fn wait_for_map_on_replay_nodes(cluster: &Cluster) {
 }
 
 impl Cluster {
+    /// When this node last learned that a split has finished.
+    pub fn get_last_split_time(&self) -> Option<Instant> {
+        *self.last_split_time.lock()
+    }
+
     /// When this node last learned of a change of the serving replay nodes.
     pub fn get_last_replay_move(&self) -> Option<Instant> {
         *self.last_replay_move.lock()

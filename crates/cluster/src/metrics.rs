@@ -17,7 +17,7 @@ pub fn register_cluster_metrics(registry: &mut Registry, cluster: &Cluster) {
     let view = cluster.gossip.get_view().clone();
     let status = describe_cluster(cluster, &view);
     let active_shards =
-        status.shards.iter().take(cluster.map.load().topology.active_shard_count as usize);
+        status.shards.iter().filter(|shard| cluster.map.load().is_shard_in_use(shard.shard_id));
     let leaderless_shards = active_shards.filter(|shard| shard.leader.is_none());
     let required_count = cluster.map.load().topology.get_required_replica_count();
     let under_replicated_shards = status.shards.iter().filter(|shard| {

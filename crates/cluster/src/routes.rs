@@ -95,6 +95,8 @@ impl ClientRoutes {
     pub fn get_leader_version(&self, shard_id: ShardId) -> u64 {
         let set = &self.map.replay;
         let version = if self.are_to_replay_nodes() { set.version } else { set.storage_version };
-        self.view.get_shard(shard_id).term + u64::from(version)
+        self.view.get_shard(shard_id).term
+            + u64::from(version)
+            + u64::from(self.map.shard_table.get_term_offset(shard_id))
     }
 }

@@ -24,7 +24,10 @@ pub async fn query_replica_health(
 }
 
 pub(crate) fn list_moves(topology: &Topology) -> Vec<ReplicaMove> {
-    let moving = topology.iter_groups().filter(|(_, assignment)| !assignment.is_settled());
+    let moving = topology.iter_groups().filter(|(group, assignment)| {
+        !assignment.is_settled()
+            || group.get_shard_id().is_some_and(|id| !topology.is_shard_complete(id))
+    });
     let describe_move = |(group, assignment): (Group, &Assignment)| ReplicaMove {
         shard_id: group.get_shard_id(),
         members: assignment.configuration.iter_members().collect(),

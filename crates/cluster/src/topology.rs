@@ -23,10 +23,6 @@ pub fn is_only_node(config: &NodeConfig, topology: &Topology) -> bool {
     }
 }
 
-/// Part of the stored format: groups are found by this hash, which is FNV-1a.
 pub fn find_group_shard(map: &ClusterMap, key: &GroupKey) -> Option<ShardId> {
-    let bytes = key.namespace.bytes().chain([0]).chain(key.group_id.bytes());
-    let hash =
-        bytes.fold(0x811c_9dc5u32, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
-    map.find_coordinator_shard(hash)
+    map.find_coordinator_shard(key.compute_hash())
 }

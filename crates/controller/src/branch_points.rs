@@ -62,12 +62,13 @@ async fn query_group_offsets(
     cluster: &Cluster,
     topic_ids: &BTreeSet<TopicId>,
 ) -> Result<GroupOffsets> {
-    let shard_ids = cluster.map.load().list_coordinator_shards().into_iter();
-    let call = |leader, shards: BTreeMap<ShardId, ()>| {
-        let (shard_ids, topic_ids) = (shards.into_keys().collect(), topic_ids.clone());
-        cluster.call(leader, TrafficClass::Fork, ListProductionOffsets { shard_ids, topic_ids })
+    let map = cluster.map.load_full();
+    let shard_ids = map.list_coordinator_shards().into_iter();
+    let call = |leader, split_counts| {
+        let topic_ids = topic_ids.clone();
+        cluster.call(leader, TrafficClass::Fork, ListProductionOffsets { split_counts, topic_ids })
     };
-    let shards = Vec::from_iter(shard_ids.map(|shard_id| (shard_id, ())));
+    let shards = Vec::from_iter(shard_ids.map(|id| (id, map.shard_table.count_splits(id))));
     Ok(call_leaders(cluster, shards, call).await?.into_iter().flatten().collect())
 }
 

@@ -105,12 +105,12 @@ async fn finish_stop(replica: &CatalogReplica) -> Result<()> {
     let Some((stop_id, topics)) = replica.read_local(Catalog::find_unfinished_stop).await else {
         return Ok(());
     };
-    let mut calls = Vec::new();
+    let (table, mut calls) = (replica.cluster.map.load().shard_table.clone(), Vec::new());
     for (placement, stop_ids) in topics {
-        let shard_ids = replica.cluster.map.load().shard_table.list_shard_ids(&placement);
-        calls.extend(shard_ids.into_iter().map(|shard_id| {
+        calls.extend(table.list_shard_ids(&placement).into_iter().map(|shard_id| {
             let (topic_id, stop_ids) = (placement.root_id, stop_ids.clone());
-            let request = StopForks { shard_id, topic_id, stop_ids };
+            let split_count = table.count_splits(shard_id);
+            let request = StopForks { shard_id, topic_id, stop_ids, split_count };
             replica.cluster.call_shard_leader(TrafficClass::Production, shard_id, request)
         }));
     }

@@ -8,12 +8,12 @@ use forklog_cluster::protocol::{
     CheckLocalCopies, GetLoad, LOAD_SAMPLE_INTERVAL, LoadReport, ShardLoad,
 };
 use forklog_cluster::{TrafficClass, change_topology};
-use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::{
-    Health, NodeObservation, Observation, Plan, ShardObservation, Topology, TopologyCommand,
-    create_plan,
+    Health, NodeObservation, NodeState, Observation, Plan, ShardObservation, Topology,
+    TopologyCommand, create_plan,
 };
+use forklog_core::{Growth, NodeId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -190,6 +190,11 @@ pub(crate) async fn plan_placement(
         let mut observation = observer.observe(&replica, &map.topology);
         let stored_bytes = observation.replica_bytes.values().sum();
         observation.pin_headroom_percent = pin_budget.compute_prefix_percent(stored_bytes);
+        let is_up = |id: &NodeId| observation.nodes[id].health == Health::Up;
+        let nodes = map.topology.iter_members();
+        let node_count =
+            nodes.filter(|(id, node)| node.state == NodeState::Active && is_up(id)).count();
+        observation.growth = Growth::new(&map, node_count);
         // A new leader would otherwise give a slow node its leaderships back.
         let is_balancing =
             replica.cluster.config.balancing_enabled && observer.demoted_nodes.is_some();

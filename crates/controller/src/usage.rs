@@ -54,9 +54,9 @@ async fn measure_all(
     {
         return Ok(measurement.clone());
     }
-    let (start_time, shard_count) =
-        (Instant::now(), cluster.map.load().topology.active_shard_count);
-    let usages = measure_forks(cluster, forks, (0..shard_count).collect(), None).await?;
+    let (start_time, shard_ids) =
+        (Instant::now(), cluster.map.load().iter_shards_in_use().collect());
+    let usages = measure_forks(cluster, forks, shard_ids, None).await?;
     let mut usages: Vec<_> = forks.iter().map(|f| f.id).zip(usages).collect();
     usages.sort_unstable_by_key(|(fork_id, _)| *fork_id);
     let measurement = Measurement::from(usages);

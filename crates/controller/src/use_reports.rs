@@ -44,7 +44,7 @@ impl ReportTable {
         let (map, view) = (cluster.map.load(), cluster.gossip.get_view());
         let is_reporting = |node_id| self.get_recent_report_ms(node_id).is_some();
         let has_leader = |shard_id| view.get_shard(shard_id).leader.is_some_and(is_reporting);
-        (0..map.topology.active_shard_count).all(has_leader)
+        map.iter_shards_in_use().all(has_leader)
             && (!map.replay.is_in_use() || map.replay.iter_serving_ids().next().is_some())
             && map.replay.iter_serving_ids().all(is_reporting)
     }

@@ -37,6 +37,10 @@ impl ChangeList {
         self.changes.push((key, value));
     }
 
+    pub fn set_entries(&mut self, entries: impl IntoIterator<Item = (Bytes, Bytes)>) {
+        self.changes.extend(entries.into_iter().map(|(key, value)| (key, Some(value))));
+    }
+
     pub fn remove(&mut self, key: &impl Serialize) {
         self.set_encoded(key, None);
     }

@@ -77,4 +77,6 @@ define_features! {
     RequestOrder since 6,
     /// Topics store Kafka's configs as text, and an append returns its `LogAppendTime`.
     KafkaConfigs since 6,
+    /// A shard can pass partitions and consumer groups to a new one.
+    ShardSplits since 6,
 }

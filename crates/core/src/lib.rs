@@ -16,7 +16,7 @@ use sha2::{Digest, Sha256};
 
 pub use changes::{Change, LazyChanges};
 pub use feature::Feature;
-pub use placement::{Placement, ShardSplit, ShardTable};
+pub use placement::{Growth, Placement, ShardSplit, ShardTable, SplitProposal};
 
 pub type NodeId = u32;
 pub type ShardId = u32;

@@ -20,6 +20,12 @@ pub struct GroupKey {
 }
 
 impl GroupKey {
+    /// Part of the stored format: it selects the group's shard. It is FNV-1a.
+    pub fn compute_hash(&self) -> u32 {
+        let bytes = self.namespace.bytes().chain([0]).chain(self.group_id.bytes());
+        bytes.fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
+    }
+
     pub(crate) fn count_bytes(&self) -> usize {
         self.namespace.len() + self.group_id.len()
     }
@@ -162,4 +168,20 @@ pub enum GroupCommand {
     ClearMemberships {
         cluster_uid: u64,
     } = 70,
+}
+
+impl GroupCommand {
+    /// Returns `None` for a command that applies to all groups.
+    pub fn get_key(&self) -> Option<&GroupKey> {
+        match self {
+            Self::CommitOffsets { key, .. }
+            | Self::DeleteOffsets { key, .. }
+            | Self::StoreMembership { key, .. }
+            | Self::DeleteGroup { key }
+            | Self::StoreConsumers { key, .. }
+            | Self::CommitRetainedOffsets { key, .. }
+            | Self::StoreConsumersWithSilences { key, .. } => Some(key),
+            Self::ExpireGroups | Self::ClearMemberships { .. } => None,
+        }
+    }
 }

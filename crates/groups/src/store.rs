@@ -145,6 +145,20 @@ impl GroupStore {
         Ok(())
     }
 
+    /// Returns the group of the checkpoint entry with `key`, or `None` if it is of the whole store.
+    pub fn decode_group_key(key: &[u8]) -> Result<Option<GroupKey>, forklog_encoding::DecodeError> {
+        let (key, entry_id): (GroupKey, EntryId) = forklog_encoding::decode(key)?;
+        Ok((entry_id != EntryId::RestoredUid).then_some(key))
+    }
+
+    /// Deletes a bounded number of the groups that `is_selected` accepts. Returns whether none remains.
+    pub fn delete_groups(&mut self, is_selected: impl Fn(&GroupKey) -> bool) -> bool {
+        let keys = self.groups.keys().filter(|key| is_selected(key));
+        let keys = Vec::from_iter(keys.take(MAX_EXPIRED_GROUPS_PER_COMMAND).cloned());
+        keys.iter().for_each(|key| self.delete_group(key));
+        keys.len() < MAX_EXPIRED_GROUPS_PER_COMMAND
+    }
+
     /// The topics and forks that have offsets here, in ascending order.
     pub fn list_topic_ids(&self) -> Vec<u64> {
         self.iter_topic_ids(0).collect()

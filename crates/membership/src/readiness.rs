@@ -45,7 +45,7 @@ pub fn check_readiness(membership: &Membership) -> Result<(), String> {
     let node_id = membership.cluster.config.node_id;
     // A replica that is moving out keeps its vote until its successor has one.
     let is_voter = |assignment: &Assignment| assignment.configuration.voters.contains(&node_id);
-    for shard_id in 0..map.topology.active_shard_count {
+    for shard_id in map.iter_shards_in_use() {
         let (shard, assignment) =
             (view.get_shard(shard_id), &map.topology.shards[shard_id as usize]);
         if shard.leader.is_none() {

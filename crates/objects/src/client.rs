@@ -118,7 +118,14 @@ impl StoreClient {
         format!("{}/{shard_id}", self.get_cluster_directory())
     }
 
+    /// The key of an object to which `shard_id` refers. An ancestor can have uploaded it.
     pub fn get_key(&self, shard_id: ShardId, object_id: ObjectId) -> String {
+        let uploader_id =
+            self.cluster.map.load().shard_table.find_uploader(shard_id, object_id.epoch);
+        self.get_own_key(uploader_id, object_id)
+    }
+
+    fn get_own_key(&self, shard_id: ShardId, object_id: ObjectId) -> String {
         format!("{}/{object_id}", self.get_directory(shard_id))
     }
 
@@ -189,7 +196,7 @@ impl StoreClient {
     }
 
     pub async fn delete_object(&self, shard_id: ShardId, object_id: ObjectId) -> io::Result<()> {
-        let key = self.get_key(shard_id, object_id);
+        let key = self.get_own_key(shard_id, object_id);
         self.send_request(RequestKind::Delete, self.store.delete_object(&key)).await
     }
 

@@ -319,6 +319,11 @@ impl ShardCache {
             self.history_id = delta.history_id;
         }
         self.shard.set_min_catalog_index(delta.min_catalog_index);
+        if !delta.splits.is_empty() {
+            self.shard.set_splits(delta.splits);
+            self.watchers.remove_all();
+            self.continuous_watchers.remove_all();
+        }
         if let Some(stops) = delta.stops {
             self.shard.set_stops(stops);
             self.continuous_watchers.remove_all();

@@ -193,11 +193,17 @@ impl<M: StateMachine> Checkpointer<M> {
             match self.file.append(metadata.clone(), &changes).await {
                 Ok(()) => {
                     self.durable_index = positions[positions.len() - 1].index;
+                    let environment = self.environment.clone();
                     return self.update_replica(move |replica| {
                         replica.set_write_failure(false);
                         positions
                             .into_iter()
                             .for_each(|position| replica.handle_durable_checkpoint(position));
+                        while replica.get_machine().has_entry_with_files()
+                            && replica.get_oldest_evictable_time().is_some()
+                        {
+                            replica.evict_oldest_entries(&environment);
+                        }
                     });
                 }
                 Err(error) => self.handle_error(&error),

@@ -72,6 +72,12 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
         0
     }
 
+    /// Whether an entry that [`Self::release_entries`] has not released refers to files that it does
+    /// not hold. It leaves memory with its checkpoint, so that a new replica copies those files.
+    fn has_entry_with_files(&self) -> bool {
+        false
+    }
+
     fn handle_leadership_loss(&mut self) {}
 }
 

@@ -8,13 +8,13 @@ use forklog_admission::{CacheUsage, ElasticCaches};
 use forklog_api::{ClusterFormation, RecoveredGroup, RecoveryRequest};
 use forklog_broker::{GroupRead, GroupStorage, LocalReplicas};
 use forklog_cluster::{Result, TrafficClass};
-use forklog_core::shard::ShardCommand;
+use forklog_core::shard::{ShardCommand, ShardOutput};
 use forklog_core::{NodeId, ShardId, TopicId, encode};
 use forklog_groups::BackendError;
 use forklog_membership::{confirm_disks, explain_missing_map, initialize_cluster, recover_groups};
 use forklog_operations::ClusterControl;
 use forklog_replication::ReplicaError;
-use forklog_shards::measure_logs;
+use forklog_shards::{ShardMachine, measure_logs};
 use futures::future::BoxFuture;
 
 use crate::services::StorageServices;
@@ -70,18 +70,39 @@ impl LocalReplicas for StorageServices {
     }
 }
 
+/// A coordinator's term is the Raft term, with the number of splits in which the shard has taken part
+/// above these bits. So it loads its groups again after a split, as after an election.
+const RAFT_TERM_BITS: u32 = 40;
+
+fn create_coordinator_term(raft_term: u64, is_child: bool, split_count: usize) -> u64 {
+    (u64::from(is_child) + split_count as u64) << RAFT_TERM_BITS | raft_term
+}
+
 impl GroupStorage for StorageServices {
     fn get_leader_term(&self, shard_id: ShardId) -> Option<u64> {
         let statuses = self.shards.router.host_for(shard_id).get_status();
-        Some(statuses.get(&shard_id).filter(|status| status.is_established_leader)?.term)
+        let term = statuses.get(&shard_id).filter(|status| status.is_established_leader)?.term;
+        let map = self.cluster.map.load();
+        let table = &map.shard_table;
+        (map.topology.find_pending_parent(shard_id).is_none()).then(|| {
+            create_coordinator_term(
+                term,
+                table.find_origin(shard_id).is_some(),
+                table.count_splits(shard_id),
+            )
+        })
     }
 
     fn read_confirmed(&self, class: TrafficClass, shard_id: ShardId, term: u64, read: GroupRead) {
         self.shards.router.host_for(shard_id).run(class.get_priority(), move |replicas| {
             if let Ok(replica) = replicas.get_mut(shard_id) {
-                replica.read_confirmed(move |machine, current_term| {
-                    if current_term == term {
-                        read(&machine.shard);
+                replica.read_confirmed(move |ShardMachine { shard, .. }, raft_term| {
+                    let (is_child, split_count) =
+                        (shard.get_origin().is_some(), shard.get_splits().len());
+                    if !shard.is_frozen()
+                        && create_coordinator_term(raft_term, is_child, split_count) == term
+                    {
+                        read(shard);
                     }
                 });
             }
@@ -110,14 +131,17 @@ impl GroupStorage for StorageServices {
         let result = self.shards.router.host_for(shard_id).propose(
             class.get_priority(),
             shard_id,
-            Some(term),
+            Some(term % (1 << RAFT_TERM_BITS)),
             encode(command),
         );
         Box::pin(async move {
-            result.await.map(drop).map_err(|error| match error {
-                ReplicaError::NotLeader => BackendError::NotCoordinator,
-                ReplicaError::OutcomeUnknown => BackendError::Unavailable,
-            })
+            match result.await {
+                Ok(ShardOutput::Moved) | Err(ReplicaError::NotLeader) => {
+                    Err(BackendError::NotCoordinator)
+                }
+                Err(ReplicaError::OutcomeUnknown) => Err(BackendError::Unavailable),
+                Ok(_) => Ok(()),
+            }
         })
     }
 }

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_cluster::Cluster;
 use forklog_cluster::protocol::{
     CountSegments, DescribeSegment, GetShardSnapshot, PeerRequest, ReadSegment, ShardRequest,
 };
+use forklog_cluster::{Cluster, TrafficClass};
 use forklog_core::NodeId;
 use forklog_core::shard::{CachedBatch, SealedChunks};
 use forklog_kafka::protocol::ResponseError;
@@ -55,12 +55,15 @@ pub(crate) struct ShardFiles {
 }
 
 impl ShardFiles {
-    async fn call<R: PeerRequest<Service = ShardRequest>>(
+    pub async fn call<R: PeerRequest<Service = ShardRequest>>(
         &self,
         source: NodeId,
         request: R,
     ) -> io::Result<R::Response> {
-        let result = self.cluster.peers.call(source, Channel::RepairRpc, request).await;
+        let result = match source == self.cluster.config.node_id {
+            true => self.cluster.call(source, TrafficClass::Production, request).await,
+            false => self.cluster.peers.call(source, Channel::RepairRpc, request).await,
+        };
         result.map_err(|error| {
             let is_damaged = error.is(ResponseError::KafkaStorageError);
             io::Error::new(
@@ -68,6 +71,19 @@ impl ShardFiles {
                 error.message,
             )
         })
+    }
+
+    /// With `is_paced`, the bytes count against `move_rate_mb` on both nodes.
+    pub async fn read_range(
+        &self,
+        (source, segment_id): (NodeId, SegmentId),
+        (position, length): (u64, u32),
+        class: TransferClass,
+        is_paced: bool,
+    ) -> io::Result<Bytes> {
+        let paced_length = if is_paced { length } else { 0 };
+        self.moves.admit_transfer(Direction::Inbound, paced_length).await;
+        self.call(source, ReadSegment { segment_id, position, length, paced_length, class }).await
     }
 
     /// Copies the chunks that are live on `source`. Any other chunk was deleted by a committed entry,
@@ -82,12 +98,9 @@ impl ShardFiles {
             let request = DescribeSegment { segment_id, class };
             self.call(source, request)
         };
-        let read_range = |position, length| async move {
-            let paced_length =
-                if self.moves.is_paced(segment_id.shard_id, class) { length } else { 0 };
-            self.moves.admit_transfer(Direction::Inbound, paced_length).await;
-            let request = ReadSegment { segment_id, position, length, paced_length, class };
-            self.call(source, request).await
+        let read_range = |position, length| {
+            let is_paced = self.moves.is_paced(segment_id.shard_id, class);
+            self.read_range((source, segment_id), (position, length), class, is_paced)
         };
         let mut live_manifest = describe_segment().await?;
         while let Some(manifest) = live_manifest {
@@ -186,15 +199,15 @@ impl GroupFiles<ShardMachine> for ShardFiles {
     async fn write_files(
         &self,
         shard_id: GroupId,
-        seal_index: u64,
-        chunks: &SealedChunks,
+        _: u64,
+        (seal_index, chunks): &(u64, SealedChunks),
         blobs: &[Blob],
         is_urgent: bool,
     ) -> io::Result<()> {
         if chunks.is_empty() {
             return Ok(());
         }
-        let id = SegmentId { shard_id, seal_index };
+        let id = SegmentId { shard_id, seal_index: *seal_index };
         self.segments.write_segment_at_pace(id, &convert_chunks(chunks), blobs, !is_urgent).await?;
         let _ = self.new_segments.try_send((id, Arc::downgrade(chunks)));
         Ok(())
@@ -246,7 +259,9 @@ impl GroupFiles<ShardMachine> for ShardFiles {
         logged_indexes: Range<u64>,
     ) {
         if is_space_scarce(&self.cluster).await {
-            free_deleted_chunks(host, &self.segments, shard_id, machine, logged_indexes).await;
+            let offset = machine.shard.get_seal_offset();
+            let seal_indexes = logged_indexes.start + offset..logged_indexes.end + offset;
+            free_deleted_chunks(host, &self.segments, shard_id, machine, seal_indexes).await;
         }
     }
 

@@ -15,10 +15,11 @@ pub(crate) async fn read_group_offsets(
     shard_id: ShardId,
     key: GroupKey,
 ) -> Result<CommittedOffsets> {
-    let read =
-        move |machine: &mut ShardMachine, _| machine.shard.get_groups().get_group(&key).cloned();
+    let read = move |ShardMachine { shard, .. }: &mut ShardMachine, _| {
+        shard.check_group(&key).map(|()| shard.get_groups().get_group(&key).cloned())
+    };
     let group =
-        service.router.host_for(shard_id).read_confirmed(Priority::Low, shard_id, read).await?;
+        service.router.host_for(shard_id).read_confirmed(Priority::Low, shard_id, read).await??;
     Ok(group.unwrap_or_default().iter_offsets().collect())
 }
 
@@ -43,17 +44,17 @@ pub async fn list_production_groups(
 /// Runs on the shard's leader.
 pub(crate) async fn list_committed_offsets(
     service: &ShardService,
-    shard_id: ShardId,
+    (shard_id, split_count): (ShardId, usize),
     namespace: String,
     topic_ids: Vec<TopicId>,
     patterns: Vec<String>,
 ) -> Result<GroupOffsets> {
-    let read_page = |key| {
-        service.router.host_for(shard_id).read_confirmed(
-            Priority::Low,
-            shard_id,
-            move |machine, _| machine.shard.get_groups().list_groups_from(&key),
-        )
+    let read_page = |key| async move {
+        let list = move |ShardMachine { shard, .. }: &mut ShardMachine, _| -> Result<_> {
+            shard.check_split_count(split_count)?;
+            Ok(shard.get_groups().list_groups_from(&key))
+        };
+        service.router.host_for(shard_id).read_confirmed(Priority::Low, shard_id, list).await?
     };
     let groups =
         list_stored_groups(&namespace, |key| key.namespace == namespace, read_page).await?;

@@ -32,6 +32,7 @@ mod service;
 mod shard_cache_reads;
 mod shard_cache_requests;
 mod space_recovery;
+mod split;
 mod startup;
 mod subscriptions;
 mod summaries;

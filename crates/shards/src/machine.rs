@@ -17,6 +17,10 @@ pub struct ShardMachine {
     pub shard: Shard,
     /// The segments up to this seal index have been written.
     pub durable_index: u64,
+    /// That of the latest checkpoint, which may not be durable yet.
+    pub seal_index: u64,
+    /// The index of the entry that imported a parent's state, until it has left memory.
+    pub import_index: Option<u64>,
     /// The files on disk have not been compared with this state since it was restored.
     pub is_reconciliation_due: bool,
     /// See [`StateMachine::get_deleted_index`].
@@ -44,7 +48,8 @@ impl ShardMachine {
 
 impl StateMachine for ShardMachine {
     type Output = ShardOutput;
-    type Files = SealedChunks;
+    /// The seal index and the batches of a segment.
+    type Files = (u64, SealedChunks);
 
     const REQUIRES_RECORDED_FORMATION: bool = true;
 
@@ -53,6 +58,8 @@ impl StateMachine for ShardMachine {
         Ok(Self {
             shard,
             durable_index: 0,
+            seal_index: 0,
+            import_index: None,
             is_reconciliation_due: true,
             deleted_index: 0,
             applied_bytes: 0,
@@ -65,19 +72,27 @@ impl StateMachine for ShardMachine {
 
     fn apply(&mut self, index: u64, term: u64, command: &Bytes) -> ShardOutput {
         self.applied_bytes += command.len() as u64;
-        let stop_count = self.shard.get_applied_stop_count();
+        let (stop_count, split_count) =
+            (self.shard.get_applied_stop_count(), self.shard.get_splits().len());
         let output = self.shard.apply(term, command, |(log_id, batch)| {
             self.watchers.notify(log_id, batch, command.len());
             self.continuous_watchers.notify(log_id);
             self.subscriptions.record_change(log_id);
         });
-        self.deleted_index = self.deleted_index.max(self.shard.take_deleted_index().min(index));
-        if matches!(output, ShardOutput::TopicClosed) {
+        let deleted_index =
+            self.shard.take_deleted_index().saturating_sub(self.shard.get_seal_offset());
+        self.deleted_index = self.deleted_index.max(deleted_index.min(index));
+        let has_new_split = self.shard.get_splits().len() != split_count;
+        if matches!(output, ShardOutput::Imported) {
+            self.durable_index += self.shard.get_seal_offset();
+            (self.import_index, self.is_reconciliation_due) = (Some(index), true);
+        }
+        if matches!(output, ShardOutput::TopicClosed) || has_new_split {
             self.watchers.remove_all();
             self.subscriptions.record_change_of_all();
         }
         // A partition without a record has no log whose change would wake its readers.
-        if self.shard.get_applied_stop_count() != stop_count {
+        if self.shard.get_applied_stop_count() != stop_count || has_new_split {
             self.continuous_watchers.remove_all();
             self.subscriptions.record_change_of_all();
         }
@@ -89,16 +104,19 @@ impl StateMachine for ShardMachine {
         find_topic_batches(command)
     }
 
-    fn take_checkpoint(&mut self, index: u64) -> (LazyChanges, SealedChunks) {
-        self.shard.take_checkpoint(index)
+    fn take_checkpoint(&mut self, index: u64) -> (LazyChanges, Self::Files) {
+        self.seal_index = index + self.shard.get_seal_offset();
+        let (changes, chunks) = self.shard.take_checkpoint(self.seal_index);
+        (changes, (self.seal_index, chunks))
     }
 
     fn handle_durable_checkpoint(&mut self, index: u64) {
-        self.durable_index = index;
+        self.durable_index = index + self.shard.get_seal_offset();
     }
 
     fn release_entries(&mut self, index: u64) -> Box<dyn Send> {
-        Box::new(self.shard.evict_batches(index))
+        self.import_index.take_if(|import_index| *import_index <= index);
+        Box::new(self.shard.evict_batches(index + self.shard.get_seal_offset()))
     }
 
     fn is_checkpoint_due(&self) -> bool {
@@ -111,6 +129,10 @@ impl StateMachine for ShardMachine {
 
     fn get_deleted_index(&self) -> u64 {
         self.deleted_index
+    }
+
+    fn has_entry_with_files(&self) -> bool {
+        self.import_index.is_some()
     }
 
     fn handle_leadership_loss(&mut self) {

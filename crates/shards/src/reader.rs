@@ -115,11 +115,15 @@ impl LogReader for ShardService {
     async fn run_query(&self, address: &PartitionAddress, query: ShardQuery) -> Result<()> {
         let notifier = self.notifier.clone();
         let meter = CallMeter::new(&self.admission, address.class, address.principal_key);
+        let (root_id, partition) = (address.source.root_id, address.source.log_id.partition);
         let access = move |machine: &mut ShardMachine| {
             let _timer = meter.start_timer();
-            query(machine.open_access(&notifier))
+            machine
+                .shard
+                .check_partition(root_id, partition)
+                .map(|()| query(machine.open_access(&notifier)))
         };
-        self.access_shard(address.class.get_priority(), address.shard_id, access).await
+        Ok(self.access_shard(address.class.get_priority(), address.shard_id, access).await??)
     }
 
     async fn read_manifest(&self, class: ReadClass, address: ChunkAddress) -> Result<Arc<[Chunk]>> {

@@ -123,6 +123,10 @@ async fn has_expected_size(service: &ShardService, shard_id: ShardId) -> bool {
 /// missing files. Only its index shows whether a segment has lost its last chunks, so an old one
 /// without a gap in its ordinals is read last, and slowly.
 async fn reconcile_shard(service: Arc<ShardService>, shard_id: ShardId) {
+    // The child of a split has its files before the state that refers to them.
+    while !service.cluster.map.load().topology.is_shard_complete(shard_id) {
+        sleep(PASS_INTERVAL).await;
+    }
     let Ok(live) = list_live_segments(&service, shard_id, 0).await else { return };
     let live = BTreeSet::from_iter(live);
     let Ok(stored) = list_stored_segments(&service, shard_id).await else { return };

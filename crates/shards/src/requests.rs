@@ -14,7 +14,7 @@ use forklog_cluster::protocol::{ShardRequest, encode_error};
 use forklog_cluster::{RequestError, dispatch_request};
 
 use crate::service::ShardService;
-use crate::{follower_reads, points, tiering};
+use crate::{follower_reads, points, split, tiering};
 
 impl ShardService {
     /// `Records` and `DirectAppend` are answered by higher layers, through the reader and the appender.
@@ -48,6 +48,11 @@ impl ShardService {
                 CountSegments => transfers::count_segments,
                 DescribeSegment => transfers::describe_segment,
                 ReadSegment => transfers::read_segment,
+
+                ExportSplit => split::export_split,
+                ListSegmentFiles => split::list_segment_files,
+                CopyParentSegment => split::copy_parent_segment,
+                ListObjectUses => tiering::list_object_uses,
 
                 UploadChunks => tiering::upload_for_leader,
                 CommitUpload => tiering::commit_upload,

@@ -7,7 +7,7 @@ use arc_swap::ArcSwap;
 use forklog_admission::Admission;
 use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{Cluster, DiskReport, RequestError, Result};
-use forklog_core::shard::{ShardCommand, ShardOutput};
+use forklog_core::shard::{ReadError, ShardCommand, ShardOutput};
 use forklog_core::{ShardId, encode};
 use forklog_logs::{LogDirectory, PartitionReader, WatchNotifier};
 use forklog_objects::MISSING_URL_MESSAGE;
@@ -21,6 +21,7 @@ use crate::follower_reads::FollowerConfirmations;
 use crate::machine::ShardMachine;
 use crate::promotion_resources::PromotionResources;
 use crate::router::ShardRouter;
+use crate::split::ParentCopies;
 use crate::subscriptions::ShardCacheClients;
 use crate::tail_meter::TailMeter;
 use crate::tiering::Tiering;
@@ -40,19 +41,21 @@ pub struct ShardService {
     pub(crate) end_leases: Arc<EndLeases>,
     pub(crate) follower_confirmations: FollowerConfirmations,
     pub(crate) shard_caches: ShardCacheClients,
+    pub(crate) parent_copies: ParentCopies,
     pub(crate) tail_meter: TailMeter,
     pub(crate) catalog_index: AtomicU64,
     pub(crate) repaired_segments: Counter,
 }
 
 impl ShardService {
-    /// The shards whose local replica has the leader role.
+    /// The shards whose local replica has the leader role, without the children of pending splits.
     pub fn list_led_shards(&self) -> Vec<ShardId> {
-        let status = self.router.get_status();
+        let (status, map) = (self.router.get_status(), self.cluster.map.load());
         status
             .iter()
             .filter(|(_, status)| status.is_established_leader)
             .map(|(shard_id, _)| *shard_id)
+            .filter(|&shard_id| map.topology.find_pending_parent(shard_id).is_none())
             .collect()
     }
 
@@ -118,10 +121,25 @@ impl ShardService {
         shard_id: ShardId,
         command: &ShardCommand,
     ) -> Result<ShardOutput> {
-        Ok(self
+        match self
             .router
             .host_for(shard_id)
             .propose(priority, shard_id, None, encode(command))
-            .await?)
+            .await?
+        {
+            ShardOutput::Moved => Err(ReadError::Moved.into()),
+            output => Ok(output),
+        }
+    }
+
+    /// See [`forklog_core::shard::Shard::check_split_count`].
+    pub(crate) async fn check_split_count(
+        &self,
+        priority: Priority,
+        shard_id: ShardId,
+        split_count: usize,
+    ) -> Result<()> {
+        let check = move |machine: &mut ShardMachine| machine.shard.check_split_count(split_count);
+        Ok(self.access_shard(priority, shard_id, check).await??)
     }
 }

@@ -33,12 +33,13 @@ async fn list_folded_ordinals(
     snapshot: &ShardMachine,
 ) -> Result<BTreeMap<u64, Vec<u32>>, ReplicaError> {
     let mut ordinals = BTreeMap::<u64, Vec<u32>>::new();
-    for ranges in snapshot.shard.list_folded_ranges().chunks(MANIFESTS_PER_PAGE) {
-        let ranges = ranges.to_vec();
+    for manifests in snapshot.shard.list_manifests().chunks(MANIFESTS_PER_PAGE) {
+        let manifests = manifests.to_vec();
         let page = host.call(Priority::Low, move |replicas| {
             let shard = &replicas.get_mut(shard_id)?.get_machine_mut().shard;
-            let positions =
-                ranges.iter().flat_map(|(id, offsets)| shard.list_kept_positions(*id, offsets));
+            let positions = manifests.iter().flat_map(|(id, chunk)| {
+                shard.list_kept_positions(*id, &(chunk.base_offset..chunk.end_offset))
+            });
             Ok::<_, ReplicaError>(Vec::from_iter(positions))
         });
         for (seal_index, ordinal) in page.await? {

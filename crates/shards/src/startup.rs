@@ -29,6 +29,7 @@ use crate::retention::enforce_retention;
 use crate::router::ShardRouter;
 use crate::service::ShardService;
 use crate::space_recovery::free_space_of_lagging_replicas;
+use crate::split::drive_splits;
 use crate::subscriptions::ShardCacheClients;
 use crate::summaries::{SUMMARY_QUEUE_LENGTH, summarize_segments};
 use crate::tail_meter::{TailMeter, TailReporter};
@@ -70,6 +71,7 @@ impl ShardService {
             follower_confirmations: Default::default(),
             shard_caches: ShardCacheClients::new(&cluster.environment),
             disk_report: ArcSwap::default(),
+            parent_copies: Default::default(),
             promotions: PromotionResources::default(),
             catalog_index: AtomicU64::new(0),
             repaired_segments: Counter::default(),
@@ -99,6 +101,7 @@ impl ShardTasks {
             .spawn(Pool::Background, repair_segments(service.clone(), self.suspect_segments));
         environment.spawn(Pool::Fork, summarize_segments(service.clone(), self.new_segments));
         environment.spawn(Pool::Fork, self.tail_reporter.report_usage(service.cluster.clone()));
+        environment.spawn(Pool::Background, drive_splits(service.clone()));
         spawn_tiering_tasks(service);
     }
 }

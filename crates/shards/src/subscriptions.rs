@@ -80,9 +80,10 @@ struct Subscription {
     signal: Arc<ChangeSignal>,
     logs: HashMap<LogId, LogSubscription>,
     changed_log_ids: BTreeSet<LogId>,
-    /// These two are as of the last sync.
+    /// These three are as of the last sync.
     durable_index: u64,
     stops: Option<StopTable>,
+    split_count: usize,
 }
 
 #[derive(Default)]
@@ -166,6 +167,7 @@ impl Subscriptions {
             changed_log_ids,
             durable_index,
             stops,
+            split_count: 0,
         })
     }
 
@@ -177,6 +179,9 @@ impl Subscriptions {
         changes: SubscriptionChanges,
     ) -> Option<ShardDelta> {
         let mut subscription = self.take_subscription(context, changes.previous_sync_id)?;
+        let split_count = shard.get_splits().len();
+        let has_new_split =
+            std::mem::replace(&mut subscription.split_count, split_count) != split_count;
         let Subscription { logs, changed_log_ids, stops, durable_index: synced_index, .. } =
             &mut subscription;
         let requested_log_ids = BTreeSet::from_iter(changes.logs.iter().map(|(log_id, _)| *log_id));
@@ -225,6 +230,7 @@ impl Subscriptions {
             has_lease,
             min_catalog_index: shard.get_min_catalog_index(),
             stops: has_new_stops.then(|| stops.insert(shard.get_stops().clone()).clone()),
+            splits: if has_new_split { shard.get_splits().to_vec() } else { Vec::new() },
             logs: deltas,
             deferred_log_ids: changed_log_ids.iter().copied().collect(),
         };

@@ -48,7 +48,9 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
         DropBranch { name } | RenewBranch { name, .. } => (Fork, name_branch(name), true),
         AlterUser { settings, .. } => (Production, name_user(&settings.name), true),
         DropUser { name } => (Production, name_user(name), true),
-        DrainNode { .. } | ResumeNode { .. } | RemoveNode { .. } => (Production, None, true),
+        DrainNode { .. } | ResumeNode { .. } | RemoveNode { .. } | SplitShard { .. } => {
+            (Production, None, true)
+        }
         // These change nothing.
         PromoteFork(_)
         | ClusterStatus

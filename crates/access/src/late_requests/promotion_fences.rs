@@ -26,7 +26,8 @@ pub async fn fence_promotion(
         shards.entry(table.get_shard_id(&promotion.placement, partition)).or_default().push(log_id);
     }
     let calls = shards.into_iter().map(|(shard_id, fork_log_ids)| {
-        let request = FencePromotions { shard_id, catalog_index, fork_log_ids };
+        let split_count = table.count_splits(shard_id);
+        let request = FencePromotions { shard_id, catalog_index, fork_log_ids, split_count };
         cluster.call_shard_leader(TrafficClass::Fork, shard_id, request)
     });
     try_join_all(Vec::from_iter(calls)).await.map(drop)

@@ -65,6 +65,11 @@ pub enum AdminRequest {
     RemoveNode {
         node_id: u32,
     },
+    /// Starts to move a shard's partitions from the number `first_partition`, and half of its groups, to a new shard.
+    SplitShard {
+        shard_id: u32,
+        first_partition: u32,
+    },
     /// Lists the groups that have no majority without `lost_node_ids`. With `accepts_data_loss`, each
     /// continues from its best remaining replica, and those nodes are removed.
     RecoverCluster(RecoveryRequest),
@@ -220,6 +225,7 @@ pub enum AdminResponse {
     DrainNode(NodeState),
     ResumeNode(NodeState),
     RemoveNode(NodeState),
+    SplitShard(()),
     RecoverCluster(Vec<RecoveredGroup>),
     /// The IDs of the confirmed nodes.
     ConfirmDisks(Vec<u32>),

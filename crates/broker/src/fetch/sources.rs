@@ -83,7 +83,12 @@ pub(super) async fn prepare_reads(
 ) -> Vec<SlotRead> {
     let mut resolutions = Vec::new();
     for &slot_index in slot_indexes {
-        if session.slots[slot_index as usize].source.is_some() {
+        let slot = &mut session.slots[slot_index as usize];
+        if let Some((shard_id, source)) = &mut slot.source {
+            // A split can have moved the partition.
+            if let Ok(target) = &session.topics[slot.topic_index].target {
+                *shard_id = target.get_shard_id(&client.access.cluster, source.log_id.partition);
+            }
             continue;
         }
         match build_source(client, session, slot_index) {

@@ -83,7 +83,12 @@ pub(super) async fn prepare_batch(
     if refusal.is_some() {
         batch.truncate(BATCH_HEADER_SIZE);
     }
-    let mut item = AppendItem::new(&source, target.get_catalog_index(), &batch);
+    let mut item = AppendItem::new(
+        &source,
+        target.get_catalog_index(),
+        &batch,
+        &client.access.cluster.map.load(),
+    );
     if refusal.is_some() {
         item.first_sequence = FirstSequence::RetryOnly;
     } else if history.is_gap_confirmed {

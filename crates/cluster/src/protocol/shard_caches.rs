@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::shard::{Chunk, LogCursor, LogDelta, StopTable};
-use forklog_core::{LogId, ShardId, TopicId};
+use forklog_core::{LogId, ShardId, ShardSplit, TopicId};
+use forklog_encoding::wire_format;
 use forklog_replication::LeaseDuration;
 use forklog_storage::{ChunkId, SegmentId, StoredSummaries};
 use serde::{Deserialize, Serialize};
@@ -100,7 +101,7 @@ pub struct SubscriptionChanges {
 }
 
 /// Brings all subscribed logs of a shard to their state at one moment.
-#[derive(Serialize, Deserialize)]
+#[wire_format]
 pub struct ShardDelta {
     pub history_id: HistoryId,
     /// The leader's lease was valid at that moment.
@@ -108,6 +109,9 @@ pub struct ShardDelta {
     pub min_catalog_index: u64,
     /// Present if it has changed.
     pub stops: Option<StopTable>,
+    /// Empty unless they have changed.
+    #[tag(120)]
+    pub splits: Vec<ShardSplit>,
     pub logs: Vec<LogDelta>,
     /// Logs whose deltas are left for the next sync. They must not be read until then.
     pub deferred_log_ids: Vec<LogId>,

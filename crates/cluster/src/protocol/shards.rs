@@ -9,7 +9,7 @@ use forklog_core::shard::{
     AppendAttempt, AppendCondition, AppendResult, Chunk, EarlierBatch, LogSource, ObjectId,
     ObjectRange, SessionId, StopTable,
 };
-use forklog_core::{LogId, ShardId, TopicId};
+use forklog_core::{LogId, ShardId, ShardSplit, TopicId};
 use forklog_encoding::wire_format;
 use forklog_groups::{GroupKey, PartitionId};
 use forklog_storage::{SegmentId, SegmentManifest, TransferClass};
@@ -30,7 +30,8 @@ define_requests! {
             shards: BTreeMap<ShardId, Vec<PartitionQuery>>,
         } -> Vec<(u32, Prefix)> = 0;
         AllocateProducerId { shard_id: ShardId, class: TrafficClass } -> i64 = 1;
-        CloseTopic { shard_id: ShardId, topic_id: TopicId } -> () = 2;
+        /// For each `split_count`, see `Shard::check_split_count`.
+        CloseTopic { shard_id: ShardId, topic_id: TopicId, #[tag(120)] split_count: usize } -> () = 2;
         /// With `fork_id`, it leaves out the tails of other live forks.
         GetHoldings { shard_id: ShardId, fork_id: Option<TopicId> } -> ShardHoldings = 3;
         GetGroupOffsets { shard_id: ShardId, key: GroupKey } -> CommittedOffsets = 4;
@@ -40,10 +41,11 @@ define_requests! {
             namespace: String,
             topic_ids: Vec<TopicId>,
             patterns: Vec<String>,
+            #[tag(120)] split_count: usize,
         } -> GroupOffsets = 5;
         /// Reads the offsets that production's groups have committed for `topic_ids`.
         ListProductionOffsets {
-            shard_ids: Vec<ShardId>,
+            split_counts: BTreeMap<ShardId, usize>,
             topic_ids: BTreeSet<TopicId>,
         } -> GroupOffsets = 80;
         /// It omits logs that were never written. Without `requires_quorum`, a lease suffices.
@@ -73,7 +75,12 @@ define_requests! {
             batch: Bytes,
             condition: AppendCondition,
         } -> AppendResult = 12;
-        StopForks { shard_id: ShardId, topic_id: TopicId, stop_ids: Vec<TopicId> } -> () = 13;
+        StopForks {
+            shard_id: ShardId,
+            topic_id: TopicId,
+            stop_ids: Vec<TopicId>,
+            #[tag(120)] split_count: usize,
+        } -> () = 13;
         GetStops { shard_id: ShardId } -> StopTable = 14;
         GetObjectStatus -> ObjectStatus = 15;
         /// Takes the object store's prefix from any other copy of the cluster.
@@ -103,7 +110,12 @@ define_requests! {
             key_scope: super::KeyScope,
         } -> Vec<PartitionAnswer> = 26;
         /// Stops the attempts that started up to `catalog_index`, also of a dropped fork.
-        FencePromotions { shard_id: ShardId, catalog_index: u64, fork_log_ids: Vec<LogId> } -> () = 27;
+        FencePromotions {
+            shard_id: ShardId,
+            catalog_index: u64,
+            fork_log_ids: Vec<LogId>,
+            #[tag(120)] split_count: usize,
+        } -> () = 27;
         /// Tests the receiver's permissions to delete and to write. Release 0.3 tests only the first.
         ProbeStore { shard_id: ShardId } -> () = 28;
         /// The producer's latest batches, if `header` is that of a batch which starts a later epoch.
@@ -117,7 +129,7 @@ define_requests! {
         /// Only release 0.3 sends it. `attempt` is ignored.
         DirectAppendWithAttempt { append: DirectAppend, attempt: AppendAttempt } -> AppendResult = 30;
         /// The highest end offset of a closed topic's written partitions, or 0.
-        GetTopicEnd { shard_id: ShardId, topic_id: TopicId } -> i64 = 50;
+        GetTopicEnd { shard_id: ShardId, topic_id: TopicId, #[tag(120)] split_count: usize } -> i64 = 50;
         /// Commits `ShardCommand::CloseFork`, and returns the highest end offset of `sources`.
         CloseFork {
             shard_id: ShardId,
@@ -125,6 +137,15 @@ define_requests! {
             drop_index: u64,
             sources: Vec<LogSource>,
         } -> i64 = 51;
+        /// Returns a new checkpoint of the parent. With `is_final`, it first freezes `split`.
+        ExportSplit { parent_id: ShardId, split: ShardSplit, is_final: bool } -> Bytes = 120;
+        /// The seal indexes of the receiver's files, sorted.
+        ListSegmentFiles { shard_id: ShardId } -> Vec<u64> = 121;
+        /// Has the receiver copy `chunks`, which are of one segment of the pending child's parent.
+        /// Returns `false` while the copy is running.
+        CopyParentSegment { child_id: ShardId, chunks: Vec<Chunk>, class: TransferClass } -> bool = 122;
+        /// What the shard refers to, for the sweep of an ancestor.
+        ListObjectUses { shard_id: ShardId } -> ObjectUses = 123;
     }
 }
 
@@ -137,6 +158,14 @@ impl<R: PeerRequest<Service = RecordRequest>> From<PartitionRequest<R>> for Shar
     fn from(PartitionRequest { address, request }: PartitionRequest<R>) -> Self {
         Self::Records(Box::new(PartitionRequest { address, request: request.into() }))
     }
+}
+
+#[wire_format]
+pub struct ObjectUses {
+    /// Those that hold resident chunks, and the manifests.
+    pub object_ids: Vec<ObjectId>,
+    pub manifests: Vec<(LogId, Chunk)>,
+    pub child_ids: Vec<ShardId>,
 }
 
 /// One group's partitions and their committed offsets.

@@ -22,6 +22,12 @@ pub(super) async fn get_exact_pins(
     GetExactPins { shard_id, topic_logs, owner_ids }: GetExactPins,
 ) -> ResponseTo<GetExactPins> {
     let table = controller.get_pin_table().await?;
+    let map = controller.replica.read_local(|catalog| catalog.get_map().clone()).await;
+    if !map.topology.is_shard_complete(shard_id)
+        || table.get_shard_table().find_origin(shard_id) != map.shard_table.find_origin(shard_id)
+    {
+        return Err(RequestError::timed_out(format!("the pin table lacks shard {shard_id}")));
+    }
     Ok((
         collect_pins(&table, shard_id, topic_logs, owner_ids),
         table.iter_stopped_pins(shard_id).collect(),

@@ -163,6 +163,16 @@ impl ClusterMap {
         self.shard_table.list_coordinator_shards(self.topology.initial_shard_count.max(1))
     }
 
+    /// Whether `shard_id` can hold partitions.
+    pub fn is_shard_in_use(&self, shard_id: ShardId) -> bool {
+        shard_id < self.topology.active_shard_count
+            || self.shard_table.find_origin(shard_id).is_some()
+    }
+
+    pub fn iter_shards_in_use(&self) -> impl Iterator<Item = ShardId> {
+        (0..self.topology.shards.len() as ShardId).filter(|&id| self.is_shard_in_use(id))
+    }
+
     /// The state of a node of either role.
     pub fn get_node_state(&self, node_id: NodeId) -> Option<NodeState> {
         let storage_state = self.topology.nodes.get(&node_id).map(|node| node.state);

@@ -30,6 +30,12 @@ impl Catalog {
             {
                 return self.change_replay_set(|set| set.set_node_state(node_id, state));
             }
+            TopologyCommand::StartSplit { parent_id, first_partition } => {
+                return self.start_split(parent_id, first_partition);
+            }
+            TopologyCommand::FinishSplit { parent_id, split } => {
+                self.finish_split(parent_id, split)
+            }
             TopologyCommand::RecordLeader { boot_id } => {
                 let previous_version = self.map.version;
                 let lineage = &mut self.get_map_mut().lineage;

@@ -30,6 +30,7 @@ mod requests;
 mod restore;
 mod retired_names;
 mod rewind;
+mod splits;
 mod stops;
 mod timestamp_limits;
 mod tombstones;
@@ -204,6 +205,8 @@ impl Catalog {
     /// Returns an epoch base that keeps the leader epochs of `name` rising. With another root its
     /// partitions are on other shards, whose terms may be lower.
     fn get_epoch_base(&self, name: &str, root_id: TopicId, highest_term: u32) -> u32 {
+        let highest_term =
+            highest_term.saturating_add(self.map.shard_table.get_highest_term_offset());
         // An abandoned history can have used any name.
         let min_base = u32::from(self.id_skip_term > 0);
         self.epoch_floors.get(&get_epoch_bucket(name)).map_or(

@@ -322,6 +322,11 @@ impl PinTable {
         (root_bytes + (tail_bytes + merged_bytes) * 3 / 2 + id_bytes) as u64
     }
 
+    /// The table that assigned the pins to shards. It has none for the child of a later split.
+    pub fn get_shard_table(&self) -> &ShardTable {
+        &self.shard_table
+    }
+
     /// An ID that this table has never seen is of a newer topic or fork, not of a dropped one.
     pub fn is_dropped(&self, owner_id: TopicId) -> bool {
         owner_id <= self.last_id

@@ -1,4 +1,4 @@
-//! Evens out replicas and preferred leaders over the nodes.
+//! Evens out replicas over the nodes.
 //!
 //! Each move lowers one potential, the sum of the squares of the nodes' loads, by more than a margin.
 //! So under a steady load the moves end, and noise within the margin cannot reverse one.
@@ -10,12 +10,11 @@ use super::layout::{Layout, Load, MoveLimits, NodeLayout};
 use crate::NodeId;
 
 /// After a move, its source still exceeds what its destination had by this share of the mean load.
-const MARGIN: f64 = 0.1;
-/// While a node is down, only a survivor with this multiple of the mean load gives up leaderships.
-const OVERLOAD_LEVEL: f64 = 1.2;
+pub(super) const MARGIN: f64 = 0.1;
 /// Lower means count as these, so that the differences of a nearly idle cluster move nothing.
 const MIN_MEAN_BYTES_PER_SECOND: f64 = 1e6;
 const MIN_MEAN_DISK_SHARE: f64 = 0.05;
+const MIN_MEAN_PARTITION_COUNT: f64 = 8.0;
 
 /// The mean load of the nodes, of either their replicas or their leaders.
 pub(super) struct Scale {
@@ -33,11 +32,20 @@ impl Scale {
         Self::new(layout, |node| node.replica_load)
     }
 
+    pub fn for_leaders(layout: &Layout) -> Self {
+        Self::new(layout, |node| node.leader_load)
+    }
+
     fn new(layout: &Layout, get_load: fn(&NodeLayout) -> Load) -> Self {
         let nodes = || layout.nodes.values().filter(|node| node.is_available());
         let node_count = nodes().count().max(1) as f64;
         let mean_capacity = (nodes().map(get_capacity).sum::<f64>() / node_count).max(1.0);
-        let floors = [1.0, MIN_MEAN_BYTES_PER_SECOND, mean_capacity * MIN_MEAN_DISK_SHARE];
+        let floors = [
+            1.0,
+            MIN_MEAN_BYTES_PER_SECOND,
+            mean_capacity * MIN_MEAN_DISK_SHARE,
+            MIN_MEAN_PARTITION_COUNT,
+        ];
         let mean = std::array::from_fn(|dimension| {
             let total: f64 = nodes().map(|node| get_load(node)[dimension]).sum();
             (total / node_count).max(floors[dimension])
@@ -46,13 +54,13 @@ impl Scale {
     }
 
     /// Divides `load` by the node's fair share, which for disk bytes follows its capacity.
-    fn normalize(&self, load: Load, node: &NodeLayout) -> Load {
+    pub fn normalize(&self, load: Load, node: &NodeLayout) -> Load {
         let mut shares = self.mean;
         shares[2] *= get_capacity(node) / self.mean_capacity;
         std::array::from_fn(|dimension| load[dimension] / shares[dimension])
     }
 
-    fn get_levels(&self, node: &NodeLayout) -> Load {
+    pub fn get_levels(&self, node: &NodeLayout) -> Load {
         self.normalize((self.get_load)(node), node)
     }
 
@@ -75,21 +83,24 @@ impl Scale {
     }
 
     /// Returns the total gain of a move, if it is positive. Unless `has_full_rate_window`, the shard
-    /// counts alone must also call for the move.
+    /// and partition counts alone must also call for the move.
     fn compute_gain(
         &self,
         load: Load,
         has_full_rate_window: bool,
         nodes: [&NodeLayout; 2],
     ) -> Option<f64> {
-        let gains = self.compute_gains(load, nodes, MARGIN);
+        Self::sum_gains(self.compute_gains(load, nodes, MARGIN), has_full_rate_window)
+    }
+
+    pub fn sum_gains(gains: Load, has_full_rate_window: bool) -> Option<f64> {
         Some(gains.iter().sum())
-            .filter(|&gain| gain > 0.0 && (has_full_rate_window || gains[0] > 0.0))
+            .filter(|&gain| gain > 0.0 && (has_full_rate_window || gains[0] + gains[3] > 0.0))
     }
 }
 
 /// The shards that can take a move without risk.
-fn list_movable_shards(layout: &Layout) -> Vec<Group> {
+pub(super) fn list_movable_shards(layout: &Layout) -> Vec<Group> {
     let is_movable =
         |&group: &Group| layout.is_stable(group) && layout.get_observation(group).is_fully_in_sync;
     layout.targets.keys().copied().filter(is_movable).collect()
@@ -99,7 +110,9 @@ pub(super) fn balance_replicas(layout: &mut Layout) {
     let scale = Scale::for_replicas(layout);
     let mut groups_by_node = BTreeMap::<NodeId, Vec<Group>>::new();
     let is_redundant = |group: &Group| layout.targets[group].iter().all(|&id| layout.is_up(id));
-    for group in list_movable_shards(layout).into_iter().filter(is_redundant) {
+    // A parent would be moved with the partitions that are about to leave it.
+    let is_movable = |group: &Group| is_redundant(group) && !layout.is_splitting(*group);
+    for group in list_movable_shards(layout).into_iter().filter(is_movable) {
         layout.targets[&group]
             .iter()
             .for_each(|&id| groups_by_node.entry(id).or_default().push(group));
@@ -176,35 +189,4 @@ fn find_needless_move(layout: &Layout, scale: &Scale, group: Group) -> Option<(N
     let nodes = [&layout.nodes[&to], &layout.nodes[&from]];
     let gain: f64 = scale.compute_gains(layout.get_load(group), nodes, 0.0).iter().sum();
     (has_data && gain > 0.0 && count_rack_peers(from) <= count_rack_peers(to)).then_some((from, to))
-}
-
-/// Each node gives up at most one leadership in a plan, since clients notice each transfer.
-pub(super) fn balance_leaders(layout: &mut Layout, are_all_nodes_up: bool) {
-    let scale = Scale::new(layout, |node| node.leader_load);
-    let mut groups_by_leader = BTreeMap::<NodeId, Vec<Group>>::new();
-    for group in list_movable_shards(layout) {
-        if let Some(leader) = layout.iter_running_voters(group).next() {
-            groups_by_leader.entry(leader).or_default().push(group);
-        }
-    }
-    for (from, groups) in groups_by_leader {
-        let levels = scale.get_levels(&layout.nodes[&from]);
-        if !are_all_nodes_up && levels.iter().all(|&level| level < OVERLOAD_LEVEL) {
-            continue;
-        }
-        let evaluate_move = |(group, to): (Group, NodeId)| {
-            let [shard_count, rate, _] = layout.get_load(group);
-            let has_full_rate_window = layout.get_observation(group).has_full_rate_window;
-            let nodes = [&layout.nodes[&from], &layout.nodes[&to]];
-            let gain = scale.compute_gain([shard_count, rate, 0.0], has_full_rate_window, nodes)?;
-            nodes[1].can_lead().then_some((gain, group, to))
-        };
-        let list_moves =
-            |group| layout.iter_running_voters(group).skip(1).map(move |to| (group, to));
-        let moves = groups.into_iter().flat_map(list_moves);
-        let best = moves.filter_map(evaluate_move).max_by(|left, right| left.0.total_cmp(&right.0));
-        if let Some((_, group, to)) = best {
-            layout.set_preferred_leader(group, to);
-        }
-    }
 }

@@ -6,7 +6,7 @@ use super::planner::{
     Health, MAX_INCOMING_REPLICAS, NodeObservation, Observation, ShardObservation,
 };
 use super::{Group, NodeState, Plan, Topology};
-use crate::NodeId;
+use crate::{NodeId, ShardId, ShardSplit, SplitProposal};
 
 /// What a move may take of its destination.
 #[derive(Clone, Copy)]
@@ -23,9 +23,10 @@ impl MoveLimits {
     pub const OPTIONAL: Self = Self { max_incoming_count: 2, max_disk_percent: 85 };
 }
 
-/// A shard count, appended bytes a second, and bytes on disk.
-pub(super) type Load = [f64; 3];
+/// A shard count, appended bytes a second, bytes on disk, and a partition count.
+pub(super) type Load = [f64; 4];
 
+#[derive(Clone)]
 pub(super) struct NodeLayout<'a> {
     pub state: NodeState,
     pub observation: NodeObservation,
@@ -48,12 +49,17 @@ impl NodeLayout<'_> {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct Layout<'a> {
     pub topology: &'a Topology,
     pub observation: &'a Observation,
     pub nodes: BTreeMap<NodeId, NodeLayout<'a>>,
     /// Includes the shards that the plan adds.
     pub targets: BTreeMap<Group, Vec<NodeId>>,
+    /// By parent: the pending splits, and those that the plan adds.
+    pub splits: BTreeMap<ShardId, ShardSplit>,
+    /// By shard ID, with the load and the partition count that each has after `splits`.
+    shards: Vec<(ShardObservation, u32)>,
 }
 
 impl<'a> Layout<'a> {
@@ -71,7 +77,14 @@ impl<'a> Layout<'a> {
             (node_id, node)
         };
         let nodes = topology.nodes.iter().map(create_node).collect();
-        let mut layout = Self { topology, observation, nodes, targets: BTreeMap::new() };
+        let counts =
+            observation.growth.partition_counts.iter().copied().chain(std::iter::repeat(0));
+        let shards = observation.shards.iter().copied().zip(counts).collect();
+        let (targets, splits) = (BTreeMap::new(), topology.pending_splits.clone());
+        let mut layout = Self { topology, observation, nodes, targets, splits, shards };
+        for (&parent_id, split) in &topology.pending_splits {
+            layout.divide_load(parent_id, split.child_id);
+        }
         for (group, assignment) in topology.iter_groups() {
             // After a forced recovery, a target can name a node that this catalog has not seen join.
             let voters = assignment.target.voters.iter().copied();
@@ -80,11 +93,43 @@ impl<'a> Layout<'a> {
         layout
     }
 
+    /// Gives the child the share of its parent's load that it has of their partitions.
+    fn divide_load(&mut self, parent_id: ShardId, child_id: ShardId) {
+        let Ok([(parent, kept_count), (child, moved_count)]) =
+            self.shards.get_disjoint_mut([parent_id as usize, child_id as usize])
+        else {
+            return;
+        };
+        let take_share = |value: &mut u64| {
+            let share =
+                *value / u64::from(*kept_count + *moved_count).max(1) * u64::from(*moved_count);
+            *value -= share;
+            share
+        };
+        child.disk_bytes = take_share(&mut parent.disk_bytes);
+        child.append_bytes_per_second = take_share(&mut parent.append_bytes_per_second);
+    }
+
+    /// Returns the child, which has no voters yet.
+    pub fn add_split(&mut self, proposal: &SplitProposal) -> Group {
+        let SplitProposal { parent_id, split, partition_count } = *proposal;
+        let (parent, child_id) = (Group::Shard(parent_id), self.shards.len() as ShardId);
+        let voters = self.targets[&parent].clone();
+        self.set_target(parent, Vec::new());
+        self.shards[parent_id as usize].1 -= partition_count;
+        self.shards.push((ShardObservation::default(), partition_count));
+        self.divide_load(parent_id, child_id);
+        self.set_target(parent, voters);
+        self.splits.insert(parent_id, ShardSplit { child_id, ..split });
+        self.set_target(Group::Shard(child_id), Vec::new());
+        Group::Shard(child_id)
+    }
+
     pub fn get_observation(&self, group: Group) -> ShardObservation {
         match group {
             Group::Controller => ShardObservation { has_leader: true, ..Default::default() },
             Group::Shard(shard_id) => {
-                self.observation.shards.get(shard_id as usize).copied().unwrap_or_default()
+                self.shards.get(shard_id as usize).copied().unwrap_or_default().0
             }
         }
     }
@@ -93,7 +138,9 @@ impl<'a> Layout<'a> {
         let ShardObservation { append_bytes_per_second, disk_bytes, .. } =
             self.get_observation(group);
         let shard_count = if group == Group::Controller { 0.0 } else { 1.0 };
-        [shard_count, append_bytes_per_second as f64, disk_bytes as f64]
+        let shard = group.get_shard_id().and_then(|id| self.shards.get(id as usize));
+        let partition_count = shard.map_or(0, |(_, count)| *count);
+        [shard_count, append_bytes_per_second as f64, disk_bytes as f64, partition_count.into()]
     }
 
     /// The voters that hold the group's data now. A new shard has no data to copy.
@@ -105,17 +152,32 @@ impl<'a> Layout<'a> {
         self.get_current_voters(group).is_some_and(|voters| !voters.contains(&node_id))
     }
 
+    /// Like [`Self::is_copy_required`], and also true of each replica of a split's child.
+    pub fn lacks_data(&self, group: Group, node_id: NodeId) -> bool {
+        self.is_copy_required(group, node_id)
+            || self.splits.values().any(|split| group == Group::Shard(split.child_id))
+    }
+
+    /// Whether `group` takes part in a split, or waits for one.
+    pub fn is_splitting(&self, group: Group) -> bool {
+        let proposed_ids =
+            self.observation.growth.proposals.iter().map(|proposal| proposal.parent_id);
+        let pending_ids =
+            self.splits.iter().flat_map(|(parent_id, split)| [*parent_id, split.child_id]);
+        proposed_ids.chain(pending_ids).any(|id| group == Group::Shard(id))
+    }
+
     pub fn set_target(&mut self, group: Group, voters: Vec<NodeId>) {
         let previous = self.targets.insert(group, voters.clone()).unwrap_or_default();
         let (load, disk_bytes) = (self.get_load(group), self.get_observation(group).disk_bytes);
         for (voters, sign) in [(previous, -1), (voters, 1)] {
             let leader = voters.iter().copied().find(|&voter| self.is_up(voter));
             for node_id in voters {
-                let is_incoming = self.is_copy_required(group, node_id);
+                let is_incoming = self.lacks_data(group, node_id);
                 let node = self.nodes.get_mut(&node_id).expect("a target has known nodes");
                 for (dimension, value) in load.into_iter().enumerate() {
                     node.replica_load[dimension] += sign as f64 * value;
-                    if Some(node_id) == leader && dimension < 2 {
+                    if Some(node_id) == leader && dimension != 2 {
                         node.leader_load[dimension] += sign as f64 * value;
                     }
                 }
@@ -179,7 +241,7 @@ impl<'a> Layout<'a> {
         let NodeObservation { disk_used_bytes, disk_capacity_bytes, .. } = node.observation;
         let projected_bytes =
             disk_used_bytes + node.incoming_bytes + self.get_observation(group).disk_bytes;
-        !self.is_copy_required(group, node_id)
+        !self.lacks_data(group, node_id)
             || projected_bytes + headroom_bytes
                 <= disk_capacity_bytes / 100 * limits.max_disk_percent
     }
@@ -206,7 +268,8 @@ impl<'a> Layout<'a> {
     }
 
     pub fn into_plan(self) -> Plan {
-        let mut plan = Plan::default();
+        let mut plan = Plan { splits: self.splits, ..Plan::default() };
+        plan.splits.retain(|parent_id, _| !self.topology.pending_splits.contains_key(parent_id));
         for (group, voters) in self.targets {
             match self.topology.get_assignment(group) {
                 Some(assignment) if assignment.target.voters == voters || voters.is_empty() => {}

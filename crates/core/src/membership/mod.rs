@@ -6,6 +6,7 @@
 mod balancing;
 mod configuration;
 mod layout;
+mod leaders;
 mod placement;
 mod planner;
 mod slowness;

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use super::balancing::{Scale, balance_leaders, balance_replicas, cancel_needless_moves};
+use super::balancing::{Scale, balance_replicas, cancel_needless_moves};
 use super::layout::{Layout, MoveLimits};
+use super::leaders::balance_leaders;
 use super::{Group, NodeState, Plan, REPLICATION_FACTOR, Topology, get_controller_size};
-use crate::{NodeId, ShardId};
+use crate::{Growth, NodeId, ShardId};
 
 /// The replicas that one node copies at a time.
 pub const MAX_INCOMING_REPLICAS: usize = 4;
@@ -51,6 +52,7 @@ pub struct Observation {
     pub replica_bytes: BTreeMap<(ShardId, NodeId), u64>,
     /// The free space that forks need for each 100 bytes that a node stores.
     pub pin_headroom_percent: u64,
+    pub growth: Growth,
 }
 
 /// Returns the default plan if nothing is to change. Without `is_balancing`, replicas move only to
@@ -76,6 +78,7 @@ pub fn create_plan(topology: &Topology, observation: &Observation, is_balancing:
         .values()
         .all(|node| node.state != NodeState::Active || node.observation.health != Health::Down);
     if are_all_nodes_up {
+        split_shards(&mut layout);
         add_shards(&mut layout);
         led_groups.iter().for_each(|&group| spread_over_racks(&mut layout, group));
     }
@@ -88,7 +91,11 @@ pub fn create_plan(topology: &Topology, observation: &Observation, is_balancing:
         balance_leaders(&mut layout, are_all_nodes_up);
     }
     let inactive_shards = observation.shards.iter().skip(topology.active_shard_count as usize);
-    let formed_count = inactive_shards.take_while(|shard| shard.has_leader).count() as u32;
+    let is_formed = |(id, shard): &(ShardId, &ShardObservation)| {
+        shard.has_leader && topology.is_shard_complete(*id)
+    };
+    let formed_count =
+        (topology.active_shard_count..).zip(inactive_shards).take_while(is_formed).count() as u32;
     let active_shard_count = (formed_count > 0).then(|| topology.active_shard_count + formed_count);
     Plan { active_shard_count, ..layout.into_plan() }
 }
@@ -125,7 +132,7 @@ fn find_destination(
     candidates()
         .filter(|&node_id| count_rack_peers(node_id) == rack_peer_count)
         .filter(|&node_id| {
-            !layout.is_copy_required(group, node_id)
+            !layout.lacks_data(group, node_id)
                 || layout.nodes[&node_id].incoming_count < limits.max_incoming_count
         })
         .min_by(|&left, &right| get_cost(left).partial_cmp(&get_cost(right)).expect("no NaN"))
@@ -197,7 +204,7 @@ fn resize_group(layout: &mut Layout, group: Group) {
         Group::Controller => get_controller_size(node_count),
         Group::Shard(_) => REPLICATION_FACTOR,
     };
-    add_voters(layout, group, size);
+    add_voters(layout, group, size, MoveLimits::REQUIRED);
     // Five voters stay while five nodes can hold them.
     let mut voters = layout.targets[&group].clone();
     if voters.len() > node_count.max(REPLICATION_FACTOR) {
@@ -207,23 +214,41 @@ fn resize_group(layout: &mut Layout, group: Group) {
     }
 }
 
-fn add_voters(layout: &mut Layout, group: Group, size: usize) {
+fn add_voters(layout: &mut Layout, group: Group, size: usize, limits: MoveLimits) {
     let mut voters = layout.targets.get(&group).cloned().unwrap_or_default();
     while voters.len() < size
         && let Destination::Node(node_id) =
-            find_destination(layout, group, None, usize::MAX, MoveLimits::REQUIRED)
+            find_destination(layout, group, None, usize::MAX, limits)
     {
         voters.push(node_id);
         layout.set_target(group, voters.clone());
     }
 }
 
-/// A node that replaces a lost one adds no shard.
+/// A child starts on the nodes that keep it, so its records are copied only once.
+fn split_shards(layout: &mut Layout) {
+    for proposal in &layout.observation.growth.proposals {
+        if layout.get_observation(Group::Shard(proposal.parent_id)).has_leader {
+            let mut trial = layout.clone();
+            let group = trial.add_split(proposal);
+            add_voters(&mut trial, group, REPLICATION_FACTOR, MoveLimits::OPTIONAL);
+            if trial.targets[&group].len() == REPLICATION_FACTOR {
+                choose_leader(&mut trial, group);
+                *layout = trial;
+            }
+        }
+    }
+}
+
+/// A node that replaces a lost one adds no shard. Splits come first, since they add shards too.
 fn add_shards(layout: &mut Layout) {
-    let node_count = layout.nodes.values().filter(|node| node.is_available()).count() as u32;
-    let shard_count = (layout.topology.shards_per_node * node_count).min(super::MAX_SHARD_COUNT);
+    if !layout.splits.is_empty() || !layout.observation.growth.proposals.is_empty() {
+        return;
+    }
+    let node_count = layout.nodes.values().filter(|node| node.is_available()).count();
+    let shard_count = layout.topology.compute_shard_count(node_count);
     for group in (layout.topology.shards.len() as u32..shard_count).map(Group::Shard) {
-        add_voters(layout, group, REPLICATION_FACTOR);
+        add_voters(layout, group, REPLICATION_FACTOR, MoveLimits::REQUIRED);
         choose_leader(layout, group);
     }
 }

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use forklog_api::NodeRole;
 use forklog_encoding::wire_format;
-use serde::{Deserialize, Serialize};
 
 use super::configuration::have_same_nodes;
 use super::{Assignment, Configuration, Group, NodeEntry, NodeState, REPLICATION_FACTOR};
-use crate::{NodeId, ShardId};
+use crate::{NodeId, ShardId, ShardSplit};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
     /// Every node that has ever been a member.
     pub nodes: BTreeMap<NodeId, NodeEntry>,
@@ -23,6 +23,9 @@ pub struct Topology {
     pub active_shard_count: u32,
     /// Shards are added when there are fewer than this for each node.
     pub shards_per_node: u32,
+    /// By parent. Nothing is routed to a child until its split is in the map's shard table.
+    #[tag(121)]
+    pub pending_splits: BTreeMap<ShardId, ShardSplit>,
 }
 
 #[wire_format]
@@ -67,15 +70,29 @@ pub enum TopologyCommand {
         time_ms: i64,
     } = 70,
     SetSlowNodes(BTreeMap<NodeId, super::SlowResource>) = 90,
+    /// An operator's request. The child starts on the nodes of its parent.
+    StartSplit {
+        parent_id: ShardId,
+        first_partition: u32,
+    } = 120,
+    /// The child has committed the state of its partitions and groups.
+    FinishSplit {
+        parent_id: ShardId,
+        split: ShardSplit,
+    } = 121,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
     /// The new voters of each group that changes, preferred leader first.
     pub targets: Vec<(Group, Vec<NodeId>)>,
     /// The voters of each shard to add.
     pub new_shards: Vec<Vec<NodeId>>,
     pub active_shard_count: Option<u32>,
+    /// By parent. Each child is one of `new_shards`.
+    #[tag(121)]
+    pub splits: BTreeMap<ShardId, ShardSplit>,
 }
 
 #[wire_format]
@@ -99,6 +116,12 @@ pub enum TopologyError {
          agents to the storage nodes"
     )]
     LastReplayNode(NodeId) = 5,
+    #[error(
+        "shard {shard_id} holds no partition of a topic with the number {first_partition} or above"
+    )]
+    NothingToSplit { shard_id: ShardId, first_partition: u32 } = 120,
+    #[error("shard {0} is already being split")]
+    SplitInProgress(ShardId) = 121,
 }
 
 impl Topology {
@@ -111,11 +134,34 @@ impl Topology {
         Self {
             shards_per_node: initial_share.min(super::MAX_SHARDS_PER_NODE),
             nodes,
+            pending_splits: BTreeMap::new(),
             controller: Assignment::new(controller_voters),
             initial_shard_count: shard_voters.len() as u32,
             active_shard_count: shard_voters.len() as u32,
             shards: shard_voters.into_iter().map(Assignment::new).collect(),
         }
+    }
+
+    /// The number of shards that a cluster of `node_count` nodes should have.
+    pub fn compute_shard_count(&self, node_count: usize) -> u32 {
+        (self.shards_per_node * node_count as u32).min(super::MAX_SHARD_COUNT)
+    }
+
+    /// The parent of `child_id`, while its split is pending.
+    pub fn find_pending_parent(&self, child_id: ShardId) -> Option<ShardId> {
+        self.pending_splits.iter().find(|(_, split)| split.child_id == child_id).map(|(id, _)| *id)
+    }
+
+    /// Whether `shard_id` is the parent or the child of a pending split.
+    pub fn is_splitting(&self, shard_id: ShardId) -> bool {
+        self.pending_splits.contains_key(&shard_id) || self.find_pending_parent(shard_id).is_some()
+    }
+
+    /// Whether `shard_id` exists, and waits for no state from a parent.
+    pub fn is_shard_complete(&self, shard_id: ShardId) -> bool {
+        shard_id < self.active_shard_count
+            || (shard_id as usize) < self.shards.len()
+                && self.find_pending_parent(shard_id).is_none()
     }
 
     /// The nodes that have not been removed.
@@ -193,6 +239,8 @@ impl Topology {
             TopologyCommand::RecordLeader { .. }
             | TopologyCommand::RecordRestore { .. }
             | TopologyCommand::SetSlowNodes(_)
+            | TopologyCommand::StartSplit { .. }
+            | TopologyCommand::FinishSplit { .. }
             | TopologyCommand::SkipAbandonedIds { .. }
             | TopologyCommand::SkipUsedIds { .. } => {}
         }
@@ -247,6 +295,7 @@ impl Topology {
             }
         }
         self.shards.extend(plan.new_shards.into_iter().map(Assignment::new));
+        self.pending_splits.extend(plan.splits);
         self.active_shard_count = plan.active_shard_count.unwrap_or(self.active_shard_count);
     }
 

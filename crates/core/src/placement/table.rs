@@ -19,8 +19,12 @@ pub struct ShardSplit {
     pub first_partition: u32,
     /// No partition of a later topic has moved.
     pub last_root_id: TopicId,
-    /// The coordinator keys from this hash have moved.
+    /// The coordinator keys from this mixed hash have moved.
     pub first_key_hash: Option<u32>,
+    /// The child's objects of earlier epochs are in the directory of an ancestor.
+    pub first_object_epoch: u32,
+    /// Added to the child's term in leader epochs, so that those exceed the parent's.
+    pub term_offset: u32,
 }
 
 impl ShardSplit {
@@ -29,7 +33,9 @@ impl ShardSplit {
     }
 
     pub fn has_key(&self, key_hash: u32) -> bool {
-        self.first_key_hash.is_some_and(|first_hash| key_hash >= first_hash)
+        // The high bits of FNV-1a hardly depend on the last bytes of a key.
+        let mixed_hash = key_hash.wrapping_mul(0x9e37_79b9);
+        self.first_key_hash.is_some_and(|first_hash| mixed_hash >= first_hash)
     }
 }
 
@@ -53,9 +59,52 @@ impl ShardTable {
         self.splits.get(&parent_id).map_or(&[], Vec::as_slice)
     }
 
+    /// A request for all that a shard holds carries this. See `Shard::check_split_count`.
+    pub fn count_splits(&self, parent_id: ShardId) -> usize {
+        self.get_splits(parent_id).len()
+    }
+
     /// `shard_id`, its parent, and so on.
     pub fn iter_lineage(&self, shard_id: ShardId) -> impl Iterator<Item = ShardId> {
         std::iter::successors(Some(shard_id), |id| self.parent_ids.get(id).copied())
+    }
+
+    /// The parent of `child_id`, and the split that created it.
+    pub fn find_origin(&self, child_id: ShardId) -> Option<(ShardId, &ShardSplit)> {
+        let parent_id = *self.parent_ids.get(&child_id)?;
+        Some((parent_id, self.get_splits(parent_id).iter().find(|s| s.child_id == child_id)?))
+    }
+
+    /// The shard that has uploaded those objects of `shard_id` that have `epoch`.
+    pub fn find_uploader(&self, mut shard_id: ShardId, epoch: u32) -> ShardId {
+        while let Some((parent_id, split)) = self.find_origin(shard_id)
+            && epoch < split.first_object_epoch
+        {
+            shard_id = parent_id;
+        }
+        shard_id
+    }
+
+    pub fn get_term_offset(&self, shard_id: ShardId) -> u32 {
+        self.find_origin(shard_id).map_or(0, |(_, split)| split.term_offset)
+    }
+
+    pub(crate) fn get_highest_term_offset(&self) -> u32 {
+        self.splits.values().flatten().map(|split| split.term_offset).fold(0, u32::max)
+    }
+
+    /// The mixed hashes of the coordinator keys that `shard_id` can hold.
+    pub(crate) fn get_key_hashes(
+        &self,
+        initial_shard_count: u32,
+        shard_id: ShardId,
+    ) -> Option<Range<u32>> {
+        let start = match self.find_origin(shard_id) {
+            Some((_, split)) => split.first_key_hash,
+            None => (shard_id < initial_shard_count).then_some(0),
+        };
+        let ends = self.get_splits(shard_id).iter().filter_map(|split| split.first_key_hash);
+        Some(start?..ends.fold(u32::MAX, u32::min))
     }
 
     fn follow_splits(
@@ -157,6 +206,7 @@ mod tests {
                 first_partition: random.random_range(0..90),
                 last_root_id: root_id,
                 first_key_hash: random.random_bool(0.5).then(|| random.random()),
+                ..ShardSplit::default()
             };
             table.add_split(random.random_range(0..child_id), split);
         }

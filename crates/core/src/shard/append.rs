@@ -18,6 +18,9 @@ pub(super) fn create_batch(term: u64, bytes: Bytes) -> StoredBatch {
 impl Shard {
     /// Returns the item's log, or `None` if this append would create it.
     fn get_writable_log(&self, item: &AppendItem) -> Result<Option<&Log>, AppendError> {
+        if self.has_moved_log(item) {
+            return Err(AppendError::Moved);
+        }
         let owner_id = item.log_id.owner_id;
         if self.is_dropped(owner_id) || self.closed_forks.contains_key(&owner_id) {
             return Err(AppendError::Dropped);

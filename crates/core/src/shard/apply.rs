@@ -84,7 +84,11 @@ impl Shard {
             ShardCommand::CloseFork { fork_id, drop_index } => self.close_fork(fork_id, drop_index),
             ShardCommand::TrimLogs { logs } => {
                 logs.iter().for_each(|(log_id, ..)| on_change((*log_id, None)));
-                return self.trim_logs(logs);
+                let has_moved_log = logs
+                    .iter()
+                    .any(|(id, ..)| self.check_partition(id.owner_id, id.partition).is_err());
+                let output = self.trim_logs(logs);
+                return if has_moved_log { ShardOutput::Moved } else { output };
             }
             ShardCommand::DropOwners { catalog_index, owners } => {
                 return self.drop_owners(catalog_index, owners);
@@ -99,6 +103,12 @@ impl Shard {
             }
 
             // Features with their own command types
+            ShardCommand::Split(command) => return self.apply_split_command(command),
+            ShardCommand::Group { command, .. }
+                if command.get_key().is_some_and(|key| self.check_group(key).is_err()) =>
+            {
+                return ShardOutput::Moved;
+            }
             ShardCommand::Group { time_ms, command } => self.groups.apply(command, time_ms),
             ShardCommand::Object(command) => self.apply_object_command(command),
         }

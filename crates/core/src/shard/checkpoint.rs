@@ -44,6 +44,9 @@ pub(super) enum Key<'a> {
     /// The flag selects the table of fork work. Since protocol version 5.
     Refusal(bool, u64) = 16,
     ClosedFork(TopicId) = 50,
+    SplitState = 120,
+    ImportPage(u32) = 121,
+    SharedEpoch = 122,
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -56,7 +59,7 @@ pub(super) fn write_chunk(changes: &mut ChangeList, log_id: LogId, chunk: &Chunk
 }
 
 /// Decodes a value that can lack its last field, which is an `Option`.
-fn decode_extended<T: DeserializeOwned>(value: &[u8]) -> io::Result<T> {
+pub(super) fn decode_extended<T: DeserializeOwned>(value: &[u8]) -> io::Result<T> {
     let mut bytes = SmallVec::<[u8; 128]>::from_slice(value);
     bytes.push(0);
     decode(&bytes)
@@ -67,6 +70,7 @@ impl Shard {
     /// checkpoint would free the space of a deleted topic.
     pub fn is_checkpoint_due(&self) -> bool {
         self.has_deleted_batches
+            || self.is_checkpoint_requested()
             || self.dirty_logs.len() >= MAX_DIRTY_LOG_COUNT
             || self.changes.len() >= MAX_CHANGE_COUNT
             || self.groups.is_checkpoint_due()
@@ -109,6 +113,7 @@ impl Shard {
         }
         self.collection_version += 1;
         self.merge_lists.write_changes(&mut self.changes);
+        self.write_split_state(seal_index);
         self.changes.set(&Key::Counters, &self.counters);
         let group_changes =
             self.groups.take_changes().map(|(key, value)| (encode(&Key::Group(&key)), value));
@@ -147,6 +152,11 @@ impl Shard {
                 }
                 Key::UploadFence => shard.objects.fence = decode(&value)?,
                 Key::FirstEpoch => shard.objects.first_epoch = decode(&value)?,
+                Key::SharedEpoch => shard.objects.shared_epoch = decode(&value)?,
+                Key::SplitState => shard.split_state = decode(&value)?,
+                Key::ImportPage(index) => {
+                    shard.split_state.import_pages.extend([(index, decode(&value)?)])
+                }
                 Key::Object(id) => shard.objects.restore_state(id, Some(decode(&value)?)),
                 key @ (Key::Producer(log_id, _) | Key::SequenceOnlyProducer(log_id, _)) => {
                     let producer = match key {

@@ -9,9 +9,10 @@ use smallvec::SmallVec;
 
 use super::{
     BatchEvidence, EntryOrigin, FollowedLogs, IdempotencyKey, LogSource, MAX_PROMOTION_COUNT,
-    MAX_RUN_COUNT, ObjectCommand, PromotionCommand,
+    MAX_RUN_COUNT, ObjectCommand, PromotionCommand, SplitCommand,
 };
-use crate::{LogId, TopicId};
+use crate::catalog::ClusterMap;
+use crate::{Feature, LogId, TopicId};
 
 /// Sorted and disjoint.
 pub type PinnedRanges = Vec<Range<i64>>;
@@ -26,6 +27,9 @@ pub struct TailOrigin {
     pub catalog_index: u64,
     /// Present for a continuous fork. Each of its appends needs the parent's end offset.
     pub followed: Option<Box<FollowedLogs>>,
+    /// Tells whether a split has moved the partition. With 0, it counts as older than all splits.
+    #[tag(120)]
+    pub root_id: TopicId,
 }
 
 /// The sequences that a log accepts from a producer for which it has no state.
@@ -67,11 +71,12 @@ impl AppendItem {
     }
 
     /// The prefix of `source` is resolved. A fork existed at `catalog_index`.
-    pub fn new(source: &LogSource, catalog_index: u64, batch: &Bytes) -> Self {
+    pub fn new(source: &LogSource, catalog_index: u64, batch: &Bytes, map: &ClusterMap) -> Self {
         let tail_origin = source.is_fork().then(|| TailOrigin {
             inherited: source.prefix.start..source.prefix.end,
             catalog_index,
             followed: source.get_followed_logs().map(Box::new),
+            root_id: if map.supports(Feature::ShardSplits) { source.root_id } else { 0 },
         });
         let (batch_size, first_sequence) = (batch.len() as u32, FirstSequence::Zero);
         Self {
@@ -180,6 +185,7 @@ pub enum ShardCommand {
         fork_id: TopicId,
         drop_index: u64,
     } = 50,
+    Split(SplitCommand) = 120,
 }
 
 #[wire_format]
@@ -335,6 +341,8 @@ pub enum AppendError {
          was refused; send it again to confirm"
     )]
     PossiblyOutdated = 19,
+    #[error("the partition has moved to another shard; retry")]
+    Moved = 120,
 }
 
 pub type AppendResult = Result<Appended, AppendError>;
@@ -346,6 +354,10 @@ pub enum ShardOutput {
     Appended(SmallVec<[AppendResult; 2]>),
     ProducerId(i64),
     TopicClosed,
+    /// The command names a partition or a group that a split has moved.
+    Moved,
+    /// The shard now has the state from its parent.
+    Imported,
     /// The entry deleted as much as one entry may. The same command deletes more.
     DeletionIncomplete,
 }

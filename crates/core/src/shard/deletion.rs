@@ -193,6 +193,28 @@ impl Shard {
         is_deleted
     }
 
+    /// Deletes a bounded part of the logs that `is_selected` accepts. Returns whether none remains.
+    pub(super) fn delete_logs(&mut self, is_selected: impl Fn(LogId) -> bool) -> bool {
+        let mut budget = Budget::new();
+        for log_id in
+            Vec::from_iter(self.iter_log_ids().filter(|&id| is_selected(id)).take(budget.0))
+        {
+            if !self.drop_log(log_id, None, &mut budget) {
+                return false;
+            }
+            budget.0 -= 1;
+            let LogId { owner_id, partition } = log_id;
+            let owner = self.owners.get_mut(&owner_id).expect("the log has an owner");
+            owner.logs.retain(|log| log.0 != partition);
+            if owner.logs.is_empty() && self.owners.remove(&owner_id).is_some_and(|o| o.is_dropped)
+            {
+                self.changes.remove(&Key::DroppedOwner(owner_id));
+                self.remove_unused_stops(owner_id);
+            }
+        }
+        budget.0 > 0
+    }
+
     pub(super) fn drop_owners(
         &mut self,
         catalog_index: u64,

@@ -22,6 +22,7 @@ mod promotion;
 mod read;
 mod retention;
 mod shard_cache;
+mod split;
 mod stops;
 mod uploads;
 mod view;
@@ -60,6 +61,7 @@ pub use self::promotion::{
 pub use self::read::{Location, LogSource, ReadError};
 pub use self::retention::{HeldChunk, RetentionPoint};
 pub use self::shard_cache::{ChunkChanges, LogCursor, LogDelta};
+pub use self::split::{ImportPage, SplitCommand, SplitExport};
 pub use self::stops::StopTable;
 use self::uploads::UploadCursors;
 pub use self::uploads::{ObjectCommand, PendingChunks};
@@ -109,6 +111,7 @@ pub struct Shard {
     refusals: legacy_refusals::Refusals,
     merge_lists: MergeLists,
     stops: StopTable,
+    split_state: split::SplitState,
     /// Since the shard was restored.
     applied_stop_count: u64,
     staged: promotion::StagedBatches,

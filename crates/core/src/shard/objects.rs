@@ -77,6 +77,8 @@ pub struct ObjectTable {
     pub(super) fence: UploadFence,
     /// An object of an earlier epoch belongs to a state that the shard has lost. It is 0 if unknown.
     pub(super) first_epoch: u32,
+    /// A parent or a child can refer to an object of an earlier epoch, so only a sweep queues it.
+    pub(super) shared_epoch: u32,
     states: BTreeMap<ObjectId, ObjectState>,
     /// The unused objects, and then the queued ones by time.
     garbage: BTreeSet<(ObjectState, ObjectId)>,
@@ -158,6 +160,11 @@ impl ObjectTable {
         changes.set(&Key::UploadFence, &self.fence);
     }
 
+    pub(super) fn share_objects(&mut self, end_epoch: u32, changes: &mut ChangeList) {
+        self.shared_epoch = end_epoch;
+        changes.set(&Key::SharedEpoch, &end_epoch);
+    }
+
     pub(super) fn can_commit(&self, object_id: ObjectId) -> bool {
         object_id.epoch == self.fence.epoch.max(1) && !self.states.contains_key(&object_id)
     }
@@ -183,6 +190,8 @@ impl ObjectTable {
             Some(ObjectState::Manifest) => Some(ObjectState::Unused),
             state => unreachable!("a chunk refers to the object {object_id}, which is {state:?}"),
         };
+        let state =
+            state.filter(|state| !state.is_garbage() || object_id.epoch >= self.shared_epoch);
         self.set_state(object_id, state, changes);
     }
 

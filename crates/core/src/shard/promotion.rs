@@ -87,6 +87,7 @@ pub fn list_appended_batches(
         | ShardCommand::FencePromotions { .. }
         | ShardCommand::Object(_)
         | ShardCommand::Origin(_)
+        | ShardCommand::Split(_)
         | ShardCommand::StageBatch { .. }
         | ShardCommand::AllocateProducerId { .. }
         | ShardCommand::Group { .. }
@@ -182,6 +183,9 @@ impl Shard {
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) -> AppendResult {
         let PromotionCommand { fork_log_id, ref own_offsets, ref parent, .. } = *command;
+        if self.has_moved_log(parent) {
+            return Err(AppendError::Moved);
+        }
         let staged_batches = self.take_staged_batches(command)?;
         let unpromoted = self.get_unpromoted_offsets(fork_log_id);
         let unpromoted = unpromoted.filter(|_| !self.is_dropped(fork_log_id.owner_id));

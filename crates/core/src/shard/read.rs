@@ -40,6 +40,8 @@ pub enum ReadError {
     /// This replica is behind the request's view, or the view is behind a deletion.
     #[error("the records are not on this replica now; retry")]
     Unavailable = 1,
+    #[error("the partition or the group has moved to another shard; retry")]
+    Moved = 120,
 }
 
 /// Its offsets are those that the reader sees.
@@ -187,6 +189,7 @@ impl Shard {
         source: &LogSource,
         catalog_index: u64,
     ) -> Result<Option<&Log>, ReadError> {
+        self.check_partition(source.root_id, source.log_id.partition)?;
         if self.is_dropped(source.log_id.owner_id) {
             return Err(ReadError::Dropped);
         }

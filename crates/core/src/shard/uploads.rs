@@ -2,7 +2,6 @@
 //! `journal/decisions/object-metadata.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use forklog_encoding::wire_format;
 
@@ -83,7 +82,7 @@ impl Shard {
         }
     }
 
-    fn iter_log_ids(&self) -> impl Iterator<Item = LogId> {
+    pub(super) fn iter_log_ids(&self) -> impl Iterator<Item = LogId> {
         self.owners.iter().flat_map(|(&owner_id, owner)| {
             owner.logs.iter().map(move |&(partition, _)| LogId { owner_id, partition })
         })
@@ -194,15 +193,14 @@ impl Shard {
         chunks
     }
 
-    /// The offsets that each manifest stands for.
-    pub fn list_folded_ranges(&self) -> Vec<(LogId, Range<i64>)> {
-        let mut ranges = Vec::new();
+    pub fn list_manifests(&self) -> Vec<(LogId, Chunk)> {
+        let mut manifests = Vec::new();
         for log_id in self.iter_log_ids() {
             let Some(state) = self.get_log(log_id).map(Log::get_state) else { continue };
-            let manifests = state.chunks.iter().filter(|chunk| chunk.is_manifest());
-            ranges.extend(manifests.map(|chunk| (log_id, chunk.base_offset..chunk.end_offset)));
+            let chunks = state.chunks.iter().filter(|chunk| chunk.is_manifest());
+            manifests.extend(chunks.map(|chunk| (log_id, *chunk)));
         }
-        ranges
+        manifests
     }
 
     /// The bytes of a log's readable chunks, from the first that no object holds.

@@ -250,7 +250,8 @@ impl Cluster {
     ) -> Result<AppendResult, ReadError> {
         let replica = self.get_replica(target, partition);
         let source = replica.resolve_source(target.get_source(partition))?;
-        let mut item = AppendItem::new(&source, target.catalog_index, &batch);
+        let mut item =
+            AppendItem::new(&source, target.catalog_index, &batch, self.catalog.get_map());
         (item.first_sequence, item.compared_offset) = (self.first_sequence, self.compared_offset);
         let append_time_ms = self.time_ms;
         let command = match (expected_offset, self.session_id) {

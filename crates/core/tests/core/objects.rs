@@ -56,7 +56,8 @@ impl Model {
             let batch = build_batch(&[0], ProducerStamp::NONE);
             let source =
                 LogSource { log_id, root_id: 1, prefix: Prefix::default(), first_offset: 0 };
-            let items = [AppendItem::new(&source, 0, &batch)].into_iter().collect();
+            let items =
+                [AppendItem::new(&source, 0, &batch, &Default::default())].into_iter().collect();
             let command = ShardCommand::Append { append_time_ms: 0, items };
             self.replica.apply(&encode_with_batches(&command, &[batch]));
         }

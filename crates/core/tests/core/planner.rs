@@ -127,7 +127,7 @@ impl Model {
             nodes,
             shards,
             replica_bytes,
-            pin_headroom_percent: 0,
+            ..Observation::default()
         }
     }
 

@@ -8,7 +8,7 @@ use forklog_core::membership::NodeState;
 
 use super::cluster::get_cluster_status;
 use super::fork_lifecycle::{create_or_find_fork, drop_fork, drop_fork_tree};
-use super::membership::{confirm_disks, recover_cluster, set_node_state};
+use super::membership::{confirm_disks, recover_cluster, set_node_state, split_shard};
 use super::object_store::{claim_objects, move_store};
 use super::topics::{describe_append_configs, describe_topic, list_topics};
 use super::users::{
@@ -110,6 +110,9 @@ async fn dispatch_request(
         ),
         AdminRequest::RemoveNode { node_id } => AdminResponse::RemoveNode(
             set_node_state(access, principal, node_id, NodeState::Removing).await?,
+        ),
+        AdminRequest::SplitShard { shard_id, first_partition } => AdminResponse::SplitShard(
+            split_shard(access, principal, shard_id, first_partition).await?,
         ),
         AdminRequest::RecoverCluster(request) => {
             AdminResponse::RecoverCluster(recover_cluster(operations, principal, request).await?)

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use forklog_access::{AuditedAction, LogAccess, Principal};
 use forklog_api::{NodeState, RecoveredGroup, RecoveryRequest};
 use forklog_cluster::{
-    Result, commit_change, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
+    RequestError, Result, commit_change, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
 };
-use forklog_core::NodeId;
 use forklog_core::catalog::CatalogCommand;
 use forklog_core::membership::TopologyCommand;
+use forklog_core::{Feature, NodeId, ShardId};
 
 use crate::operations::Operations;
 
@@ -48,6 +48,33 @@ async fn commit_node_state(
     if access.cluster.map.load().replay.nodes.contains_key(&node_id) {
         wait_for_map_on_replay_nodes(&access.cluster).await;
     }
+    Ok(())
+}
+
+pub(crate) async fn split_shard(
+    access: &LogAccess,
+    principal: &Principal,
+    parent_id: ShardId,
+    first_partition: u32,
+) -> Result<()> {
+    let cluster = &access.cluster;
+    cluster.require_feature(Feature::ShardSplits, "splitting a shard")?;
+    // The child forms only once all its first replicas have started.
+    let is_down = |node_id: &&NodeId| !cluster.gossip.get_view().live_nodes.contains_key(node_id);
+    if let Some(node_id) = cluster.map.load().topology.get_replicas(parent_id).iter().find(is_down)
+    {
+        return Err(RequestError::refused(format!(
+            "shard {parent_id} cannot be split while its node {node_id} is down"
+        )));
+    }
+    let command =
+        CatalogCommand::Topology(TopologyCommand::StartSplit { parent_id, first_partition });
+    let command = access.guards.audit_command(
+        principal,
+        AuditedAction::new("shard.split", &parent_id.to_string()),
+        command,
+    );
+    wait_for_map_everywhere(cluster, commit_change(cluster, command).await?).await;
     Ok(())
 }
 

@@ -54,7 +54,7 @@ fn explain_leaderless_shards(
     stalled_groups: &BTreeSet<Group>,
 ) -> Vec<Problem> {
     let is_down = |node_id: &NodeId| !view.live_nodes.contains_key(node_id);
-    let active_shards = status.shards.iter().take(map.topology.active_shard_count as usize);
+    let active_shards = status.shards.iter().filter(|shard| map.is_shard_in_use(shard.shard_id));
     let leaderless = active_shards.filter(|shard| {
         shard.leader.is_none() && !stalled_groups.contains(&Group::Shard(shard.shard_id))
     });
@@ -96,7 +96,7 @@ fn explain_missing_quorums(
 ) -> Option<Problem> {
     let lacks_quorum =
         |shard: &&ShardStatus| view.get_shard(shard.shard_id).lacks_quorum(shard.replicas.len());
-    let active_shards = status.shards.iter().take(map.topology.active_shard_count as usize);
+    let active_shards = status.shards.iter().filter(|shard| map.is_shard_in_use(shard.shard_id));
     let shards = Vec::from_iter(active_shards.filter(lacks_quorum));
     let node_ids = BTreeSet::from_iter(shards.iter().flat_map(|s| s.iter_lagging_replicas()));
     (!shards.is_empty()).then(|| {
@@ -282,7 +282,7 @@ pub(crate) fn find_problems(
     problems.extend(explain_leaderless_shards(status, view, map, principal, stalled_groups));
     problems.extend(explain_missing_quorums(status, view, map, principal));
     problems.extend(explain_incomplete_groups(map));
-    let new_shards = status.shards.iter().skip(map.topology.active_shard_count as usize);
+    let new_shards = status.shards.iter().filter(|shard| !map.is_shard_in_use(shard.shard_id));
     let unformed_ids =
         Vec::from_iter(new_shards.filter(|s| s.leader.is_none()).map(|s| s.shard_id));
     if !unformed_ids.is_empty() {

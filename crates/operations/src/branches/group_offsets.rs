@@ -10,7 +10,7 @@ use forklog_api::{BranchSummary, matches_any_pattern};
 use forklog_cluster::protocol::{GetCopiedOffsets, GroupOffsets, ListGroupOffsets};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::catalog::CopiedOffsets;
-use forklog_core::{ShardId, TopicId, encode};
+use forklog_core::{TopicId, encode};
 use forklog_groups::PartitionId;
 use forklog_logs::Target;
 use futures::{StreamExt, TryStreamExt};
@@ -41,15 +41,16 @@ pub(crate) async fn query_current_offsets(
     if parent.is_none() && own_namespace != namespace && !fork_ids.is_empty() {
         sources.push((own_namespace, fork_ids));
     }
+    let map = access.cluster.map.load_full();
     let query_shard = |(shard_id, (namespace, topic_ids))| {
-        let patterns = patterns.to_vec();
+        let (patterns, split_count) = (patterns.to_vec(), map.shard_table.count_splits(shard_id));
         access.cluster.call_shard_leader(
             TrafficClass::Fork,
             shard_id,
-            ListGroupOffsets { shard_id, namespace, topic_ids, patterns },
+            ListGroupOffsets { shard_id, namespace, topic_ids, patterns, split_count },
         )
     };
-    let shard_ids = 0..access.cluster.map.load().topology.shards.len() as ShardId;
+    let shard_ids = map.list_coordinator_shards().into_iter();
     let queries = Vec::from_iter(
         sources
             .into_iter()

@@ -107,8 +107,10 @@ impl<M: StateMachine> Replicas<M> {
         let active_count = self.replicas.values().filter(is_active).count();
         let share =
             options.memory_bytes / 2 / active_count.max(MIN_SHARE_COUNT.min(replica_count)) as u64;
+        // Replicas that are all below a fixed interval could otherwise fill the budget for good.
+        let max_bytes = options.memory_bytes / 2 / active_count.max(1) as u64;
         self.context.checkpoint_bytes =
-            options.checkpoint_bytes.unwrap_or(share.min(MAX_CHECKPOINT_BYTES));
+            options.checkpoint_bytes.unwrap_or(share.min(MAX_CHECKPOINT_BYTES)).min(max_bytes);
     }
 
     pub(super) fn schedule_erasure(&mut self) {

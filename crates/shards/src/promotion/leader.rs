@@ -275,14 +275,18 @@ impl<'a> PartitionWork<'a> {
     /// Another request's promotion of the same records looks like a conflict.
     async fn check_not_promoted_since(&self, own_offset: i64) -> Result<()> {
         let log_id = get_own_source(self.query.fork_id, &self.task.parent).log_id;
-        let get_pending =
-            move |machine: &mut ShardMachine| machine.shard.get_unpromoted_offsets(log_id);
+        let root_id = self.task.parent.root_id;
+        let get_pending = move |ShardMachine { shard, .. }: &mut ShardMachine| {
+            shard
+                .check_partition(root_id, log_id.partition)
+                .map(|()| shard.get_unpromoted_offsets(log_id))
+        };
         let pending = self.service.access_shard(
             TrafficClass::Fork.get_priority(),
             self.shard_id,
             get_pending,
         );
-        match pending.await? {
+        match pending.await?? {
             Some(offsets) if offsets.start == own_offset => Ok(()),
             Some(_) => Err(AppendError::AlreadyPromoted.into()),
             None => Err(AppendError::Dropped.into()),
@@ -300,8 +304,12 @@ impl<'a> PartitionWork<'a> {
         let fork = self.create_reader(get_own_source(self.query.fork_id, &self.task.parent));
         let fork_log_id = fork.address.source.log_id;
         let parent = self.create_reader(self.task.parent.clone()).resolve_source().await?;
-        let parent_item =
-            AppendItem::new(&parent.address.source, self.query.parent_catalog_index, &Bytes::new());
+        let parent_item = AppendItem::new(
+            &parent.address.source,
+            self.query.parent_catalog_index,
+            &Bytes::new(),
+            &self.service.cluster.map.load(),
+        );
         self.check_limits(fork_log_id, parent_item.clone()).await?;
         let target = self.service.directory.revalidate(self.task.parent.log_id.owner_id).await?;
         let scan_id = ScanId::OwnOffsets(fork_log_id, own_offsets.clone());

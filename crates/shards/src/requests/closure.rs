@@ -9,12 +9,13 @@ use crate::machine::ShardMachine;
 use crate::service::ShardService;
 
 pub(crate) async fn read_topic_end(service: &ShardService, request: GetTopicEnd) -> Result<i64> {
-    let GetTopicEnd { shard_id, topic_id } = request;
+    let GetTopicEnd { shard_id, topic_id, split_count } = request;
     let find_end = move |machine: &mut ShardMachine, _| {
+        machine.shard.check_split_count(split_count)?;
         let logs = machine.shard.get_logs(topic_id).iter();
-        logs.map(|(_, log)| log.get_end_offset()).fold(0, i64::max)
+        Ok(logs.map(|(_, log)| log.get_end_offset()).fold(0, i64::max))
     };
-    Ok(service.router.host_for(shard_id).read_confirmed(Priority::High, shard_id, find_end).await?)
+    service.router.host_for(shard_id).read_confirmed(Priority::High, shard_id, find_end).await?
 }
 
 pub(crate) async fn close_fork(service: &ShardService, request: CloseFork) -> Result<i64> {

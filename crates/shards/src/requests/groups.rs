@@ -14,7 +14,7 @@ pub(super) async fn get_offsets(
 
 pub(super) async fn list_offsets(
     service: &ShardService,
-    ListGroupOffsets { shard_id, namespace, topic_ids, patterns }: ListGroupOffsets,
+    ListGroupOffsets { shard_id, namespace, topic_ids, patterns, split_count }: ListGroupOffsets,
 ) -> ResponseTo<ListGroupOffsets> {
-    list_committed_offsets(service, shard_id, namespace, topic_ids, patterns).await
+    list_committed_offsets(service, (shard_id, split_count), namespace, topic_ids, patterns).await
 }

@@ -11,17 +11,19 @@ use crate::{fork_stops, holdings};
 
 pub(super) async fn close_topic(
     service: &ShardService,
-    CloseTopic { shard_id, topic_id }: CloseTopic,
+    CloseTopic { shard_id, topic_id, split_count }: CloseTopic,
 ) -> ResponseTo<CloseTopic> {
     let command = ShardCommand::CloseTopic { topic_id };
-    service.commit_to_shard(Priority::High, shard_id, &command).await.map(drop)
+    service.commit_to_shard(Priority::High, shard_id, &command).await?;
+    service.check_split_count(Priority::High, shard_id, split_count).await
 }
 
 pub(super) async fn stop_forks(
     service: &ShardService,
-    StopForks { shard_id, topic_id, stop_ids }: StopForks,
+    StopForks { shard_id, topic_id, stop_ids, split_count }: StopForks,
 ) -> ResponseTo<StopForks> {
-    fork_stops::stop_forks(service, shard_id, topic_id, stop_ids).await
+    fork_stops::stop_forks(service, shard_id, topic_id, stop_ids).await?;
+    service.check_split_count(Priority::High, shard_id, split_count).await
 }
 
 pub(super) async fn get_stops(service: &ShardService, request: GetStops) -> ResponseTo<GetStops> {

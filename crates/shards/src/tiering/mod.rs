@@ -11,6 +11,7 @@ mod move_checks;
 mod object_lengths;
 mod planning;
 mod replacement;
+mod shared_objects;
 mod state;
 mod status;
 mod sweep;
@@ -18,6 +19,7 @@ mod tasks;
 mod upload;
 
 pub(crate) use self::move_checks::request_move_check;
+pub(crate) use self::shared_objects::list_object_uses;
 pub(crate) use self::state::{Tiering, is_under_disk_pressure};
 pub(crate) use self::status::{get_object_status, list_object_problems, register_tiering_metrics};
 pub(crate) use self::tasks::spawn_tiering_tasks;

@@ -14,6 +14,7 @@ use forklog_storage::SegmentError;
 use futures::{StreamExt, stream};
 
 use super::deletion::queue_objects;
+use super::shared_objects::{keep_objects_of_descendants, list_child_ids, list_inherited_objects};
 use super::state::Tiering;
 use crate::collector::fetch_pins;
 use crate::service::ShardService;
@@ -153,15 +154,22 @@ pub(super) async fn sweep_objects(
 ) -> Result<()> {
     let copy_table = |shard: &Shard| {
         let table = shard.get_objects();
-        (table.get_first_epoch(), table.get_fence(), Vec::from_iter(table.iter_objects()))
+        (
+            table.get_first_epoch(),
+            table.get_fence(),
+            Vec::from_iter(table.iter_objects()),
+            list_child_ids(shard),
+        )
     };
-    let (first_epoch, fence, table) = tiering.query_shard(shard_id, copy_table).await?;
+    let (first_epoch, fence, table, child_ids) = tiering.query_shard(shard_id, copy_table).await?;
     let stored_ids =
         tiering.objects.client.list_objects(shard_id).await.map_err(SegmentError::Io)?;
+    let inherited_ids = list_inherited_objects(tiering, shard_id).await?;
     // Each missing object, with the entry of the table that needs it, and its records in a manifest.
     let (mut is_known, mut missing) = (vec![false; stored_ids.len()], Vec::new());
     let mut mark_object = |object_id, holder_id, range| match stored_ids.binary_search(&object_id) {
         Ok(index) => is_known[index] = true,
+        Err(_) if inherited_ids.contains(&object_id) => {}
         Err(_) => missing.push((object_id, holder_id, range)),
     };
     table.iter().for_each(|&(object_id, _)| mark_object(object_id, object_id, None));
@@ -215,5 +223,6 @@ pub(super) async fn sweep_objects(
         let keep_object = |object_id, _, _| _ = unused_ids.remove(&object_id);
         mark_manifest_objects(tiering, shard_id, manifest_ids, keep_object).await?;
     }
+    keep_objects_of_descendants(tiering, shard_id, child_ids?, &mut unused_ids).await?;
     queue_objects(tiering, shard_id, &Vec::from_iter(unused_ids)).await
 }

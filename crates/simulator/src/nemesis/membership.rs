@@ -2,9 +2,13 @@
 
 use anyhow::Result;
 use forklog_api::AdminRequest;
+use rand::seq::SliceRandom;
 
 use super::Nemesis;
 use crate::Node;
+
+/// Each shard costs simulation time.
+const MAX_SHARD_COUNT: u32 = 14;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MembershipFault {
@@ -12,10 +16,12 @@ pub enum MembershipFault {
     /// The node is drained and then resumed, so that replicas move away and back.
     Drain,
     Remove,
+    /// Partitions and groups move to a new shard.
+    Split,
 }
 
 impl MembershipFault {
-    pub const ALL: [Self; 3] = [Self::Join, Self::Drain, Self::Remove];
+    pub const ALL: [Self; 4] = [Self::Join, Self::Drain, Self::Remove, Self::Split];
 }
 
 impl Nemesis<'_> {
@@ -35,6 +41,29 @@ impl Nemesis<'_> {
                 let request = AdminRequest::ResumeNode { node_id };
                 let result = self.choose_node().execute_admin(request).await;
                 tracing::warn!(node_id, ?result, "requested the end of a drain");
+            }
+            MembershipFault::Split => {
+                let shard_count =
+                    operator.get_cluster_status().await.unwrap_or_default().shards.len() as u32;
+                // Most pairs name no partition, and are refused.
+                let mut pairs = Vec::from_iter(
+                    (0..shard_count).flat_map(|id| (0..4).map(move |partition| (id, partition))),
+                );
+                pairs.shuffle(&mut *self.random.borrow_mut());
+                for (shard_id, first_partition) in
+                    pairs.into_iter().filter(|_| shard_count < MAX_SHARD_COUNT)
+                {
+                    let result = operator
+                        .execute_admin(AdminRequest::SplitShard { shard_id, first_partition })
+                        .await;
+                    if !result
+                        .as_ref()
+                        .is_err_and(|error| error.to_string().contains("holds no partition"))
+                    {
+                        tracing::warn!(shard_id, first_partition, ?result, "requested a split");
+                        break;
+                    }
+                }
             }
             MembershipFault::Remove => {
                 let result = operator.execute_admin(AdminRequest::RemoveNode { node_id }).await;

@@ -46,6 +46,23 @@ pub struct SegmentManifest {
     pub(super) live_ordinals: Vec<u32>,
 }
 
+impl SegmentManifest {
+    /// Given the manifest of `id`, returns that of a copy of its sorted `ordinals` in the shard
+    /// `shard_id`, or `None` if one of them is not live.
+    pub fn select_chunks(
+        self,
+        id: SegmentId,
+        shard_id: u32,
+        ordinals: &[u32],
+    ) -> Result<Option<Self>, SegmentError> {
+        let root = Root::decode_page(id, &self.root_page)?;
+        let root_page = Root { id: SegmentId { shard_id, ..id }, ..root }.encode_page();
+        let are_live =
+            ordinals.iter().all(|ordinal| self.live_ordinals.binary_search(ordinal).is_ok());
+        Ok(are_live.then(|| Self { root_page, live_ordinals: ordinals.to_vec() }))
+    }
+}
+
 pub(super) struct Import<'a, R> {
     pub id: SegmentId,
     pub read_range: R,

@@ -215,7 +215,12 @@ impl Simulation {
             append_time_ms: self.cluster.time_ms,
             fork_log_id: log_id,
             own_offsets,
-            parent: AppendItem::new(&source, parent.catalog_index, &Bytes::new()),
+            parent: AppendItem::new(
+                &source,
+                parent.catalog_index,
+                &Bytes::new(),
+                self.cluster.catalog.get_map(),
+            ),
             expected_offset: self
                 .random
                 .random_ratio(1, 4)

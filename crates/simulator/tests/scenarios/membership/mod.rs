@@ -9,6 +9,7 @@ mod placement;
 mod races;
 mod recovery_races;
 mod slow_nodes;
+mod splits;
 
 use std::time::Duration;
 

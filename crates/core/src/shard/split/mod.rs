@@ -1,0 +1,203 @@
+//! Passes a shard's highest partitions, with all their logs, and a range of its groups to a new shard.
+//! See `journal/decisions/shard-splits.md`.
+
+mod export;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use forklog_encoding::wire_format;
+use forklog_groups::GroupKey;
+
+pub use self::export::SplitExport;
+use super::checkpoint::Key;
+use super::{AppendItem, ReadError, Shard, ShardOutput};
+use crate::{LogId, ShardSplit, TopicId};
+
+/// Keys and values of a checkpoint.
+pub type ImportPage = Vec<(Bytes, Bytes)>;
+
+#[wire_format]
+pub enum SplitCommand {
+    /// Makes a checkpoint due, from which the child learns what to copy.
+    RequestCheckpoint = 0,
+    /// The parent refuses all later requests for what the split moves. A checkpoint follows.
+    Freeze(ShardSplit) = 1,
+    /// Gives the child a part of its state. Page 0 discards the pages of an earlier attempt.
+    Import { page_index: u32, entries: ImportPage, is_last: bool } = 2,
+    /// The catalog has recorded the split, so the parent deletes what has moved.
+    Release(ShardSplit) = 3,
+}
+
+#[wire_format]
+#[derive(Default)]
+pub(super) struct SplitState {
+    /// Oldest first. Only the first `released_count` have all their fields.
+    splits: Vec<ShardSplit>,
+    released_count: usize,
+    /// That of the checkpoint, while a split is not released.
+    seal_index: u64,
+    /// The split that created this shard.
+    origin: Option<ShardSplit>,
+    /// See [`Shard::get_seal_offset`].
+    seal_offset: u64,
+    #[serde(skip)]
+    pub import_pages: BTreeMap<u32, ImportPage>,
+    #[serde(skip)]
+    is_checkpoint_requested: bool,
+}
+
+impl ShardSplit {
+    /// Whether the parent's log `log_id` has moved. At the freeze, no log had a later owner.
+    fn has_log(&self, log_id: LogId) -> bool {
+        self.has_partition(log_id.owner_id, log_id.partition)
+    }
+}
+
+impl Shard {
+    /// The splits that this shard has frozen or released, oldest first.
+    pub fn get_splits(&self) -> &[ShardSplit] {
+        &self.split_state.splits
+    }
+
+    /// For a shard cache.
+    pub fn set_splits(&mut self, splits: Vec<ShardSplit>) {
+        self.split_state.splits = splits;
+    }
+
+    /// The one of the catalog's `finished` splits to release next. After a forced recovery, that can be
+    /// any of them.
+    pub fn find_releasable_split(&self, finished: &[ShardSplit]) -> Option<ShardSplit> {
+        let (released, frozen) = self.get_splits().split_at(self.split_state.released_count);
+        finished.iter().copied().find(|split| match frozen {
+            [frozen] => frozen.child_id == split.child_id,
+            _ => released.iter().all(|other| other.child_id != split.child_id),
+        })
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.split_state.released_count < self.split_state.splits.len()
+    }
+
+    pub fn get_origin(&self) -> Option<ShardSplit> {
+        self.split_state.origin
+    }
+
+    /// A checkpoint's seal index is its Raft index plus this, so it follows those of imported chunks.
+    pub fn get_seal_offset(&self) -> u64 {
+        self.split_state.seal_offset
+    }
+
+    pub fn is_checkpoint_requested(&self) -> bool {
+        self.split_state.is_checkpoint_requested
+    }
+
+    /// Fails if the partition has moved, since its missing logs would look like unwritten ones.
+    pub fn check_partition(&self, root_id: TopicId, partition: u32) -> Result<(), ReadError> {
+        let has_moved = self.get_splits().iter().any(|s| s.has_partition(root_id, partition));
+        if has_moved { Err(ReadError::Moved) } else { Ok(()) }
+    }
+
+    pub fn check_group(&self, key: &GroupKey) -> Result<(), ReadError> {
+        let has_moved = self.get_splits().iter().any(|split| split.has_key(key.compute_hash()));
+        if has_moved { Err(ReadError::Moved) } else { Ok(()) }
+    }
+
+    /// Fails unless the sender of a request for the whole shard knows all `split_count` children, and
+    /// so sends it to them too. Call it after the request's command.
+    pub fn check_split_count(&self, split_count: usize) -> Result<(), ReadError> {
+        if self.get_splits().len() == split_count { Ok(()) } else { Err(ReadError::Moved) }
+    }
+
+    pub(super) fn has_moved_log(&self, item: &AppendItem) -> bool {
+        let root_id =
+            item.tail_origin.as_ref().map_or(item.log_id.owner_id, |origin| origin.root_id);
+        self.check_partition(root_id, item.log_id.partition).is_err()
+    }
+
+    pub(super) fn write_split_state(&mut self, seal_index: u64) {
+        self.split_state.is_checkpoint_requested = false;
+        if self.is_frozen() {
+            self.split_state.seal_index = seal_index;
+            self.changes.set(&Key::SplitState, &self.split_state);
+        }
+    }
+
+    pub(super) fn apply_split_command(&mut self, command: SplitCommand) -> ShardOutput {
+        match command {
+            SplitCommand::RequestCheckpoint => self.split_state.is_checkpoint_requested = true,
+            SplitCommand::Freeze(split) => {
+                let last_owner_id = self.owners.keys().next_back().copied().unwrap_or(0);
+                self.freeze_split(ShardSplit {
+                    last_root_id: split.last_root_id.max(last_owner_id),
+                    ..split
+                });
+                self.split_state.is_checkpoint_requested = true;
+            }
+            SplitCommand::Import { page_index, entries, is_last } => {
+                return self.import_page(page_index, entries, is_last);
+            }
+            SplitCommand::Release(split) => return self.release_split(split),
+        }
+        ShardOutput::None
+    }
+
+    fn freeze_split(&mut self, split: ShardSplit) {
+        if !self.is_frozen() && self.get_splits().iter().all(|s| s.child_id != split.child_id) {
+            self.split_state.splits.push(split);
+            self.objects.share_objects(u32::MAX, &mut self.changes);
+        }
+    }
+
+    fn release_split(&mut self, split: ShardSplit) -> ShardOutput {
+        // A forced recovery can have lost the freeze.
+        self.freeze_split(split);
+        let index = self.split_state.released_count;
+        match self.split_state.splits.get_mut(index) {
+            Some(frozen) if frozen.child_id == split.child_id => *frozen = split,
+            _ => return ShardOutput::None,
+        }
+        if !(self.groups.delete_groups(|key| split.has_key(key.compute_hash()))
+            && self.delete_logs(|log_id| split.has_log(log_id)))
+        {
+            return ShardOutput::DeletionIncomplete;
+        }
+        self.split_state.released_count += 1;
+        self.changes.set(&Key::SplitState, &self.split_state);
+        self.objects.share_objects(split.first_object_epoch, &mut self.changes);
+        ShardOutput::None
+    }
+
+    fn discard_import_pages(&mut self) -> BTreeMap<u32, ImportPage> {
+        let pages = std::mem::take(&mut self.split_state.import_pages);
+        pages.keys().for_each(|&index| self.changes.remove(&Key::ImportPage(index)));
+        pages
+    }
+
+    fn import_page(&mut self, page_index: u32, entries: ImportPage, is_last: bool) -> ShardOutput {
+        if page_index == 0 {
+            self.discard_import_pages();
+        }
+        if self.get_origin().is_some() || page_index as usize != self.split_state.import_pages.len()
+        {
+            return ShardOutput::None;
+        }
+        if !is_last {
+            self.changes.set(&Key::ImportPage(page_index), &entries);
+            self.split_state.import_pages.insert(page_index, entries);
+            return ShardOutput::None;
+        }
+        assert!(self.owners.is_empty(), "nothing is routed to shard {} yet", self.shard_id);
+        let entries =
+            BTreeMap::from_iter(self.discard_import_pages().into_values().flatten().chain(entries));
+        self.changes.set_entries(entries.clone());
+        let mut shard =
+            Self::restore(self.shard_id, entries).expect("the entries are of a checkpoint");
+        shard.changes = std::mem::take(&mut self.changes);
+        shard.counters.next_producer_sequence = self.counters.next_producer_sequence;
+        shard.collection_version = self.collection_version + 1;
+        shard.split_state.is_checkpoint_requested = true;
+        *self = shard;
+        ShardOutput::Imported
+    }
+}

@@ -1,0 +1,259 @@
+//! The steps of a split that run on the child's leader.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use forklog_cluster::protocol::{
+    CheckLocalCopies, CopyParentSegment, END_LEASE, ExportSplit, ListSegmentFiles, PeerRequest,
+    ShardRequest,
+};
+use forklog_cluster::{Freshness, RequestError, Result, TrafficClass, change_topology};
+use forklog_core::membership::{TERM_AND_VERSION_STEP, TopologyCommand};
+use forklog_core::shard::{Chunk, ImportPage, ShardCommand, SplitCommand, SplitExport};
+use forklog_core::{NodeId, ShardId, ShardSplit, encode};
+use forklog_replication::{Priority, ReplicaError};
+use forklog_storage::{Checkpoint, SegmentError, TransferClass};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{POLL_INTERVAL, RETRY_DELAY};
+use crate::machine::ShardMachine;
+use crate::service::ShardService;
+
+/// By [`TransferClass`]: the segments that one replica copies at a time.
+const CONCURRENT_COPIES: [usize; 2] = [3, 16];
+/// The parent is frozen after a round that has copied no more than this to each replica.
+const MAX_LAST_ROUND_BYTES: u64 = 4 << 20;
+/// A larger entry would delay the commits of other shards.
+const IMPORT_PAGE_BYTES: usize = 128 << 10;
+/// Each round makes the parent write a segment.
+const FAILED_ROUND_DELAY: Duration = Duration::from_secs(1);
+
+pub(super) struct SplitDriver<'a> {
+    service: &'a ShardService,
+    child_id: ShardId,
+    term: u64,
+    /// By node and seal index: the chunks that the node has confirmed to this leader.
+    copied_chunks: Mutex<BTreeMap<(NodeId, u64), Vec<Chunk>>>,
+    /// The parent may be frozen, so its clients wait for this leader.
+    is_urgent: bool,
+}
+
+impl<'a> SplitDriver<'a> {
+    pub fn new(service: &'a ShardService, child_id: ShardId, term: u64) -> Self {
+        Self { service, child_id, term, copied_chunks: Mutex::default(), is_urgent: false }
+    }
+
+    pub async fn run_split(&mut self) -> Result<()> {
+        let (cluster, map) = (&self.service.cluster, self.service.cluster.map.load_full());
+        let Some(parent_id) = map.topology.find_pending_parent(self.child_id) else {
+            return Ok(());
+        };
+        let mut freeze_time = Instant::now();
+        if self.read_origin().await?.is_none() {
+            let topic_ids = map.iter_topics().map(|topic| topic.placement.root_id);
+            let split = ShardSplit {
+                last_root_id: topic_ids.fold(0, u64::max),
+                ..map.topology.pending_splits[&parent_id]
+            };
+            if !self.is_urgent
+                && let Err(error) = self.copy_ahead(parent_id, split).await
+            {
+                sleep(FAILED_ROUND_DELAY).await;
+                return Err(error);
+            }
+            self.is_urgent = true;
+            let export = self.fetch_export(parent_id, split, true).await?;
+            if !export.is_final {
+                return Err(RequestError::timed_out(
+                    "the parent has not released its previous split",
+                ));
+            }
+            freeze_time = Instant::now();
+            self.copy_to_quorum(&export).await?;
+            self.import_entries(export.entries).await?;
+        }
+        let split = self.read_origin().await?.ok_or(ReplicaError::NotLeader)?;
+        // A replay node can hold the parent's lease on a fork's end.
+        sleep_until(freeze_time + END_LEASE.get_grantor_duration()).await;
+        // A node with an older map goes on giving clients the parent's terms.
+        let parent_term =
+            cluster.gossip.get_view().get_shard(parent_id).term + TERM_AND_VERSION_STEP;
+        let term_offset = map.shard_table.get_term_offset(parent_id) + parent_term as u32;
+        let split = ShardSplit { term_offset, ..split };
+        change_topology(cluster, TopologyCommand::FinishSplit { parent_id, split }).await?;
+        tracing::info!(parent_id, ?split, import_duration = ?freeze_time.elapsed(), "split a shard");
+        Ok(())
+    }
+
+    /// Returns the imported split, once no new replica can get the import without its segments.
+    async fn read_origin(&self) -> Result<Option<ShardSplit>> {
+        loop {
+            let read = |machine: &mut ShardMachine| {
+                machine.import_index.is_none().then(|| machine.shard.get_origin())
+            };
+            match self.service.access_shard(Priority::High, self.child_id, read).await? {
+                Some(origin) => return Ok(origin),
+                None => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Fails as soon as `node_id` is down, which is long before the call times out.
+    async fn call_node<R: PeerRequest<Service = ShardRequest>>(
+        &self,
+        node_id: NodeId,
+        request: R,
+    ) -> Result<R::Response> {
+        let wait_for_loss = async {
+            while self.service.cluster.gossip.get_view().live_nodes.contains_key(&node_id) {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.service.files.call(node_id, request) => Ok(result.map_err(SegmentError::Io)?),
+            () = wait_for_loss => Err(RequestError::timed_out(format!("node {node_id} is down"))),
+        }
+    }
+
+    fn find_leader(&self, shard_id: ShardId) -> Result<NodeId> {
+        Ok(self
+            .service
+            .cluster
+            .gossip
+            .get_view()
+            .get_shard(shard_id)
+            .leader
+            .ok_or(ReplicaError::NotLeader)?)
+    }
+
+    async fn fetch_export(
+        &self,
+        parent_id: ShardId,
+        split: ShardSplit,
+        is_final: bool,
+    ) -> Result<SplitExport> {
+        let snapshot = self
+            .call_node(self.find_leader(parent_id)?, ExportSplit { parent_id, split, is_final })
+            .await?;
+        let export =
+            Checkpoint::decode(snapshot).and_then(|parent| SplitExport::new(parent.entries, split));
+        Ok(export.map_err(SegmentError::Io)?)
+    }
+
+    fn get_configuration(&self) -> Result<forklog_core::membership::Configuration> {
+        let statuses = self.service.router.get_status();
+        Ok(statuses.get(&self.child_id).ok_or(ReplicaError::NotLeader)?.configuration.clone())
+    }
+
+    /// Copies segments to all replicas while the parent still serves, until few bytes are left.
+    async fn copy_ahead(&self, parent_id: ShardId, split: ShardSplit) -> Result<()> {
+        let (mut class, mut previous_bytes) = (TransferClass::Repair, u64::MAX);
+        loop {
+            let export = self.fetch_export(parent_id, split, false).await?;
+            if export.is_final {
+                return Ok(());
+            }
+            let members = Vec::from_iter(self.get_configuration()?.iter_members());
+            let copies = members.into_iter().map(|id| self.copy_to_node(id, &export, class));
+            let byte_counts = futures::future::join_all(copies).await;
+            let byte_count = byte_counts
+                .into_iter()
+                .try_fold(0, |max, count| count.map(|count| count.max(max)))?;
+            let is_gaining = byte_count < std::mem::replace(&mut previous_bytes, byte_count) / 2;
+            if byte_count <= MAX_LAST_ROUND_BYTES || !is_gaining && class == TransferClass::Urgent {
+                break;
+            }
+            if !is_gaining {
+                (class, previous_bytes) = (TransferClass::Urgent, u64::MAX);
+            }
+        }
+        // The release deletes the parent's local copies of uploaded chunks.
+        while !self
+            .call_node(self.find_leader(parent_id)?, CheckLocalCopies { shard_id: parent_id })
+            .await?
+        {
+            sleep(RETRY_DELAY).await;
+        }
+        // Only the controller can end a freeze.
+        self.service
+            .cluster
+            .read_map(Freshness::Linearizable(TrafficClass::Production))
+            .await
+            .map(drop)
+    }
+
+    /// Returns the bytes that `node_id` lacked. It goes on after a segment that fails.
+    async fn copy_to_node(
+        &self,
+        node_id: NodeId,
+        export: &SplitExport,
+        class: TransferClass,
+    ) -> Result<u64> {
+        let stored = self.call_node(node_id, ListSegmentFiles { shard_id: self.child_id }).await?;
+        let is_missing = |(seal_index, chunks): &(u64, Vec<Chunk>)| {
+            let copied_chunks = self.copied_chunks.lock();
+            // Both lists are in the order of the checkpoint's keys.
+            let mut copied = copied_chunks.get(&(node_id, *seal_index)).into_iter().flatten();
+            stored.binary_search(seal_index).is_err()
+                || !chunks.iter().all(|chunk| copied.any(|other| other == chunk))
+        };
+        let copy_segment = |(seal_index, chunks): (u64, Vec<Chunk>)| async move {
+            let create_request =
+                || CopyParentSegment { child_id: self.child_id, chunks: chunks.clone(), class };
+            while !self.call_node(node_id, create_request()).await? {}
+            let byte_count = chunks.iter().map(|chunk| u64::from(chunk.byte_count)).sum::<u64>();
+            self.copied_chunks.lock().insert((node_id, seal_index), chunks);
+            Ok(byte_count)
+        };
+        let missing = Vec::from_iter(export.segments.clone().into_iter().filter(is_missing));
+        let copies = stream::iter(missing)
+            .map(copy_segment)
+            .buffer_unordered(CONCURRENT_COPIES[class as usize]);
+        copies.collect::<Vec<Result<u64>>>().await.into_iter().sum()
+    }
+
+    /// Returns once this node and a quorum have all segments. Any other replica repairs the rest.
+    async fn copy_to_quorum(&self, export: &SplitExport) -> Result<()> {
+        let configuration = self.get_configuration()?;
+        let copy = |id| async move {
+            self.copy_to_node(id, export, TransferClass::Urgent).await.map(|_| id)
+        };
+        let mut copies = FuturesUnordered::from_iter(configuration.iter_members().map(copy));
+        let (mut complete_ids, mut last_error) = (BTreeSet::new(), ReplicaError::NotLeader.into());
+        while let Some(result) = copies.next().await {
+            complete_ids.extend(result.map_err(|error| last_error = error));
+            if complete_ids.contains(&self.service.cluster.config.node_id)
+                && self.get_configuration()?.has_quorum(|id| complete_ids.contains(&id))
+            {
+                return Ok(());
+            }
+        }
+        Err(last_error)
+    }
+
+    async fn import_entries(&self, entries: ImportPage) -> Result<()> {
+        let (host, mut remaining) =
+            (self.service.router.host_for(self.child_id), entries.into_iter());
+        for page_index in 0.. {
+            let (mut entries, mut byte_count) = (Vec::new(), 0);
+            while byte_count < IMPORT_PAGE_BYTES
+                && let Some(entry) = remaining.next()
+            {
+                byte_count += entry.0.len() + entry.1.len();
+                entries.push(entry);
+            }
+            let is_last = remaining.len() == 0;
+            let command =
+                ShardCommand::Split(SplitCommand::Import { page_index, entries, is_last });
+            host.propose(Priority::High, self.child_id, Some(self.term), encode(&command)).await?;
+            if is_last {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

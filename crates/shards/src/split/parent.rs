@@ -1,0 +1,60 @@
+//! The steps of a split that run on the parent's leader.
+
+use bytes::Bytes;
+use forklog_cluster::protocol::ExportSplit;
+use forklog_cluster::{RequestError, Result};
+use forklog_core::ShardId;
+use forklog_core::shard::{ShardCommand, SplitCommand};
+use forklog_replication::{Priority, ReplicaError};
+use tokio::time::sleep;
+
+use super::POLL_INTERVAL;
+use crate::machine::ShardMachine;
+use crate::service::ShardService;
+
+/// Waits until the checkpoint that an applied command has requested is durable.
+async fn wait_for_checkpoint(service: &ShardService, shard_id: ShardId) -> Result<()> {
+    let mut required_index = None;
+    loop {
+        let read_indexes = |machine: &mut ShardMachine| {
+            let is_taken = !machine.shard.is_checkpoint_requested();
+            (is_taken.then_some(machine.seal_index), machine.durable_index)
+        };
+        let (seal_index, durable_index) =
+            service.access_shard(Priority::High, shard_id, read_indexes).await?;
+        required_index = required_index.or(seal_index);
+        if required_index.is_some_and(|index| index <= durable_index) {
+            return Ok(());
+        }
+        if !service.list_led_shards().contains(&shard_id) {
+            return Err(ReplicaError::NotLeader.into());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+pub(crate) async fn export_split(service: &ShardService, request: ExportSplit) -> Result<Bytes> {
+    let ExportSplit { parent_id, split, is_final } = request;
+    release_splits(service, parent_id).await?;
+    let command =
+        if is_final { SplitCommand::Freeze(split) } else { SplitCommand::RequestCheckpoint };
+    service.commit_to_shard(Priority::High, parent_id, &ShardCommand::Split(command)).await?;
+    wait_for_checkpoint(service, parent_id).await?;
+    let snapshot = service.router.host_for(parent_id).read_snapshot(parent_id).await;
+    snapshot.ok_or_else(|| RequestError::timed_out("no checkpoint is readable"))
+}
+
+/// Deletes what the finished splits of `parent_id` have moved.
+pub(super) async fn release_splits(service: &ShardService, parent_id: ShardId) -> Result<()> {
+    loop {
+        let table = service.cluster.map.load().shard_table.clone();
+        let find_split = move |machine: &mut ShardMachine| {
+            machine.shard.find_releasable_split(table.get_splits(parent_id))
+        };
+        let Some(split) = service.access_shard(Priority::High, parent_id, find_split).await? else {
+            return Ok(());
+        };
+        let command = ShardCommand::Split(SplitCommand::Release(split));
+        service.commit_to_shard(Priority::High, parent_id, &command).await?;
+    }
+}

@@ -1,0 +1,39 @@
+# Splitting shards
+
+**Problem.** A partition's shard was a formula, copied into every fork's descriptor, and groups hashed over the initial shards. A topic of
+2,000 partitions that was created on three nodes had 48 leaders for ever.
+
+## Options
+
+Only the last was built. The others were reasoned about, and not measured.
+
+| Option | Assessment |
+| --- | --- |
+| Create 480 shards in every cluster | It does nothing for existing clusters. |
+| Move any partition into any existing shard | Seal indexes and object directories belong to a shard, so every chunk would be renumbered. The map would need a row for each partition. |
+| Each replica clones its state at a split entry | Segments are freed by punching holes, so two shards cannot share a file. Half of the data would be copied locally, and then again by a move, at each of the halvings. The Raft host would have to create a group with a state. |
+| The child is an ordinary new group on any nodes, and gets its state through its own log | Chosen. Each record is copied once, and Raft needs one small hook. |
+
+## Decisions within it
+
+- **By partition number.** A shard does not know the topic of a fork's tail, but every log has its partition's number. So one comparison selects
+  all logs of a partition, and the map has one row for each split. The cost: 2,000 topics of one partition cannot be separated.
+- **Later topics stay.** Otherwise the parent could never again hold a high partition. The freeze records the highest log owner that the shard
+  has. A topic above it has no log there, so it needs no second step.
+- **State moves as checkpoint entries.** `get_scope` is one exhaustive match over the keys, so new state does not compile until it says where it goes.
+- **The freeze stops only clients.** Retention, uploads and the collector go on in the parent. If they remove a chunk that the last export
+  lists, its copy fails and the leader takes a new export. Guarding each of those commands would have been a rule that the next feature forgets.
+- **The import leaves memory with its checkpoint.** Otherwise a learner could replay it, count as in sync without a single segment, and let a move
+  delete the real copies.
+- **Pins are listed by shard,** so a pin table from before the split would tell the child that nothing is pinned. The controller refuses that query.
+- **Objects are shared.** One holds chunks of several partitions, so copying them would multiply the history by the number of children. A shared
+  object that loses its last reference in a shard is only forgotten, like one in a manifest, and the uploader's sweep asks its descendants.
+- **A forced recovery freezes a pending parent** before it serves, since its survivor can lack a freeze whose export the child has imported.
+- **Coordinators** count splits in their term, so they load their groups again as after an election.
+
+## What failed
+
+- Ranges of the groups' FNV-1a hash put `group-0` to `group-39` on 6 of 9 nodes: its high bits hardly depend on the last bytes. The hash is now mixed first.
+- After growth to 9 nodes, one led 6 partitions and two led 3. Its followers were all at the mean, so no single transfer helped. Leaderships now pass along chains.
+- With `segment_size_kb`, the write cache is sized for the initial replicas. Fourteen shards that were each below their checkpoint interval filled it
+  for good (simulator seed 15 with `--faults Split`). The interval is now capped by the cache.
