@@ -131,6 +131,13 @@ groups:
         annotations:
           summary: "A replay node is down or cut off, so the others serve its agents."
           action: "Run `forklog cluster status`, and start or remove the node that it names."
+      - alert: ForklogLinkLags
+        expr: forklog_link_lag_seconds > 120 or forklog_link_stopped_partitions > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The copy of {{ $labels.topic }} is behind its source."
+          action: "Run `forklog link status {{ $labels.link }}`, and see the output of `forklog link run`."
       - alert: ForklogUploadsLag
         expr: forklog_object_upload_lag_seconds > 120 or forklog_object_store_unusable == 1
         for: 5m

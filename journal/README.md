@@ -34,6 +34,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Format compatibility](decisions/format-compatibility.md)
 - [Forming a cluster once](decisions/cluster-formation.md)
 - [Forwarding appends from replay nodes](decisions/append-forwarding.md)
+- [Following another cluster with links](decisions/links.md)
 - [Gap batches](decisions/gap-batches.md)
 - [Generated names](decisions/generated-names.md)
 - [Group requests through replay nodes](decisions/group-proxy.md)

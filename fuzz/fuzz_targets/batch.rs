@@ -25,6 +25,18 @@ fn build_batch(codec: u8, values: &[(i8, &[u8])], patches: &[(u16, u8)], payload
     restamp_batch(batch.into(), ProducerStamp::NONE)
 }
 
+/// So can every batch that `validate_copy` accepts, and its slices are valid copies.
+fn check_copy(mut batch: StoredBatch, distance: i64) {
+    let _ = batch.is_abort_marker();
+    let Ok(last_record) = batch.validate_copy() else { return };
+    let found = batch.find_timestamp(0..i64::MAX, batch.get_max_timestamp()).unwrap();
+    assert_eq!(found.is_some(), last_record.is_some());
+    let offset = batch.base_offset + distance;
+    let slices = [0..offset, offset..i64::MAX].map(|offsets| batch.slice_offsets(offsets).unwrap());
+    let records = slices.into_iter().flatten().flat_map(|mut slice| slice.validate_copy().unwrap());
+    assert_eq!(records.max(), last_record);
+}
+
 type Input<'a> = (u8, u8, Vec<(i8, &'a [u8])>, Vec<(u16, u8)>, &'a [u8]);
 
 libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
@@ -32,9 +44,9 @@ libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
     for batch in split_batches(Bytes::copy_from_slice(payload)).flatten() {
         let _ = batch.decode().map(|decoded| decoded.iter().count());
     }
-    let Ok((header, bytes)) = validate_batch(build_batch(codec, &values, &patches, payload)) else {
-        return;
-    };
+    let bytes = build_batch(codec, &values, &patches, payload);
+    check_copy(StoredBatch::from_encoded(bytes.clone()), kept_count.into());
+    let Ok((header, bytes)) = validate_batch(bytes) else { return };
     let batch = StoredBatch { base_offset: 100, leader_epoch: 1, bytes };
     let found = batch.find_timestamp(0..i64::MAX, header.max_timestamp).unwrap();
     assert_eq!(found.unwrap().timestamp, header.max_timestamp);

@@ -28,7 +28,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
     }
     let (message, client) = LOGIN.start_exchange();
-    if let Ok((_, signature)) = client.create_proof(&insert_nonce(first, &message)) {
+    if let Ok((_, signature)) = client.unwrap().create_proof(&insert_nonce(first, &message)) {
         assert!(signature.verify_message(second).is_err());
     }
 });

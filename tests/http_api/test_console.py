@@ -16,6 +16,7 @@ from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_play
 from support.clients import ConfluentClient, make_values
 from support.cluster import Cluster, run_cluster
 from support.http import HttpClient
+from support.links import open_link
 from support.waiting import TIMEOUT_S, wait_until
 
 BROWSER_NAMES = ["chromium", "chromium-browser", "google-chrome"]
@@ -446,3 +447,24 @@ def test_lists_replay_nodes(page: Page, tmp_path: Path) -> None:
         expect(rows.last).to_contain_text("down")
         expect(page.locator(".notice")).to_contain_text("replay node 5 is down")
         expect(page.locator("main")).to_contain_text("4 of 5 nodes up")
+
+
+def test_shows_linked_topics_and_why_they_stop(
+    page: Page, cluster: Cluster, tmp_path: Path, name: str
+) -> None:
+    with (
+        run_cluster(tmp_path, ["initial_shard_count=1"], node_count=1) as source,
+        open_link(source, cluster, name) as link,
+    ):
+        source.create_topic(name, 1)
+        link.create()
+        page.goto("/")
+        card = page.locator("section", has_text="Linked topics")
+        expect(card.locator(".badge")).to_have_text("not started")
+        link.start_process()
+        expect(card.locator(".badge")).to_have_text("following")
+        ConfluentClient(source.bootstrap_servers).delete_topic(name)
+        source.create_topic(name, 1)
+        expect(card).to_contain_text("Partition 0: the source's topic has another ID")
+        ConfluentClient(cluster.bootstrap_servers).delete_topic(name)
+        expect(card).to_have_count(0)

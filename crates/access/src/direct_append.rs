@@ -27,6 +27,7 @@ impl LogAccess {
         condition: AppendCondition,
     ) -> Result<AppendResult> {
         let partition = target.check_partition(partition)?;
+        target.check_writable()?;
         target.check_batch_size(&batch)?;
         let mut summary = RecordSummary::default();
         let (_, mut batch, _) =

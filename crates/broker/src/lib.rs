@@ -22,6 +22,7 @@ mod group_listing;
 mod group_proxy;
 mod group_requests;
 mod handshake;
+mod link_requests;
 mod log_dirs;
 mod metadata;
 mod metrics;

@@ -86,23 +86,43 @@ async fn connect_client(options: &ClientOptions) -> anyhow::Result<Client> {
     }
 
     let client = Client::new(create_client_environment(), config);
-    let deadline = Instant::now() + FIRST_CONNECTION_TIMEOUT.min(timeout);
-    while let Err(error) = connect_to_any_server(&client).await {
+    wait_for_connection(&client, ["--bootstrap-server", "--token-file", "--ca-file"]).await?;
+    Ok(client)
+}
+
+/// The error names the flags for the address, the token and the authority. It is a `ClientError` if a
+/// node has refused the connection.
+pub async fn wait_for_connection(
+    client: &Client,
+    [address_flag, token_flag, authority_flag]: [&str; 3],
+) -> anyhow::Result<()> {
+    let timeout = FIRST_CONNECTION_TIMEOUT.min(client.get_config().operation_timeout);
+    let deadline = Instant::now() + timeout;
+    while let Err(error) = connect_to_any_server(client).await {
         ensure!(error.is_retriable(), error);
         let hint = match (&error, &client.get_config().tls) {
-            (ClientError::Disconnected { .. }, _) => "does the cluster require --token-file?",
-            (_, None) => "is --bootstrap-server a running node, and does it require --ca-file?",
-            _ => "is --bootstrap-server a running node?",
+            (ClientError::Disconnected { .. }, _) => {
+                format!("does the cluster require {token_flag}?")
+            }
+            (_, None) => {
+                format!("is {address_flag} a running node, and does it require {authority_flag}?")
+            }
+            _ => format!("is {address_flag} a running node?"),
         };
         ensure!(Instant::now() < deadline, "{error}; {hint}");
         sleep(client.get_config().max_backoff).await;
     }
-    Ok(client)
+    Ok(())
 }
 
 async fn connect_to_any_server(client: &Client) -> forklog_client::Result<()> {
     let addresses = client.get_config().bootstrap_servers.iter();
     let connections = addresses.map(|address| Box::pin(client.get_connection_to(address)));
     // A node that requires authentication closes the connection at the first request without it.
-    select_ok(connections).await?.0.send(&DescribeClusterRequest::default()).await.map(drop)
+    let (connection, _) = select_ok(connections).await?;
+    // A link's source can be a Kafka broker before 2.8.
+    if connection.supports_version::<DescribeClusterRequest>(0) {
+        connection.send(&DescribeClusterRequest::default()).await?;
+    }
+    Ok(())
 }

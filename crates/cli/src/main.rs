@@ -12,6 +12,7 @@ mod dev;
 mod fork;
 mod group;
 mod help;
+mod link;
 mod mcp;
 mod membership;
 mod output;
@@ -73,6 +74,8 @@ enum Command {
     Produce(ClientCommand<produce::ProduceArguments>),
     /// Print the records of a topic or fork
     Consume(ClientCommand<consume::ConsumeArguments>),
+    /// Follow topics of a Kafka or forklog cluster, and move them here
+    Link(ClientCommand<link::LinkArguments>),
     /// Inspect the cluster, and drain or remove nodes
     Cluster(ClientCommand<cluster::ClusterArguments>),
     /// Back up the storage nodes of a stopped cluster
@@ -118,7 +121,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         // The MCP library logs each request, and each error of a client.
         "info,rmcp=off"
     } else {
-        "warn"
+        "warn,forklog_link=info"
     })?;
     process::raise_file_descriptor_limit();
 
@@ -132,6 +135,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Produce(command) => command.run_with(produce::run_produce),
         Command::Consume(command) => command.run_with(consume::run_consume),
         Command::Cluster(command) => command.run_with(cluster::run_cluster),
+        Command::Link(command) => command.run_with(link::run_link),
         Command::Backup(command) => backup::run_backup(command),
         Command::Restore(command) => backup::run_restore(command),
         Command::Mcp(command) => command

@@ -44,8 +44,8 @@ mod producer;
 mod topic_partition;
 
 pub use client::{
-    Client, ConfigEntry, ForkOptions, GroupDescription, GroupListing, GroupMember, OffsetSnapshot,
-    PartitionMetadata, TopicMetadata,
+    Client, ClusterMetadata, ConfigEntry, ForkOptions, GroupDescription, GroupListing, GroupMember,
+    OffsetSnapshot, PartitionMetadata, TopicMetadata,
 };
 pub use config::ClientConfig;
 pub use connection::{
@@ -60,7 +60,7 @@ pub use forklog_kafka::protocol::{self, ResponseError};
 pub use forklog_kafka::records::{
     BatchBuilder, Compression, ProducerStamp, Record, RecordHeader, StoredBatch,
 };
-pub use forklog_security::sasl::ClientLogin;
+pub use forklog_security::sasl::{ClientLogin, Mechanism};
 pub use forklog_security::{ClientTls, generate_password};
 pub use group::{GroupConfig, GroupConsumer};
 pub use producer::{

@@ -71,6 +71,8 @@ define_features! {
     BatchTimestamps since 6,
     /// Topics have the config `partitioner`.
     PartitionerConfig since 6,
+    /// Linked topics, whose logs have gap batches.
+    Links since 6,
     RetiredNames since 6,
     /// A connection's earlier request never makes its later one late, and nodes exchange catalog
     /// indexes and monotonic times.

@@ -12,6 +12,7 @@ mod connection_flags;
 mod consumer;
 mod consumer_protocol;
 mod coordinator;
+mod copied_offsets;
 mod group;
 mod limits;
 mod offset_table;

@@ -4,6 +4,7 @@ import { addTimeout, callApi, pollWhileVisible } from "./api.js";
 import { ChartGroup } from "./chart.js";
 import { createErrorNotice, createMeter, createTable, html, setChildren } from "./dom.js";
 import { formatBytes, formatCount, formatLatency, formatQuantity, formatRate } from "./format.js";
+import { createLinkCard } from "./links.js";
 
 const POLL_INTERVAL_MS = 2000;
 /** Above the time for which a node searches for the controller. */
@@ -196,8 +197,8 @@ export function showOverview(main, _parameters, viewSignal) {
     {},
     [LATENCY_CHART, FORK_CHART].map((chart) => charts.createChart(chart)),
   );
-  const topology = html("div.columns.uneven");
-  setChildren(main, notice, heading, tiles, chartRow, topology);
+  const [links, topology] = [html("div"), html("div.columns.uneven")];
+  setChildren(main, notice, heading, tiles, chartRow, links, topology);
   addEventListener("resize", () => charts.draw(), { signal: viewSignal });
 
   let [samples, clusterId] = [[], "Cluster"];
@@ -225,12 +226,14 @@ export function showOverview(main, _parameters, viewSignal) {
       setChildren(shards, createShardGrid(status));
       const replayNodes = status.replay_nodes.length > 0 && createReplayNodeCard(status);
       setChildren(topology, nodes, shards, replayNodes);
+      setChildren(links, status.links.length > 0 && createLinkCard(status));
       charts.setSamples(samples);
       clusterId = status.cluster_id;
     } catch (error) {
       setChildren(notice, createErrorNotice(error));
       setChildren(heading, createUnknownHeading(clusterId));
       setChildren(tiles);
+      setChildren(links);
       setChildren(topology);
     }
   });

@@ -85,6 +85,17 @@ impl Target {
         }
     }
 
+    pub fn check_writable(&self) -> Result<()> {
+        match self {
+            Self::Topic(topic) if topic.is_read_only => Err(RequestError::refused(format!(
+                "{} is a linked topic, which is read-only until `forklog link cutover`: change \
+                 its source, or fork it",
+                topic.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     pub fn accepts_promotions(&self) -> bool {
         match self {
             Self::Topic(topic) => topic.config.accepts_promotions,

@@ -13,6 +13,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
 use crate::lag_metrics::{TopicLag, register_lag_metrics};
+use crate::links::{LinkMetrics, LinkProcesses};
 use crate::throughput::{register_throughput_metrics, sample_throughput};
 use crate::traffic::{RecentTraffic, sample_traffic};
 
@@ -39,6 +40,8 @@ pub struct Operations {
     pub traffic: RecentTraffic,
     pub throughput: ArcSwap<forklog_api::ThroughputReport>,
     pub(crate) created_forks: Counter,
+    pub(crate) link_metrics: LinkMetrics,
+    pub(crate) link_processes: LinkProcesses,
     /// Largest first.
     pub(crate) consumer_lags: ArcSwap<Vec<TopicLag>>,
 }
@@ -47,8 +50,16 @@ impl Operations {
     /// Starts the tasks that sample the node's traffic.
     pub fn start(access: Arc<LogAccess>, control: Arc<dyn ClusterControl>) -> Arc<Self> {
         let (traffic, throughput, created_forks, consumer_lags) = Default::default();
-        let operations =
-            Arc::new(Self { access, control, traffic, throughput, created_forks, consumer_lags });
+        let operations = Arc::new(Self {
+            access,
+            control,
+            traffic,
+            throughput,
+            created_forks,
+            consumer_lags,
+            link_metrics: LinkMetrics::default(),
+            link_processes: LinkProcesses::default(),
+        });
         let sampled = operations.clone();
         operations.access.cluster.environment.spawn(Pool::Background, async move {
             tokio::join!(
@@ -69,6 +80,7 @@ impl Operations {
         if principal.require_admin().is_ok() {
             register_throughput_metrics(registry, &self.throughput.load());
         }
+        self.link_metrics.register_metrics(registry, principal);
         register_lag_metrics(registry, &self.consumer_lags.load(), |group_id| {
             principal.can_use_group(group_id)
         });

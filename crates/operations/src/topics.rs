@@ -25,7 +25,7 @@ use crate::topic_configs::set_config;
 const MAX_PARTITION_COUNT: u32 = 100_000;
 pub(crate) const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 
-fn check_partition_count(partition_count: u32) -> Result<()> {
+pub(crate) fn check_partition_count(partition_count: u32) -> Result<()> {
     if !(1..=MAX_PARTITION_COUNT).contains(&partition_count) {
         let message =
             format!("a topic has 1 to {MAX_PARTITION_COUNT} partitions, but not {partition_count}");
@@ -211,6 +211,7 @@ pub async fn add_partitions(
         let message = format!("{name} is a fork, whose partition count cannot change");
         return Err(RequestError::new(ResponseError::InvalidPartitions, message));
     };
+    Target::Topic(topic.clone()).check_writable()?;
     check_partition_count(partition_count)?;
     let (topic_id, current_count) = (topic.placement.root_id, topic.placement.partition_count);
     // The refusal of an equal count can answer a retry, and tells it that the change is complete.

@@ -33,7 +33,7 @@ pub(crate) async fn measure_metadata(storage: Arc<StorageServices>, memory: Arc<
     }
 }
 
-/// Keeps the lag metrics of the production groups that this node coordinates.
+/// Keeps the lag metrics of the production groups that this node coordinates, and of its linked partitions.
 pub(crate) async fn measure_lag(shards: Arc<ShardService>, operations: Arc<Operations>) {
     loop {
         sleep(LAG_INTERVAL).await;
@@ -42,6 +42,7 @@ pub(crate) async fn measure_lag(shards: Arc<ShardService>, operations: Arc<Opera
             groups.extend(list_production_groups(&shards, shard_id).await);
         }
         operations.update_lag_metrics(groups).await;
+        operations.update_link_metrics().await;
     }
 }
 

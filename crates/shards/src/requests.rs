@@ -3,6 +3,7 @@
 mod branch_points;
 mod closure;
 mod groups;
+mod links;
 mod logs;
 mod objects;
 mod producers;
@@ -40,6 +41,9 @@ impl ShardService {
                 GetHoldings => logs::get_holdings,
                 ListInheritedExtents => logs::list_inherited_extents,
                 FindLostForks => logs::find_lost_forks,
+
+                CommitLinkEntry => links::commit_entry,
+                GetCopyStates => links::read_copy_states,
 
                 PromoteWithKeyScope => promotions::promote_partitions,
                 FencePromotions => promotions::fence_promotions,

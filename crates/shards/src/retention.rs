@@ -61,6 +61,7 @@ fn inspect_shard(shard: &Shard, map: &ClusterMap, now_ms: i64) -> (Vec<Candidate
             if let Some(byte_count) = config.get_retention_bytes() {
                 candidate.start = candidate.start.max(log.find_start_by_size(byte_count));
             }
+            candidate.start = candidate.start.max(log.get_first_linked_offset());
             candidates.push(candidate);
         }
     }

@@ -28,8 +28,11 @@ pub struct ClusterStatus {
     /// Null without an object store.
     #[serde(default)]
     pub object_store: Option<ObjectStoreStatus>,
-    /// What is wrong, why, and what to do, worst first. A healthy cluster lists only the producers
-    /// that it refuses for lack of idempotence.
+    /// The links that are not cut over. Only an administrator sees them.
+    #[serde(default)]
+    pub links: Vec<crate::LinkStatus>,
+    /// What is wrong, why, and what to do, worst first. A healthy cluster lists only the problems of
+    /// links, and the producers that it refuses for lack of idempotence.
     pub problems: Vec<String>,
 }
 

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use forklog_admission::MemoryUse;
-use forklog_api::ADMIN_API_KEY;
+use forklog_api::{ADMIN_API_KEY, LINK_API_KEY};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{
     ApiKey, RequestHeader, SaslAuthenticateResponse, SaslHandshakeResponse,
@@ -17,6 +17,7 @@ use crate::decoding::create_protocol_error;
 use crate::discovery::{check_discovery, check_lookup_route};
 use crate::group_dispatch::{answer_group_request, prepare_group_request};
 use crate::group_requests::match_group_request;
+use crate::link_requests::handle_link_request;
 use crate::topic_pipeline::TopicRequest;
 use crate::transport::RawRequest;
 use crate::versions::{answer_api_versions, is_supported};
@@ -88,6 +89,11 @@ impl Connection {
                     &mut output.buffer,
                 )
                 .await;
+            }
+            _ if header.request_api_key == LINK_API_KEY && version == 0 => {
+                let (client, output) = (&self.client, &mut self.output.buffer);
+                Box::pin(handle_link_request(client, correlation_id, body, output)).await;
+                return Ok(());
             }
             // Without the response's schema, Kafka also closes the connection.
             _ => {

@@ -54,6 +54,7 @@ pub(super) async fn prepare_batch(
     })?;
     let target = target.as_ref().map_err(Clone::clone)?;
     let partition = target.check_partition(partition)?;
+    target.check_writable()?;
     if header.producer_id < 0
         && target
             .get_idempotence_override()

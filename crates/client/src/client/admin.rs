@@ -264,6 +264,11 @@ impl Client {
         .await
     }
 
+    pub async fn execute_link(&self, request: &api::LinkRequest) -> Result<api::LinkResponse> {
+        self.retry_on_any_node(|connection| async move { connection.execute_link(request).await })
+            .await
+    }
+
     /// Repeats the request while the promotion is incomplete, until `operation_timeout`.
     pub async fn promote_fork(
         &self,

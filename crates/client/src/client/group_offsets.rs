@@ -63,9 +63,8 @@ impl Client {
 
     /// The node that named a failing coordinator may itself be cut off from the cluster.
     pub(crate) fn report_coordinator_error(&self, error: &ClientError) {
-        let address = self.0.selected_node.lock().address.clone();
-        if let Some(address) = address.filter(|_| error.is_retriable()) {
-            self.rotate_node(&address, false);
+        if error.is_retriable() {
+            self.select_next_node();
         }
     }
 

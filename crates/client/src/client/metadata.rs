@@ -36,6 +36,13 @@ pub struct PartitionMetadata {
     pub in_sync_replicas: Vec<i32>,
 }
 
+#[derive(Clone, Debug)]
+pub struct ClusterMetadata {
+    pub cluster_id: String,
+    /// In the order of the request.
+    pub topics: Vec<Result<TopicMetadata>>,
+}
+
 impl TopicMetadata {
     /// Returns the node ID of the leader of `partition`.
     pub fn get_leader(&self, partition: i32) -> Result<i32> {
@@ -155,6 +162,24 @@ impl Client {
     pub async fn refresh_topic_metadata(&self, topic: &str) -> Result<Arc<TopicMetadata>> {
         self.invalidate_topic_metadata(topic);
         self.try_get_topic_metadata(topic).await
+    }
+
+    /// Asks a node, with one attempt and one request. It bypasses the cache.
+    pub async fn describe_topics(&self, names: &[&str]) -> Result<ClusterMetadata> {
+        let (response, _) = self.request_metadata(Some(names)).await?;
+        let mut topics = BTreeMap::from_iter(response.topics.into_iter().map(|topic| {
+            (
+                topic.name.clone().unwrap_or_default().to_string(),
+                TopicMetadata::from_response(topic),
+            )
+        }));
+        let take_topic = |name: &&str| {
+            topics.remove(*name).unwrap_or_else(|| Err(ClientError::from_missing_entry(name)))
+        };
+        Ok(ClusterMetadata {
+            cluster_id: response.cluster_id.unwrap_or_default().to_string(),
+            topics: names.iter().map(take_topic).collect(),
+        })
     }
 
     /// Returns the leader of a partition if that takes no request.

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 pub use admin::{ConfigEntry, ForkOptions};
 pub(crate) use group_offsets::{Membership, commit_offsets, fetch_offsets};
 pub use groups::{GroupDescription, GroupListing, GroupMember};
-pub use metadata::{PartitionMetadata, TopicMetadata};
+pub use metadata::{ClusterMetadata, PartitionMetadata, TopicMetadata};
 pub use offset_changes::OffsetSnapshot;
 pub(crate) use retry::Retry;
 pub(crate) use router::Router;
@@ -158,6 +158,12 @@ impl Client {
                 self.rotate_node(connection.get_address(), connection.is_closed());
             }
         })
+    }
+
+    /// Call it after an error that stale metadata can have caused.
+    pub fn select_next_node(&self) {
+        let address = self.0.selected_node.lock().address.clone();
+        address.inspect(|address| self.rotate_node(address, false));
     }
 
     /// Selects the next node if `address` is still selected. A node that is cut off from its

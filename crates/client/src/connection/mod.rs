@@ -1,6 +1,7 @@
 //! One connection to one broker.
 
 mod attempts;
+mod link_requests;
 mod security;
 mod transport;
 
@@ -80,6 +81,14 @@ impl Connection {
 
     pub fn get_address(&self) -> &str {
         self.transport.get_address()
+    }
+
+    pub fn get_config(&self) -> &ClientConfig {
+        &self.config
+    }
+
+    pub fn supports_version<R: Request>(&self, version: i16) -> bool {
+        self.broker_versions.get(&R::KEY).is_some_and(|r| (r.min..=r.max).contains(&version))
     }
 
     pub(crate) fn get_transport(&self) -> &Arc<Transport> {

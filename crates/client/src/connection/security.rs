@@ -5,7 +5,7 @@ use std::io;
 use forklog_env::{Environment, Stream};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{SaslAuthenticateRequest, SaslHandshakeRequest};
-use forklog_security::sasl::{ClientLogin, SaslError};
+use forklog_security::sasl::SaslError;
 
 use super::Connection;
 use crate::{ClientConfig, ClientError, Result, check_error_code};
@@ -32,12 +32,13 @@ impl From<SaslError> for ClientError {
 impl Connection {
     pub(super) async fn authenticate(&self) -> Result<()> {
         let Some(login) = &self.config.login else { return Ok(()) };
-        let handshake = SaslHandshakeRequest::default()
-            .with_mechanism(ClientLogin::MECHANISM.get_name().into());
+        let handshake =
+            SaslHandshakeRequest::default().with_mechanism(login.get_mechanism().get_name().into());
         check_error_code(self.send(&handshake).await?.error_code, None)?;
         let (first_message, exchange) = login.start_exchange();
-        let (proof, signature) =
-            exchange.create_proof(&self.send_sasl_message(first_message).await?)?;
+        let challenge = self.send_sasl_message(first_message).await?;
+        let Some(exchange) = exchange else { return Ok(()) };
+        let (proof, signature) = exchange.create_proof(&challenge)?;
         Ok(signature.verify_message(&self.send_sasl_message(proof).await?)?)
     }
 

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use forklog_api::CopyState;
 use forklog_core::catalog::{PrefixClaim, ShardHoldings};
 use forklog_core::fork::{Extent, Prefix};
 use forklog_core::shard::{
-    AppendAttempt, AppendCondition, AppendResult, Chunk, EarlierBatch, LogSource, ObjectId,
-    ObjectRange, SessionId, StopTable,
+    AppendAttempt, AppendCondition, AppendResult, Chunk, EarlierBatch, LinkEntry, LogSource,
+    ObjectId, ObjectRange, SessionId, StopTable,
 };
 use forklog_core::{LogId, ShardId, ShardSplit, TopicId};
 use forklog_encoding::wire_format;
@@ -128,6 +129,9 @@ define_requests! {
         } -> Vec<EarlierBatch> = 29;
         /// Only release 0.3 sends it. `attempt` is ignored.
         DirectAppendWithAttempt { append: DirectAppend, attempt: AppendAttempt } -> AppendResult = 30;
+        /// Returns the flags of `ShardOutput::Link`. This and the next need `Feature::Links`.
+        CommitLinkEntry { shard_id: ShardId, entry: LinkEntry, batches: Vec<Bytes> } -> Vec<bool> = 140;
+        GetCopyStates { shard_id: ShardId, log_ids: Vec<LogId> } -> Vec<CopyState> = 141;
         /// The highest end offset of a closed topic's written partitions, or 0.
         GetTopicEnd { shard_id: ShardId, topic_id: TopicId, #[tag(120)] split_count: usize } -> i64 = 50;
         /// Commits `ShardCommand::CloseFork`, and returns the highest end offset of `sources`.

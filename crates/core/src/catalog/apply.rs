@@ -86,6 +86,7 @@ impl Catalog {
             CatalogCommand::AddPartitions { topic_id, partition_count, time_ms } => {
                 return self.add_partitions(topic_id, partition_count, time_ms);
             }
+            CatalogCommand::Link(command) => return self.apply_link_command(command),
             CatalogCommand::Drop { name, expected_id } => {
                 return self.drop_name(&name, expected_id);
             }

@@ -32,6 +32,9 @@ pub struct Topic {
     /// The offset of the first record of each partition, also of an added one.
     #[tag(51)]
     pub first_offset: i64,
+    /// Only its link appends to it. A topic is created so, and an old map can therefore only refuse.
+    #[tag(40)]
+    pub is_read_only: bool,
 }
 
 impl Topic {
@@ -59,6 +62,9 @@ pub struct ClusterMap {
     pub version: u64,
     /// Chosen at random when the cluster formed or was restored.
     pub cluster_uid: u64,
+    /// By name.
+    #[tag(40)]
+    pub links: BTreeMap<String, Arc<forklog_api::Link>>,
     /// The UID before each restore, oldest first.
     #[tag(70)]
     pub predecessor_uids: Vec<u64>,
@@ -148,7 +154,8 @@ impl ClusterMap {
     /// Whether `other` differs only in its version, its nodes or its object store.
     pub fn has_same_topics_and_users(&self, other: &Self) -> bool {
         let encode_fields = |map: &Self| {
-            crate::encode(&(map.protocol_version, &map.topics, &map.deleted_topics, &map.users))
+            let topics = (&map.topics, &map.deleted_topics, &map.links);
+            crate::encode(&(map.protocol_version, topics, &map.users))
         };
         self.version == other.version || encode_fields(self) == encode_fields(other)
     }
@@ -210,6 +217,7 @@ impl ClusterMap {
     }
 
     pub(super) fn mark_topic_deleted(&mut self, name: &str) {
+        self.remove_linked_topic(name);
         self.deleted_topics
             .extend(self.topic_ids.remove(name).and_then(|id| self.topics.remove(&id)));
     }

@@ -234,6 +234,8 @@ pub enum CatalogCommand {
         configs: Vec<(TopicId, TopicConfig)>,
         starts: Vec<(LogId, i64)>,
     } = 39,
+    /// It needs [`crate::Feature::Links`].
+    Link(super::LinkCommand) = 140,
     /// Every shard has closed a deleted topic of a branch, at `end_offset` at most.
     FinishForkClosure {
         fork_id: TopicId,

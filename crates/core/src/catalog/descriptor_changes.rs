@@ -49,6 +49,7 @@ impl CatalogCommand {
             | Self::CreateTopic { .. }
             | Self::AlterTopic { .. }
             | Self::AddPartitions { .. }
+            | Self::Link(_)
             | Self::FinishTopicDeletion { .. }
             | Self::FinishForkClosure { .. }
             | Self::AdvanceStarts { .. }

@@ -135,6 +135,12 @@ impl Catalog {
                 return self.list_effects(command);
             }
             CreateTopic { name, .. } => vec![create(Subject::LogName(name.clone()))],
+            Link(super::LinkCommand::Create(link)) => {
+                let names = link.topics.iter().map(|(topic, _)| topic.name.clone());
+                names.map(Subject::LogName).map(create).collect()
+            }
+            // These name the state that they replace.
+            Link(_) => Vec::new(),
             CreateFork(_) | CreatePrivateTopic { .. } => create_forks().collect(),
             CreateBranch(new_branch) => {
                 let name = Subject::BranchName(new_branch.branch.name.clone());

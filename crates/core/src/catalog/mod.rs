@@ -19,6 +19,7 @@ mod kafka_configs;
 mod key_placement;
 mod late_requests;
 mod leases;
+mod links;
 mod membership;
 mod names;
 mod object_store;
@@ -56,6 +57,7 @@ pub use self::kafka_configs::KafkaConfigs;
 pub use self::key_placement::{KeyPlacement, select_key_partition};
 pub use self::late_requests::RequestGuard;
 pub use self::leases::MAX_TICK_MS;
+pub use self::links::{LinkCommand, LinkedTopicUpdate, NewLink};
 pub use self::names::{ClosingFork, NameGrant, NameHistory, NameRequest, NameReuse};
 pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand, StoreMove};
 pub use self::pins::{CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range};
@@ -255,6 +257,7 @@ impl Catalog {
             earlier_partition_counts: Vec::new(),
             name_history: grant.history,
             first_offset: grant.first_offset,
+            is_read_only: false,
         });
         self.start_offsets.insert(root_id, vec![grant.first_offset; partition_count as usize]);
         self.dirty_keys.insert(Key::StartOffsets(root_id));

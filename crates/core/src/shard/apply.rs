@@ -110,6 +110,10 @@ impl Shard {
                 return ShardOutput::Moved;
             }
             ShardCommand::Group { time_ms, command } => self.groups.apply(command, time_ms),
+            ShardCommand::Link { time_ms, entry: link_entry } => {
+                let batches = (term, entry.slice_ref(rest));
+                return self.apply_link_entry(*link_entry, batches, time_ms, on_change);
+            }
             ShardCommand::Object(command) => self.apply_object_command(command),
         }
         ShardOutput::None

@@ -43,6 +43,7 @@ pub(super) enum Key<'a> {
     FirstEpoch = 15,
     /// The flag selects the table of fork work. Since protocol version 5.
     Refusal(bool, u64) = 16,
+    LinkFence(&'a str) = 40,
     ClosedFork(TopicId) = 50,
     SplitState = 120,
     ImportPage(u32) = 121,
@@ -170,6 +171,9 @@ impl Shard {
                 }
                 Key::Refusal(is_fork_work, digest) => {
                     shard.refusals.insert_refusal(is_fork_work, digest, decode(&value)?)
+                }
+                Key::LinkFence(name) => {
+                    shard.link_fences.insert(name.into(), decode(&value)?);
                 }
                 Key::DroppedOwner(owner_id) => dropped_ids.push(owner_id),
                 Key::ClosedFork(id) => shard.closed_forks.extend([(id, decode::<u64>(&value)?)]),

@@ -180,6 +180,11 @@ pub enum ShardCommand {
     } = 16,
     /// Precedes an `AppendAt` or a `ProduceKeepingFirstRecord` in an entry of release 0.3.
     Origin(EntryOrigin) = 17,
+    /// It needs [`crate::Feature::Links`].
+    Link {
+        time_ms: i64,
+        entry: Box<super::LinkEntry>,
+    } = 40,
     /// Refuses all later appends to a fork that the catalog has dropped at `drop_index`.
     CloseFork {
         fork_id: TopicId,
@@ -244,17 +249,15 @@ pub fn find_last_owner_id(entry: &[u8]) -> Option<TopicId> {
 
 /// Returns the ranges of `entry` that are batches of topics, and not of forks.
 pub fn find_topic_batches(entry: &[u8]) -> Vec<Range<usize>> {
-    let Ok((
-        _,
+    let Ok((_, command, batches)) = decode_entry(entry) else { return Vec::new() };
+    let mut end = entry.len() - batches.len();
+    let items = match command {
         ShardCommand::Append { items, .. }
         | ShardCommand::Produce { items, .. }
-        | ShardCommand::ProduceKeepingFirstRecord { items, .. },
-        batches,
-    )) = decode_entry(entry)
-    else {
-        return Vec::new();
+        | ShardCommand::ProduceKeepingFirstRecord { items, .. } => items,
+        ShardCommand::Link { entry, .. } => return entry.list_batch_ranges(end),
+        _ => return Vec::new(),
     };
-    let mut end = entry.len() - batches.len();
     let find_range = |item: &AppendItem| {
         let start = end;
         end += item.batch_size as usize;
@@ -358,6 +361,8 @@ pub enum ShardOutput {
     Moved,
     /// The shard now has the state from its parent.
     Imported,
+    /// Whether each item was applied, or each group has a conflict. `None` if the entry was fenced.
+    Link(Option<Vec<bool>>),
     /// The entry deleted as much as one entry may. The same command deletes more.
     DeletionIncomplete,
 }

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::num::NonZeroI64;
 use std::ops::Range;
 
+use forklog_api::LinkPosition;
 use forklog_encoding::{deserialize_trailing, wire_format};
 use forklog_kafka::records::StoredBatch;
 use serde::Deserializer;
@@ -28,6 +29,8 @@ pub(super) struct LogState {
     pub producers: ProducerTable,
     /// No record below the log's start was appended later. 0 if that is unknown.
     pub max_trimmed_time_ms: i64,
+    /// Present in a log that a link has written. Such a log is never packed.
+    pub link_position: Option<Box<LinkPosition>>,
     /// The log has changes that no checkpoint has.
     pub is_dirty: bool,
 }
@@ -45,6 +48,8 @@ type PackedFields = (SmallVec<[Chunk; MAX_PACKED_CHUNK_COUNT]>, Vec<Producer>, i
 /// The checkpoint value of a log. Its chunks and producers have their own keys.
 #[wire_format]
 pub(super) struct LogHeader {
+    #[tag(40)]
+    link_position: Option<Box<LinkPosition>>,
     start_offset: i64,
     base_offset: i64,
     end_offset: i64,
@@ -104,6 +109,7 @@ impl Log {
         chunks.sort_unstable_by_key(|chunk| chunk.base_offset);
         producers.sort_unstable_by_key(|producer| producer.id);
         let LogHeader {
+            link_position,
             start_offset,
             base_offset,
             end_offset,
@@ -115,7 +121,8 @@ impl Log {
             unknown.add_range(base_offset..end_offset);
         }
         let state = LogState::new(chunks, producers, max_expired_producer_id);
-        let state = StoredState::Unpacked(Box::new(LogState { max_trimmed_time_ms, ..state }));
+        let state = LogState { max_trimmed_time_ms, link_position, ..state };
+        let state = StoredState::Unpacked(Box::new(state));
         let mut log = Self { start_offset, base_offset, end_offset, postdated_offsets, state };
         log.pack_if_small();
         log
@@ -127,6 +134,7 @@ impl Log {
         let max_expired_producer_id = state.producers.max_expired_id;
         let postdated_offsets = self.postdated_offsets.clone();
         LogHeader {
+            link_position: state.link_position.clone(),
             start_offset,
             base_offset,
             end_offset,
@@ -198,6 +206,7 @@ impl Log {
         let StoredState::Unpacked(state) = &self.state else { return };
         let producers = state.producers.as_slice();
         if state.is_dirty
+            || state.link_position.is_some()
             || producers.len() > MAX_PACKED_PRODUCER_COUNT
             || state.chunks.iter().nth(MAX_PACKED_CHUNK_COUNT).is_some()
         {

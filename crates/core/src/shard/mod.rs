@@ -10,6 +10,7 @@ mod command;
 mod deletion;
 mod idempotency;
 mod legacy_refusals;
+mod links;
 mod live_chunks;
 mod local_copies;
 mod log;
@@ -45,6 +46,7 @@ pub use self::idempotency::{
     MIN_IDEMPOTENCY_KEY_LIFETIME_MS,
 };
 pub use self::legacy_refusals::{AppendAttempt, EntryOrigin, MAX_REFUSAL_COUNT};
+pub use self::links::{CopyItem, LinkChange, LinkEntry};
 pub use self::live_chunks::LiveChunks;
 use self::local_copies::LocalCopies;
 pub use self::log::Log;
@@ -105,6 +107,8 @@ pub struct Shard {
     closed_topics: BTreeSet<TopicId>,
     /// The catalog index of the drop of each closed fork, until the collection has passed that.
     closed_forks: BTreeMap<TopicId, u64>,
+    /// By link name: the lowest epoch whose entries are applied.
+    link_fences: BTreeMap<String, u64>,
     counters: Counters,
     groups: GroupStore,
     idempotency_keys: idempotency::IdempotencyKeys,

@@ -81,6 +81,8 @@ pub fn list_appended_batches(
         {
             command.staged.is_none().then(|| iter_batches(bytes).collect())?
         }
+        // A link is fenced before its topics accept promotions.
+        ShardCommand::Link { .. } => Vec::new(),
         // A new command that appends must be handled above, or promotions would miss conflicts.
         ShardCommand::Promote(_)
         | ShardCommand::PromoteUnlessFenced { .. }

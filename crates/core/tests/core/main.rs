@@ -12,6 +12,7 @@ mod idempotency_keys;
 mod late_requests;
 mod leases;
 mod legacy_refusals;
+mod links;
 mod model;
 mod names;
 mod objects;

@@ -48,7 +48,7 @@ impl ResponseFormat {
                 OffsetFetchResponsePartition::default()
                     .with_partition_index(index)
                     .with_committed_offset(committed.offset)
-                    .with_committed_leader_epoch(committed.leader_epoch)
+                    .with_committed_leader_epoch(committed.get_visible_epoch())
                     .with_metadata(Some(committed.metadata.into()))
                     .with_error_code(error_code)
             });
@@ -71,7 +71,7 @@ impl ResponseFormat {
                 OffsetFetchResponsePartitions::default()
                     .with_partition_index(index)
                     .with_committed_offset(committed.offset)
-                    .with_committed_leader_epoch(committed.leader_epoch)
+                    .with_committed_leader_epoch(committed.get_visible_epoch())
                     .with_metadata(Some(committed.metadata.into()))
                     .with_error_code(error_code)
             });

@@ -7,6 +7,7 @@
 mod append_time;
 mod builder;
 mod compression;
+mod copy;
 mod digest;
 mod error;
 mod gap;

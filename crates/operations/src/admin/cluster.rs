@@ -1,15 +1,16 @@
 //! The status of the cluster, as this node sees it.
 
 use forklog_access::{LogAccess, Principal};
-use forklog_api::ClusterStatus;
+use forklog_api::{ClusterStatus, Health};
 use forklog_cluster::protocol::CountForks;
 use forklog_cluster::{RequestError, TrafficClass, describe_cluster};
 
 use super::client_problems::find_client_problems;
 use super::group_problems::find_group_problems;
 use super::object_store::describe_object_store;
-use super::problems::{find_divergences, find_problems};
+use super::problems::{QUERY_TIMEOUT, find_divergences, find_problems};
 use super::replay_nodes::{add_replay_reports, find_replay_problems};
+use crate::links::summarize_links;
 
 pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal) -> ClusterStatus {
     let cluster = &access.cluster;
@@ -44,6 +45,11 @@ pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal
     if let Some((store, store_problems)) = describe_object_store(cluster, &view, is_admin).await {
         status.object_store = Some(store);
         problems.extend(store_problems);
+    }
+    if is_admin {
+        let (links, link_problems) = summarize_links(cluster, QUERY_TIMEOUT).await;
+        status.links = links;
+        problems.extend(link_problems.into_iter().map(|message| (Health::Healthy, message)));
     }
     problems.extend(client_problems);
     problems.sort_by_key(|(health, _)| std::cmp::Reverse(*health));

@@ -102,6 +102,7 @@ pub(crate) async fn resolve_parent(
     // A conflict shows which keys the parent has received.
     principal.authorize(Permission::Use, &parent)?;
     principal.authorize_followed_sources(directory, &parent).await?;
+    parent.check_writable()?;
     if !parent.accepts_promotions() {
         return Err(create_refusal(format!(
             "its parent {parent_name} lacks {FORK_PROMOTE_ENABLE}=true"

@@ -1,4 +1,4 @@
-//! The client's side of SCRAM-SHA-256 (RFC 7677).
+//! The client's side of SCRAM (RFC 7677) and of PLAIN (RFC 4616).
 
 use std::fmt;
 use std::num::NonZeroU32;
@@ -14,7 +14,6 @@ use super::{
 };
 use crate::password::{ITERATION_COUNT, generate_password};
 
-const FUNCTION: HashFunction = HashFunction::Sha256;
 /// Kafka's limit.
 const MAX_ITERATION_COUNT: u32 = 16_384;
 
@@ -30,37 +29,62 @@ struct DerivedKeys {
 pub struct ClientLogin {
     user_name: String,
     password: String,
+    mechanism: Mechanism,
     derived_keys: Arc<Mutex<Option<DerivedKeys>>>,
 }
 
 impl ClientLogin {
-    pub const MECHANISM: Mechanism = Mechanism::Scram(FUNCTION);
+    /// The default.
+    pub const MECHANISM: Mechanism = Mechanism::Scram(HashFunction::Sha256);
 
     pub fn new(user_name: &str, password: &str) -> Self {
         Self {
             user_name: user_name.into(),
             password: password.into(),
+            mechanism: Self::MECHANISM,
             derived_keys: Arc::default(),
         }
     }
 
-    /// Returns the client's first message, and the state that answers the challenge.
-    pub fn start_exchange(&self) -> (String, ScramClient<'_>) {
+    pub fn with_mechanism(self, mechanism: Mechanism) -> Self {
+        Self { mechanism, derived_keys: Arc::default(), ..self }
+    }
+
+    pub fn get_mechanism(&self) -> Mechanism {
+        self.mechanism
+    }
+
+    /// Returns the client's first message, and the state that answers a challenge, if one follows.
+    pub fn start_exchange(&self) -> (String, Option<ScramClient<'_>>) {
         self.start_exchange_with_nonce(generate_password())
     }
 
-    pub(super) fn start_exchange_with_nonce(&self, nonce: String) -> (String, ScramClient<'_>) {
+    pub(super) fn start_exchange_with_nonce(
+        &self,
+        nonce: String,
+    ) -> (String, Option<ScramClient<'_>>) {
+        let Mechanism::Scram(function) = self.mechanism else {
+            return (format!("\0{}\0{}", self.user_name, self.password), None);
+        };
         let user_name = self.user_name.replace('=', "=3D").replace(',', "=2C");
         let bare_message = format!("n={user_name},r={nonce}");
-        (format!("n,,{bare_message}"), ScramClient { login: self, nonce, bare_message })
+        (
+            format!("n,,{bare_message}"),
+            Some(ScramClient { login: self, function, nonce, bare_message }),
+        )
     }
 
-    fn derive_keys(&self, salt: Vec<u8>, iteration_count: NonZeroU32) -> [Tag; 2] {
+    fn derive_keys(
+        &self,
+        function: HashFunction,
+        salt: Vec<u8>,
+        iteration_count: NonZeroU32,
+    ) -> [Tag; 2] {
         let mut derived = self.derived_keys.lock().unwrap_or_else(PoisonError::into_inner);
         derived
             .take_if(|derived| derived.salt != salt || derived.iteration_count != iteration_count);
         let derive = || {
-            let keys = FUNCTION.derive_keys(&self.password, &salt, iteration_count);
+            let keys = function.derive_keys(&self.password, &salt, iteration_count);
             DerivedKeys { salt, iteration_count, keys }
         };
         derived.get_or_insert_with(derive).keys
@@ -75,6 +99,7 @@ impl fmt::Debug for ClientLogin {
 
 pub struct ScramClient<'a> {
     login: &'a ClientLogin,
+    function: HashFunction,
     nonce: String,
     bare_message: String,
 }
@@ -96,11 +121,11 @@ impl ScramClient<'_> {
                 *count >= ITERATION_COUNT && count.get() <= MAX_ITERATION_COUNT
             })
             .ok_or(SaslError::Malformed("the iteration count is not from 4096 to 16384"))?;
-        let [client_key, server_key] = self.login.derive_keys(salt, iteration_count);
+        let [client_key, server_key] = self.login.derive_keys(self.function, salt, iteration_count);
         let signed_part = format!("c=biws,r={nonce}");
         let transcript = format!("{},{challenge},{signed_part}", self.bare_message);
-        let sign = |key: &[u8]| FUNCTION.compute_hmac(key, transcript.as_bytes());
-        let signature = sign(FUNCTION.compute_digest(client_key.as_ref()).as_ref());
+        let sign = |key: &[u8]| self.function.compute_hmac(key, transcript.as_bytes());
+        let signature = sign(self.function.compute_digest(client_key.as_ref()).as_ref());
         let proof = BASE64_STANDARD.encode(xor_bytes(client_key.as_ref(), signature.as_ref()));
         Ok((format!("{signed_part},p={proof}"), ServerSignature(sign(server_key.as_ref()))))
     }

@@ -9,6 +9,7 @@ fn run_exchange(password: &str, server_nonce: &str) -> (String, ScramChallenge, 
     let salt = decode_base64("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap().try_into().unwrap();
     let login = ClientLogin::new("user", password);
     let (first_message, client) = login.start_exchange_with_nonce(CLIENT_NONCE.into());
+    let client = client.unwrap();
     let request = ScramRequest::parse(first_message.as_bytes()).unwrap();
     let hash = PasswordHash::with_salt("pencil", salt);
     let (message, challenge) =

@@ -11,12 +11,12 @@ use std::{fmt, io};
 
 use anyhow::{Context, ensure};
 use forklog_env::Stream;
-use rustls::client::{Resumption, verify_server_name};
+use rustls::client::{Resumption, WantsClientCert, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::ParsedCertificate;
-use rustls::{CipherSuite, ClientConfig, RootCertStore};
+use rustls::{CipherSuite, ClientConfig, ConfigBuilder, RootCertStore};
 use tokio_rustls::TlsConnector;
 
 pub use self::expiry::{CertificateExpiry, ExpiryState};
@@ -61,16 +61,35 @@ fn check_name(certificate: &CertificateDer<'_>, name: &str) -> anyhow::Result<()
     Ok(verify_server_name(&ParsedCertificate::try_from(certificate)?, &name.try_into()?)?)
 }
 
+fn create_client_builder(
+    authorities_pem: &[u8],
+) -> anyhow::Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+    let builder = ClientConfig::builder_with_provider(create_crypto_provider())
+        .with_safe_default_protocol_versions()?;
+    Ok(builder.with_root_certificates(create_root_store(&parse_certificates(authorities_pem)?)?))
+}
+
 /// The authorities that a client trusts.
 #[derive(Clone)]
 pub struct ClientTls(TlsConnector);
 
 impl ClientTls {
     pub fn new(authorities_pem: &[u8]) -> anyhow::Result<Self> {
-        let builder = ClientConfig::builder_with_provider(create_crypto_provider())
-            .with_safe_default_protocol_versions()?;
-        let authorities = create_root_store(&parse_certificates(authorities_pem)?)?;
-        Ok(Self::from_config(builder.with_root_certificates(authorities).with_no_client_auth()))
+        Ok(Self::from_config(create_client_builder(authorities_pem)?.with_no_client_auth()))
+    }
+
+    /// For a server that authenticates its clients by their certificates.
+    pub fn with_certificate(
+        authorities_pem: &[u8],
+        certificate_pem: &[u8],
+        key_pem: &[u8],
+    ) -> anyhow::Result<Self> {
+        let chain = parse_certificates(certificate_pem).context("the client's certificate")?;
+        let key = PrivateKeyDer::from_pem_slice(strip_byte_order_mark(key_pem))
+            .ok()
+            .context("the client's key is no unencrypted private key in PEM format")?;
+        let builder = create_client_builder(authorities_pem)?;
+        Ok(Self::from_config(builder.with_client_auth_cert(chain, key)?))
     }
 
     fn from_config(mut config: ClientConfig) -> Self {

@@ -1,0 +1,239 @@
+//! Linked topics, and the requests of `forklog link`. See `docs/internals/links.md`.
+//!
+//! On the Kafka port the requests travel under [`LINK_API_KEY`], version 0, with request header v1
+//! and response header v0. They carry batches, so the bodies are the binary encodings of
+//! [`LinkRequest`] and of `Result<LinkResponse, AdminError>`.
+
+mod status;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use forklog_encoding::wire_format;
+
+pub use self::status::*;
+use crate::AdminError;
+
+pub const LINK_API_KEY: i16 = 10001;
+
+#[wire_format(json)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkState {
+    #[default]
+    Following = 0,
+    /// Neither the link nor a producer can append.
+    Closed = 1,
+    /// The topics are writable. This state is final.
+    CutOver = 2,
+}
+
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LinkSettings {
+    pub name: String,
+    /// The source's bootstrap servers, separated by commas.
+    pub source_address: String,
+    pub source_cluster_id: String,
+    /// The groups whose offsets are copied.
+    pub group_patterns: Vec<String>,
+}
+
+/// A topic as the source describes it.
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SourceTopic {
+    pub name: String,
+    /// Zero if the source has no topic IDs.
+    pub uuid: [u8; 16],
+    pub partition_count: u32,
+    /// The configs that the copy takes.
+    pub configs: BTreeMap<String, String>,
+}
+
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LinkedTopic {
+    /// The ID of the copy.
+    pub topic_id: u64,
+    /// These partitions start wherever the source does when they are first read. Later ones must be whole.
+    pub initial_partition_count: u32,
+    pub source: SourceTopic,
+}
+
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Link {
+    pub settings: LinkSettings,
+    pub state: LinkState,
+    /// The catalog index of the last change of `state`, or of the set of partitions.
+    pub epoch: u64,
+    /// In the order of their IDs.
+    pub topics: Vec<LinkedTopic>,
+}
+
+impl Link {
+    pub fn iter_partitions(&self) -> impl Iterator<Item = (&LinkedTopic, LinkedPartitionId)> {
+        self.topics.iter().flat_map(|topic| {
+            let create_id = |partition| LinkedPartitionId { topic_id: topic.topic_id, partition };
+            std::iter::repeat(topic).zip((0..topic.source.partition_count).map(create_id))
+        })
+    }
+
+    pub fn has_partition(&self, id: LinkedPartitionId) -> bool {
+        let index = self.topics.binary_search_by_key(&id.topic_id, |topic| topic.topic_id);
+        index.is_ok_and(|index| id.partition < self.topics[index].source.partition_count)
+    }
+}
+
+#[wire_format]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkedPartitionId {
+    pub topic_id: u64,
+    pub partition: u32,
+}
+
+/// What each log of a linked topic replicates. Times are the cluster's append times.
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LinkPosition {
+    /// The source's start offset when the copy began. The log has only a gap below it.
+    pub first_offset: i64,
+    /// The source's last stable offset at `report_time_ms`.
+    pub source_end_offset: i64,
+    /// The leader epoch of the source's batch that ends where the copy does.
+    pub source_epoch: Option<i32>,
+    /// The offset and the digest of the last copied record.
+    pub last_record: Option<(i64, u64)>,
+    /// When the source was last read. `None` until it has been.
+    pub report_time_ms: Option<i64>,
+    /// The copy has all that the source had at this time. During the first copy, its start.
+    pub complete_time_ms: i64,
+    /// An earlier `source_end_offset` that the copy has not reached, and its time.
+    pub pending_end: Option<(i64, i64)>,
+    pub has_first_copy: bool,
+    /// Until the copy has caught up, it skips what the source has deleted.
+    pub accepts_data_loss: bool,
+    pub stop_reason: Option<String>,
+}
+
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CopyState {
+    pub end_offset: i64,
+    pub position: LinkPosition,
+    /// The append time of the shard's leader when it read this state.
+    pub read_time_ms: i64,
+}
+
+/// The result of one read of the source.
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SourceReport {
+    /// The source's start offset, but at most the offset of the first copied batch of records.
+    pub start_offset: i64,
+    pub end_offset: i64,
+    /// See [`LinkPosition::source_epoch`].
+    pub epoch: Option<i32>,
+    /// The time since the read began.
+    pub age_ms: u32,
+    /// The source's `delete.retention.ms`, if its compaction has removed records of the copied range.
+    pub tombstone_retention_ms: Option<i64>,
+}
+
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CopyStep {
+    Append(SourceReport) = 0,
+    Stop { reason: String } = 1,
+    Resume { accepts_data_loss: bool } = 2,
+}
+
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopyChange {
+    pub partition_id: LinkedPartitionId,
+    /// The change applies only if the copy ends here.
+    pub expected_offset: i64,
+    pub step: CopyStep,
+    /// The contiguous batches of an `Append`, from `expected_offset`.
+    pub batches: Bytes,
+}
+
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LinkedOffset {
+    pub partition_id: LinkedPartitionId,
+    pub offset: i64,
+    pub metadata: String,
+}
+
+/// By group ID, all offsets that the source has for a link's topics.
+pub type LinkedGroups = BTreeMap<String, Vec<LinkedOffset>>;
+
+/// Each takes an administrator, and can be repeated.
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LinkRequest {
+    /// Creates the link, or adds the topics that it lacks.
+    Create {
+        settings: LinkSettings,
+        topics: Vec<SourceTopic>,
+        reuses_names: bool,
+    } = 0,
+    /// Without `is_confirmed`, it needs no controller, and the answer can be old.
+    List {
+        is_confirmed: bool,
+    } = 1,
+    GetStatus {
+        name: String,
+    } = 2,
+    /// Follows added partitions and changed configs, if the link still has `previous`.
+    UpdateTopic {
+        name: String,
+        previous: LinkedTopic,
+        current: SourceTopic,
+    } = 3,
+    /// Fails if the link has neither `epoch` nor `state`. After a success for [`LinkState::Closed`],
+    /// no request of an earlier epoch takes effect.
+    SetState {
+        name: String,
+        epoch: u64,
+        state: LinkState,
+    } = 4,
+    /// Returns the IDs of the processes that have recently registered with this node, ascending.
+    RegisterProcess {
+        name: String,
+        process_id: Option<u64>,
+    } = 5,
+    GetCopies {
+        partition_ids: Vec<LinkedPartitionId>,
+    } = 6,
+    ChangeCopies {
+        name: String,
+        changes: Vec<CopyChange>,
+    } = 7,
+    /// Replaces the copied offsets of `groups`, which were read after the link had `epoch`. Returns
+    /// the groups that keep an offset of their own which differs from the source's.
+    CopyOffsets {
+        name: String,
+        epoch: u64,
+        groups: LinkedGroups,
+    } = 8,
+}
+
+/// Each variant answers the [`LinkRequest`] variant of the same name.
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LinkResponse {
+    Create(Link) = 0,
+    List(Vec<Link>) = 1,
+    GetStatus(LinkStatus) = 2,
+    UpdateTopic(()) = 3,
+    SetState(Link) = 4,
+    RegisterProcess(Vec<u64>) = 5,
+    GetCopies(Vec<Result<CopyState, AdminError>>) = 6,
+    /// Whether each change was applied.
+    ChangeCopies(Vec<Result<bool, AdminError>>) = 7,
+    CopyOffsets(Vec<String>) = 8,
+}

@@ -1,0 +1,239 @@
+//! A shard's part in links: it appends copied batches, keeps each log's position in its source, and
+//! stores copied group offsets. See `docs/internals/links.md`.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use forklog_api::{CopyState, CopyStep, LinkPosition, LinkedGroups, SourceReport};
+use forklog_encoding::wire_format;
+use forklog_groups::{CommittedOffset, GroupKey, PartitionId};
+use forklog_kafka::records::StoredBatch;
+
+use super::append::create_batch;
+use super::checkpoint::Key;
+use super::{AppendItem, Log, LogSource, ReadError, Shard, ShardOutput};
+use crate::fork::Prefix;
+use crate::{LogId, TopicId};
+
+#[wire_format]
+#[derive(Clone, Debug)]
+pub struct CopyItem {
+    pub log_id: LogId,
+    pub expected_offset: i64,
+    pub step: CopyStep,
+    pub batch_sizes: Vec<u32>,
+    /// The offset and the digest of the last record in the batches.
+    pub last_record: Option<(i64, u64)>,
+}
+
+#[wire_format]
+#[derive(Clone, Debug)]
+pub enum LinkChange {
+    /// The items' batches follow the command.
+    Copies(Vec<CopyItem>) = 0,
+    GroupOffsets {
+        topic_ids: Vec<TopicId>,
+        groups: LinkedGroups,
+    } = 1,
+    /// Refuses all later entries of the link that have a lower epoch.
+    Fence {
+        split_count: usize,
+    } = 2,
+}
+
+#[wire_format]
+#[derive(Clone, Debug)]
+pub struct LinkEntry {
+    pub link_name: String,
+    pub epoch: u64,
+    pub change: LinkChange,
+}
+
+impl LinkEntry {
+    /// The ranges of its batches, the first of which is at `position`.
+    pub(super) fn list_batch_ranges(&self, mut position: usize) -> Vec<Range<usize>> {
+        let LinkChange::Copies(items) = &self.change else { return Vec::new() };
+        let create_range = |size: &u32| {
+            position += *size as usize;
+            position - *size as usize..position
+        };
+        items.iter().flat_map(|item| &item.batch_sizes).map(create_range).collect()
+    }
+}
+
+fn create_source(log_id: LogId) -> LogSource {
+    LogSource { log_id, root_id: log_id.owner_id, prefix: Prefix::create_empty(0), first_offset: 0 }
+}
+
+/// Compaction removes a record before its tombstone, which it then keeps for `delete.retention.ms`.
+/// So a copy that is further behind can have the one and never receive the other.
+fn check_tombstones(
+    position: &LinkPosition,
+    report: &SourceReport,
+    time_ms: i64,
+) -> Option<String> {
+    let (retention_ms, lag_ms) =
+        (report.tombstone_retention_ms?, time_ms - position.complete_time_ms);
+    (position.last_record.is_some() && !position.accepts_data_loss && lag_ms > retention_ms).then(
+        || {
+            format!(
+                "the copy was {lag_ms} ms behind a source with delete.retention.ms={retention_ms}, \
+                 so compaction may have removed tombstones that it lacks"
+            )
+        },
+    )
+}
+
+/// The copy ends at `end_offset` after the append of `report`.
+fn record_report(position: &mut LinkPosition, report: SourceReport, end_offset: i64, now_ms: i64) {
+    let time_ms = now_ms - i64::from(report.age_ms);
+    if position.last_record.is_none() {
+        position.first_offset = position.first_offset.max(report.start_offset.min(end_offset));
+    }
+    if position.report_time_ms.replace(time_ms).is_none() {
+        position.complete_time_ms = time_ms;
+    }
+    (position.source_end_offset, position.source_epoch) = (report.end_offset, report.epoch);
+    let current_end = Some((report.end_offset, time_ms));
+    for (source_end, time_ms) in [position.pending_end.take(), current_end].into_iter().flatten() {
+        if source_end > end_offset {
+            position.pending_end = Some((source_end, time_ms));
+            return;
+        }
+        position.complete_time_ms = position.complete_time_ms.max(time_ms);
+        (position.has_first_copy, position.accepts_data_loss) = (true, false);
+    }
+}
+
+impl Log {
+    /// A linked log has only a gap below this offset.
+    pub fn get_first_linked_offset(&self) -> i64 {
+        self.get_state().link_position.as_ref().map_or(0, |position| position.first_offset)
+    }
+}
+
+impl Shard {
+    pub fn get_copy_state(&self, log_id: LogId, read_time_ms: i64) -> Result<CopyState, ReadError> {
+        let end_offset = self.get_offsets(&create_source(log_id), 0)?.end;
+        let position = self.get_log(log_id).and_then(|log| log.get_state().link_position.clone());
+        Ok(CopyState { end_offset, position: *position.unwrap_or_default(), read_time_ms })
+    }
+
+    /// Fails if a split has moved what `change` concerns.
+    fn check_routing(&self, change: &LinkChange) -> Result<(), ReadError> {
+        match change {
+            LinkChange::Copies(items) => items.iter().try_for_each(|item| {
+                self.check_partition(item.log_id.owner_id, item.log_id.partition)
+            }),
+            LinkChange::GroupOffsets { groups, .. } => groups.keys().try_for_each(|group_id| {
+                self.check_group(&GroupKey { namespace: String::new(), group_id: group_id.clone() })
+            }),
+            LinkChange::Fence { split_count } => self.check_split_count(*split_count),
+        }
+    }
+
+    pub(super) fn apply_link_entry(
+        &mut self,
+        LinkEntry { link_name, epoch, change }: LinkEntry,
+        (term, mut batches): (u64, Bytes),
+        time_ms: i64,
+        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
+    ) -> ShardOutput {
+        if self.link_fences.get(&link_name) > Some(&epoch) {
+            return ShardOutput::Link(None);
+        }
+        if self.check_routing(&change).is_err() {
+            return ShardOutput::Moved;
+        }
+        ShardOutput::Link(Some(match change {
+            LinkChange::Copies(items) => Vec::from_iter(items.into_iter().map(|item| {
+                let split = |size: &u32| create_batch(term, batches.split_to(*size as usize));
+                let batches = item.batch_sizes.iter().map(split).collect();
+                self.change_copy(item, batches, time_ms, on_change)
+            })),
+            LinkChange::GroupOffsets { mut topic_ids, groups } => {
+                topic_ids.retain(|topic_id| !self.is_dropped(*topic_id));
+                Vec::from_iter(groups.into_iter().map(|(group_id, offsets)| {
+                    let offsets = offsets.into_iter().map(|linked| {
+                        let id = linked.partition_id;
+                        let offset = CommittedOffset::create_copy(linked.offset, linked.metadata);
+                        (PartitionId { topic_id: id.topic_id, index: id.partition }, offset)
+                    });
+                    self.groups.copy_offsets(group_id, &topic_ids, offsets.collect(), time_ms)
+                }))
+            }
+            LinkChange::Fence { .. } => {
+                self.changes.set(&Key::LinkFence(&link_name), &epoch);
+                self.link_fences.insert(link_name, epoch);
+                Vec::new()
+            }
+        }))
+    }
+
+    /// Returns whether `item` was applied.
+    fn change_copy(
+        &mut self,
+        CopyItem { log_id, expected_offset, step, last_record, .. }: CopyItem,
+        batches: Vec<StoredBatch>,
+        time_ms: i64,
+        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
+    ) -> bool {
+        let copy = self.get_copy_state(log_id, time_ms).ok();
+        let is_expected = |copy: &CopyState| {
+            copy.end_offset == expected_offset
+                && copy.position.stop_reason.is_some() == matches!(step, CopyStep::Resume { .. })
+                && !self.is_dropped(log_id.owner_id)
+        };
+        let Some(CopyState { mut position, .. }) = copy.filter(is_expected) else { return false };
+        if self.get_log(log_id).is_none() {
+            let owner = self.owners.entry(log_id.owner_id).or_default();
+            owner.insert_log(log_id.partition, Log::new(0..0));
+            self.log_count += 1;
+            self.collection_version += 1;
+        }
+        let mut is_applied = true;
+        match step {
+            CopyStep::Stop { reason } => position.stop_reason = Some(reason),
+            CopyStep::Resume { accepts_data_loss } => {
+                (position.stop_reason, position.pending_end) = (None, None);
+                position.accepts_data_loss = accepts_data_loss;
+            }
+            CopyStep::Append(report) => {
+                position.stop_reason = check_tombstones(&position, &report, time_ms);
+                is_applied = position.stop_reason.is_none();
+                if is_applied {
+                    let end_offset = self.append_copies(log_id, batches, time_ms, on_change);
+                    record_report(&mut position, report, end_offset, time_ms);
+                    position.last_record = last_record.or(position.last_record);
+                }
+            }
+        }
+        let log = self.get_log_for_update(log_id).expect("the log exists");
+        log.get_state_mut().link_position = Some(Box::new(position));
+        is_applied
+    }
+
+    /// Returns the log's new end offset.
+    fn append_copies(
+        &mut self,
+        log_id: LogId,
+        batches: Vec<StoredBatch>,
+        time_ms: i64,
+        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
+    ) -> i64 {
+        for batch in batches {
+            self.has_topic_activity = true;
+            let item = AppendItem {
+                log_id,
+                tail_origin: None,
+                batch_size: batch.bytes.len() as u32,
+                first_sequence: Default::default(),
+                compared_offset: None,
+                first_offset: 0,
+            };
+            self.append_batch(&item, (None, false), batch, time_ms, on_change)
+                .expect("a live topic accepts each batch without a producer");
+        }
+        self.get_log(log_id).expect("the log exists").get_end_offset()
+    }
+}

@@ -1,0 +1,162 @@
+//! The entries of links in a shard, and the transitions of a link in the catalog.
+
+use forklog_api::{
+    CopyState, CopyStep, LinkSettings, LinkState, LinkedOffset, LinkedPartitionId, SourceReport,
+    SourceTopic,
+};
+use forklog_core::LogId;
+use forklog_core::catalog::{CatalogCommand, CatalogError, LinkCommand, NewLink};
+use forklog_core::shard::{
+    CopyItem, LinkChange, LinkEntry, ShardCommand, ShardOutput, encode_with_batches,
+    find_topic_batches,
+};
+use forklog_kafka::records::ProducerStamp;
+
+use crate::cluster::{Cluster, build_batch};
+use crate::replica::Replica;
+
+const LOG_ID: LogId = LogId { owner_id: 1, partition: 0 };
+
+/// Restores the replica from a checkpoint after each entry.
+struct LinkedShard {
+    replica: Replica,
+    epoch: u64,
+    time_ms: i64,
+}
+
+impl LinkedShard {
+    fn new() -> Self {
+        Self { replica: Replica::new(0), epoch: 1, time_ms: 1000 }
+    }
+
+    fn apply_change(&mut self, change: LinkChange, batches: &[bytes::Bytes]) -> Option<Vec<bool>> {
+        let entry = Box::new(LinkEntry { link_name: "link".into(), epoch: self.epoch, change });
+        let entry =
+            encode_with_batches(&ShardCommand::Link { time_ms: self.time_ms, entry }, batches);
+        let ranges = find_topic_batches(&entry).into_iter();
+        assert_eq!(Vec::from_iter(ranges.map(|range| entry.slice(range))), batches);
+        let ShardOutput::Link(results) = self.replica.apply(&entry) else { unreachable!() };
+        self.replica.take_checkpoint();
+        self.replica.restart();
+        results
+    }
+
+    /// An `Append` has one record. Returns whether the step was applied.
+    fn apply_step(&mut self, expected_offset: i64, step: CopyStep) -> Option<bool> {
+        let is_append = matches!(step, CopyStep::Append(_));
+        let batches = Vec::from_iter(is_append.then(|| build_batch(&[7], ProducerStamp::NONE)));
+        let batch_sizes = batches.iter().map(|batch| batch.len() as u32).collect();
+        let last_record = is_append.then_some((expected_offset, 0));
+        let item = CopyItem { log_id: LOG_ID, expected_offset, step, batch_sizes, last_record };
+        Some(self.apply_change(LinkChange::Copies(vec![item]), &batches)?[0])
+    }
+
+    fn append_record(&mut self, expected_offset: i64, end_offset: i64) -> Option<bool> {
+        let report = SourceReport { end_offset, ..SourceReport::default() };
+        self.apply_step(expected_offset, CopyStep::Append(report))
+    }
+
+    fn get_copy(&self) -> CopyState {
+        self.replica.shard.get_copy_state(LOG_ID, self.time_ms).unwrap()
+    }
+}
+
+#[test]
+fn link_step_applies_only_at_the_end_of_a_copy_that_is_not_stopped() {
+    let (mut shard, stop) = (LinkedShard::new(), CopyStep::Stop { reason: "reason".into() });
+    assert_eq!(shard.append_record(1, 5), Some(false));
+    assert_eq!(shard.append_record(0, 5), Some(true));
+    assert_eq!(shard.append_record(0, 5), Some(false));
+    assert_eq!(shard.apply_step(0, stop.clone()), Some(false));
+    assert_eq!(shard.apply_step(1, stop), Some(true));
+    assert_eq!(shard.append_record(1, 5), Some(false));
+    assert_eq!(shard.apply_step(1, CopyStep::Resume { accepts_data_loss: false }), Some(true));
+    assert_eq!(shard.append_record(1, 5), Some(true));
+    let copy = shard.get_copy();
+    assert_eq!((copy.end_offset, copy.position.last_record), (2, Some((1, 0))));
+}
+
+#[test]
+fn link_fence_refuses_late_records_and_group_offsets() {
+    let mut shard = LinkedShard::new();
+    shard.epoch = 2;
+    shard.apply_change(LinkChange::Fence { split_count: 0 }, &[]);
+    let partition_id = LinkedPartitionId { topic_id: 1, partition: 0 };
+    let offsets = vec![LinkedOffset { partition_id, offset: 0, metadata: String::new() }];
+    let groups = [("group".into(), offsets)].into();
+    let change = LinkChange::GroupOffsets { topic_ids: vec![1], groups };
+    for (epoch, expected_count) in [(1, 0), (3, 1)] {
+        shard.epoch = epoch;
+        shard.apply_change(LinkChange::Fence { split_count: 0 }, &[]);
+        shard.append_record(0, 5);
+        shard.apply_change(change.clone(), &[]);
+        let offset_count = shard.replica.shard.get_groups().iter_topic_offsets(1).count();
+        assert_eq!(
+            (shard.get_copy().end_offset as usize, offset_count),
+            (expected_count, expected_count)
+        );
+    }
+}
+
+#[test]
+fn link_lag_is_bounded_for_a_copy_that_never_reaches_the_end() {
+    let mut shard = LinkedShard::new();
+    for offset in 0..20 {
+        shard.time_ms += 1000;
+        shard.append_record(offset, offset + 2);
+        let position = shard.get_copy().position;
+        assert_eq!(position.has_first_copy, offset > 0);
+        assert_eq!(shard.time_ms - position.complete_time_ms, offset.min(1) * 1000);
+    }
+}
+
+#[test]
+fn link_stops_at_a_hole_after_a_lag_above_the_tombstone_retention() {
+    let mut shard = LinkedShard::new();
+    let report =
+        SourceReport { end_offset: 9, tombstone_retention_ms: Some(500), ..Default::default() };
+    let append_hole = CopyStep::Append(report);
+    assert_eq!(shard.apply_step(0, append_hole.clone()), Some(true));
+    shard.time_ms += 500;
+    assert_eq!(shard.apply_step(1, append_hole.clone()), Some(true));
+    shard.time_ms += 1;
+    assert_eq!(shard.append_record(2, 9), Some(true));
+    for accepts_data_loss in [false, true] {
+        assert_eq!(shard.apply_step(3, append_hole.clone()), Some(false));
+        assert!(shard.get_copy().position.stop_reason.unwrap().contains("tombstones"));
+        shard.apply_step(3, CopyStep::Resume { accepts_data_loss });
+    }
+    assert_eq!(shard.apply_step(3, append_hole), Some(true));
+}
+
+#[test]
+fn link_is_cut_over_only_from_the_epoch_in_which_it_was_closed() {
+    let mut cluster = Cluster::new();
+    let source = SourceTopic { name: "events".into(), partition_count: 1, ..Default::default() };
+    let creation = LinkCommand::Create(Box::new(NewLink {
+        settings: LinkSettings { name: "link".into(), ..LinkSettings::default() },
+        topics: vec![(source, Default::default())],
+        name_reuse: Default::default(),
+        highest_term: 1,
+        created_at_ms: 0,
+    }));
+    let mut commit = |command| {
+        cluster.commit(CatalogCommand::Link(command))?;
+        cluster.restart_catalog();
+        let map = cluster.catalog.get_map();
+        Ok((map.links["link"].epoch, map.get_topic("events").unwrap().is_read_only))
+    };
+    let set_state = |epoch, state| LinkCommand::SetState { name: "link".into(), epoch, state };
+    let mut epochs = vec![commit(creation.clone()).unwrap().0];
+    assert_eq!(commit(set_state(epochs[0], LinkState::CutOver)), Err(CatalogError::Conflict));
+    for state in [LinkState::Closed, LinkState::Following, LinkState::Closed] {
+        let (epoch, is_read_only) = commit(set_state(epochs[epochs.len() - 1], state)).unwrap();
+        assert!(is_read_only);
+        epochs.push(epoch);
+    }
+    assert_eq!(commit(set_state(epochs[1], LinkState::CutOver)), Err(CatalogError::Conflict));
+    let (epoch, is_read_only) = commit(set_state(epochs[3], LinkState::CutOver)).unwrap();
+    assert!(!is_read_only);
+    assert_eq!(commit(set_state(epoch, LinkState::Following)), Err(CatalogError::Conflict));
+    assert_eq!(commit(creation), Err(CatalogError::Conflict));
+}

@@ -1,0 +1,53 @@
+//! Offsets that a link copies from its source. They never replace one that a client has committed.
+
+use std::collections::BTreeMap;
+
+use crate::{CommittedOffset, GroupCommand, GroupKey, GroupStore, PartitionId};
+
+/// Marks a copied offset, whose epoch in the source means nothing here.
+const COPIED_EPOCH: i32 = i32::MIN;
+
+impl CommittedOffset {
+    pub fn create_copy(offset: i64, metadata: String) -> Self {
+        Self { offset, leader_epoch: COPIED_EPOCH, metadata, retention_ms: None }
+    }
+
+    /// The epoch that clients see.
+    pub(crate) fn get_visible_epoch(&self) -> i32 {
+        if self.leader_epoch == COPIED_EPOCH { -1 } else { self.leader_epoch }
+    }
+}
+
+impl GroupStore {
+    /// Replaces the copied offsets that a production group has in `topic_ids`, which ascend. Returns
+    /// whether one of `offsets` differs from an offset that a client has committed.
+    pub fn copy_offsets(
+        &mut self,
+        group_id: String,
+        topic_ids: &[u64],
+        mut offsets: BTreeMap<PartitionId, CommittedOffset>,
+        now_ms: i64,
+    ) -> bool {
+        let key = GroupKey { namespace: String::new(), group_id };
+        let is_linked = |id: &PartitionId| topic_ids.binary_search(&id.topic_id).is_ok();
+        offsets.retain(|id, _| is_linked(id));
+        let (mut has_conflict, mut partitions) = (false, Vec::new());
+        if let Some(group) = self.get_group(&key) {
+            for (id, offset) in group.iter_offsets().filter(|(id, _)| is_linked(id)) {
+                if group.offsets.get_offset(id).is_some_and(|o| o.leader_epoch != COPIED_EPOCH) {
+                    has_conflict |= offsets.remove(&id).is_some_and(|copy| copy.offset != offset);
+                } else if !offsets.contains_key(&id) {
+                    partitions.push(id);
+                }
+            }
+        }
+        if !partitions.is_empty() {
+            self.apply(GroupCommand::DeleteOffsets { key: key.clone(), partitions }, now_ms);
+        }
+        if !offsets.is_empty() {
+            let offsets = Vec::from_iter(offsets);
+            self.apply(GroupCommand::CommitOffsets { key, offsets }, now_ms);
+        }
+        has_conflict
+    }
+}

@@ -1,0 +1,83 @@
+//! Creates, describes and resumes links.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use forklog_api::{CopyChange, CopyState, CopyStep, Link, LinkSettings, LinkStatus};
+use forklog_client::{Client, ClientError};
+
+use crate::Clients;
+use crate::source_topics::describe_source_topic;
+
+/// Creates the link, or adds the topics that it lacks. Without `group_patterns`, a new link copies
+/// the offsets of all groups.
+pub async fn create_link(
+    Clients { source, target }: &Clients,
+    name: &str,
+    topic_names: &[&str],
+    group_patterns: Option<Vec<String>>,
+    reuses_names: bool,
+) -> Result<Link> {
+    let existing = list_links(target).await?.into_iter().find(|link| link.settings.name == name);
+    let group_patterns = group_patterns.or(existing.map(|link| link.settings.group_patterns));
+    let mut topics = Vec::new();
+    for name in topic_names {
+        let describe =
+            async { describe_source_topic(source, &*source.get_topic_metadata(name).await?).await };
+        topics.push(describe.await.with_context(|| format!("cannot read {name} in the source"))?);
+    }
+    let settings = LinkSettings {
+        name: name.into(),
+        source_address: source.get_config().bootstrap_servers.join(","),
+        source_cluster_id: source.describe_topics(&[]).await?.cluster_id,
+        group_patterns: group_patterns.unwrap_or_else(|| vec!["*".into()]),
+    };
+    Ok(execute_link!(target, Create { settings, topics, reuses_names })?)
+}
+
+pub async fn list_links(target: &Client) -> Result<Vec<Link>> {
+    Ok(execute_link!(target, List { is_confirmed: true })?)
+}
+
+/// Needs the controller only to confirm that the link does not exist, so the result can be old.
+pub async fn find_link(target: &Client, name: &str) -> Result<Link> {
+    let links = execute_link!(target, List { is_confirmed: false })?;
+    match links.into_iter().find(|link| link.settings.name == name) {
+        Some(link) => Ok(link),
+        None => confirm_link(target, name).await,
+    }
+}
+
+pub(crate) async fn confirm_link(target: &Client, name: &str) -> Result<Link> {
+    let link = list_links(target).await?.into_iter().find(|link| link.settings.name == name);
+    link.with_context(|| format!("no link has the name {name}"))
+}
+
+pub async fn get_status(target: &Client, name: &str) -> Result<LinkStatus> {
+    Ok(execute_link!(target, GetStatus { name: name.into() })?)
+}
+
+/// In the order of [`Link::iter_partitions`].
+pub(crate) async fn read_copies(target: &Client, link: &Link) -> Result<Vec<CopyState>> {
+    let partition_ids = link.iter_partitions().map(|(_, id)| id).collect();
+    let copies = execute_link!(target, GetCopies { partition_ids })?;
+    Ok(copies.into_iter().collect::<Result<_, _>>().map_err(ClientError::from)?)
+}
+
+/// Has the link check and copy its stopped partitions again, and returns their number.
+pub async fn resume_partitions(
+    target: &Client,
+    name: &str,
+    accepts_data_loss: bool,
+) -> Result<usize> {
+    let link = confirm_link(target, name).await?;
+    let copies = link.iter_partitions().zip(read_copies(target, &link).await?);
+    let stopped = copies.filter(|(_, copy)| copy.position.stop_reason.is_some());
+    let changes = Vec::from_iter(stopped.map(|((_, partition_id), copy)| CopyChange {
+        partition_id,
+        expected_offset: copy.end_offset,
+        step: CopyStep::Resume { accepts_data_loss },
+        batches: Bytes::new(),
+    }));
+    let results = execute_link!(target, ChangeCopies { name: name.into(), changes })?;
+    Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.len())
+}

@@ -1,0 +1,224 @@
+//! Copies the partitions that have one source leader and one target leader. It fetches the next
+//! batches while the previous ones commit.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_api::{AdminError, AdminErrorKind, CopyChange, CopyStep};
+use forklog_client::{ClientError, Connection, OffsetQuery, Result};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use crate::Clients;
+use crate::cursor::{Action, Assignment, Cursor};
+use crate::error_log::ErrorLog;
+use crate::fetch_session::FetchSession;
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Node IDs. `None` if the partitions have no leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Leaders {
+    pub source: Option<i32>,
+    pub target: Option<i32>,
+}
+
+/// What the copiers of a process share.
+pub(crate) struct CopierContext {
+    pub clients: Clients,
+    pub link_name: String,
+    /// A copier has had an error that new metadata can cure.
+    pub failure: Notify,
+}
+
+/// By the index of the cursor.
+type Changes = BTreeMap<usize, CopyChange>;
+
+struct Copier {
+    context: Arc<CopierContext>,
+    leaders: Leaders,
+    cursors: Vec<Cursor>,
+    session: Option<FetchSession>,
+    /// The changes that the next round sends.
+    changes: Changes,
+    /// When the fetch of `changes` began.
+    fetch_time: Instant,
+    heartbeat_time: Instant,
+    errors: ErrorLog,
+}
+
+pub(crate) async fn run_copier(
+    context: Arc<CopierContext>,
+    leaders: Leaders,
+    assignments: Vec<Assignment>,
+) {
+    let mut copier = Copier {
+        context,
+        leaders,
+        cursors: assignments.into_iter().map(Cursor::new).collect(),
+        session: None,
+        changes: Changes::new(),
+        fetch_time: Instant::now(),
+        heartbeat_time: Instant::now(),
+        errors: ErrorLog::default(),
+    };
+    loop {
+        let Err(error) = copier.copy_partitions().await;
+        copier.errors.log_error(error);
+        copier.context.failure.notify_one();
+        copier.cursors.iter_mut().for_each(|cursor| cursor.unload(Duration::ZERO));
+        (copier.session, copier.changes) = Default::default();
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Returns whether each of `changes` was applied. Their fetch began at `fetch_time`.
+async fn send_changes(
+    target: &Connection,
+    link_name: &str,
+    mut changes: Vec<CopyChange>,
+    fetch_time: Instant,
+) -> Result<Vec<Result<bool, AdminError>>> {
+    if changes.is_empty() {
+        return Ok(Vec::new());
+    }
+    for change in &mut changes {
+        if let CopyStep::Append(report) = &mut change.step {
+            report.age_ms = fetch_time.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
+        }
+    }
+    execute_link!(target, ChangeCopies { name: link_name.into(), changes })
+}
+
+impl Copier {
+    /// Returns the first error that concerns all partitions.
+    async fn copy_partitions(&mut self) -> Result<std::convert::Infallible> {
+        let client = &self.context.clients.target;
+        let target = match self.leaders.target {
+            Some(node_id) => client.open_connection(node_id).await?,
+            None => {
+                let message = "a linked partition has no leader in this cluster";
+                return Err(AdminError::new(AdminErrorKind::Unavailable, message).into());
+            }
+        };
+        loop {
+            self.load_cursors(&target).await?;
+            self.run_round(&target).await?;
+        }
+    }
+
+    async fn load_cursors(&mut self, target: &Connection) -> Result<()> {
+        let is_due =
+            |index: &usize| self.cursors[*index].is_load_due() && !self.changes.contains_key(index);
+        let indexes = Vec::from_iter((0..self.cursors.len()).filter(is_due));
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        let partition_ids =
+            indexes.iter().map(|index| self.cursors[*index].assignment.id).collect();
+        let copies = execute_link!(target, GetCopies { partition_ids })?;
+        for (index, copy) in indexes.into_iter().zip(copies) {
+            let action = copy.map_err(Into::into).and_then(|c| self.cursors[index].load_copy(c));
+            self.handle_action(index, action);
+        }
+        Ok(())
+    }
+
+    fn handle_action(&mut self, index: usize, action: Result<Action>) {
+        match action {
+            Ok(Action::Change(change)) => drop(self.changes.insert(index, change)),
+            Ok(_) => {}
+            Err(error) => {
+                let cursor = &mut self.cursors[index];
+                self.errors.log_error(format_args!("{}: {error}", cursor.assignment.partition));
+                cursor.unload(RETRY_DELAY);
+                self.context.failure.notify_one();
+            }
+        }
+    }
+
+    async fn run_round(&mut self, target: &Connection) -> Result<()> {
+        let is_fetching = self.cursors.iter().any(|cursor| cursor.get_fetch_position().is_some());
+        if let (None, Some(node_id), true) = (&self.session, self.leaders.source, is_fetching) {
+            let connection = self.context.clients.source.open_connection(node_id).await?;
+            self.session = Some(FetchSession::new(connection, &self.cursors)?);
+        }
+        let changes = std::mem::take(&mut self.changes);
+        let offsets = Vec::from_iter(changes.iter().map(|(index, c)| (*index, c.expected_offset)));
+        let previous_fetch_time = std::mem::replace(&mut self.fetch_time, Instant::now());
+        let (link_name, changes) = (&self.context.link_name, changes.into_values().collect());
+        let fetch = async {
+            match self.session.as_mut().filter(|_| is_fetching) {
+                Some(session) => session.fetch_partitions(&self.cursors).await,
+                None => {
+                    sleep(RETRY_DELAY).await;
+                    Ok(Vec::new())
+                }
+            }
+        };
+        let (results, partitions) = futures::try_join!(
+            send_changes(target, link_name, changes, previous_fetch_time),
+            fetch
+        )?;
+
+        for ((index, expected_offset), result) in offsets.into_iter().zip(results) {
+            let action = self.handle_result(index, expected_offset, result);
+            self.handle_action(index, action);
+        }
+        for (index, data) in partitions {
+            let mut action = self.cursors[index].handle_fetch(&data);
+            if let Ok(Action::QueryRange { is_out_of_range }) = action {
+                let offsets = self.query_source_range(index).await;
+                action =
+                    offsets.map(|o| self.cursors[index].handle_source_range(o, is_out_of_range));
+            }
+            self.handle_action(index, action);
+        }
+        self.add_heartbeats();
+        Ok(())
+    }
+
+    fn handle_result(
+        &mut self,
+        index: usize,
+        expected_offset: i64,
+        result: Result<bool, AdminError>,
+    ) -> Result<Action> {
+        match result {
+            Ok(true) => {}
+            // Another process has appended, or the partition is stopped.
+            Ok(false) => self.cursors[index].unload(RETRY_DELAY),
+            Err(error) if error.kind == AdminErrorKind::InvalidArgument => {
+                let stop =
+                    self.cursors[index].stop_copy(format!("cannot copy {:.300}", error.message));
+                return Ok(Action::Change(CopyChange { expected_offset, ..stop }));
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(Action::None)
+    }
+
+    async fn query_source_range(&self, index: usize) -> Result<Range<i64>> {
+        let connection = &self.session.as_ref().ok_or(ClientError::Closed)?.connection;
+        let partition = &self.cursors[index].assignment.partition;
+        let (start, end) = futures::try_join!(
+            connection.list_offset(partition, OffsetQuery::Earliest),
+            connection.list_offset(partition, OffsetQuery::Latest)
+        )?;
+        Ok(start.offset..end.offset)
+    }
+
+    fn add_heartbeats(&mut self) {
+        if self.heartbeat_time.elapsed() >= HEARTBEAT_INTERVAL {
+            self.heartbeat_time = Instant::now();
+            for (index, cursor) in self.cursors.iter().enumerate() {
+                if let Some(heartbeat) = cursor.create_heartbeat() {
+                    self.changes.entry(index).or_insert(heartbeat);
+                }
+            }
+        }
+    }
+}

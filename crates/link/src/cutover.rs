@@ -1,0 +1,181 @@
+//! Makes a link's topics writable. Each step starts from the link's committed state, so a cut-over
+//! that has crashed can be repeated.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use forklog_api::{Link, LinkState, LinkStatus, matches_any_pattern};
+use forklog_client::{Client, ClientError};
+use tokio::time::{Instant, sleep};
+
+use crate::Clients;
+use crate::administration::{confirm_link, get_status, read_copies};
+use crate::groups::{
+    commit_offsets, is_read_since, list_active_groups, read_source_ends, read_source_offsets,
+};
+use crate::process::run_process;
+use crate::source_topics::follow_topics;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A link cannot fence the source's producers. This time only exposes one that was overlooked.
+const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
+
+pub struct CutoverOptions {
+    pub max_wait: Duration,
+    /// The groups whose own offsets in the target take precedence over the source's.
+    pub kept_group_patterns: Vec<String>,
+}
+
+/// The source's end offsets have not changed since `time`, when the copies were `copies`.
+struct IdleSource {
+    ends: Vec<i64>,
+    time: Instant,
+    copies: Vec<forklog_api::CopyState>,
+}
+
+struct Cutover<'a> {
+    clients: &'a Clients,
+    name: &'a str,
+    options: &'a CutoverOptions,
+    idle_source: Option<IdleSource>,
+}
+
+/// What the cut-over waits for, if anything.
+type WaitReason = Option<String>;
+
+async fn set_state(target: &Client, link: &Link, state: LinkState) -> Result<Link> {
+    let (name, epoch) = (link.settings.name.clone(), link.epoch);
+    Ok(execute_link!(target, SetState { name, epoch, state })?)
+}
+
+/// Waits until nothing is missing, and calls `report_wait` with each new reason. It copies what is
+/// missing itself while no link process runs. After a failure the link follows its source again.
+pub async fn cut_over(
+    clients: &Clients,
+    name: &str,
+    options: &CutoverOptions,
+    report_wait: impl FnMut(&str),
+) -> Result<()> {
+    let mut cutover = Cutover { clients, name, options, idle_source: None };
+    let result = tokio::select! {
+        biased;
+        result = cutover.repeat_attempts(report_wait) => result,
+        result = run_process(clients, name, None) => result,
+    };
+    if result.is_err()
+        && let Ok(link) = confirm_link(&clients.target, name).await
+        && link.state == LinkState::Closed
+    {
+        set_state(&clients.target, &link, LinkState::Following).await?;
+    }
+    result
+}
+
+/// Needs no source. Returns the link's last status, with the lag that is lost.
+pub async fn force_cutover(target: &Client, name: &str) -> Result<LinkStatus> {
+    let mut link = confirm_link(target, name).await?;
+    if link.state != LinkState::CutOver {
+        link = set_state(target, &link, LinkState::Closed).await?;
+    }
+    let status = get_status(target, name).await?;
+    set_state(target, &link, LinkState::CutOver).await?;
+    Ok(status)
+}
+
+impl Cutover<'_> {
+    async fn repeat_attempts(&mut self, mut report_wait: impl FnMut(&str)) -> Result<()> {
+        let (start_time, mut reported_reason) = (Instant::now(), String::new());
+        loop {
+            let reason = match self.attempt_cutover().await {
+                Ok(None) => return Ok(()),
+                Ok(Some(reason)) => reason,
+                Err(error) if error.downcast_ref().is_some_and(ClientError::is_retriable) => {
+                    format!("{error:#}")
+                }
+                Err(error) => return Err(error),
+            };
+            let max_wait = self.options.max_wait;
+            ensure!(start_time.elapsed() < max_wait, "no cut-over within {max_wait:?}: {reason}");
+            if reason != reported_reason {
+                report_wait(&reason);
+                reported_reason = reason;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn attempt_cutover(&mut self) -> Result<WaitReason> {
+        let target = &self.clients.target;
+        let link = confirm_link(target, self.name).await?;
+        if link.state == LinkState::CutOver {
+            return Ok(None);
+        }
+        if link.state == LinkState::Following {
+            let reason = self.compare_clusters(&link).await?;
+            if let Some(reason) = reason.or(self.check_idle_source(&link).await?) {
+                return Ok(Some(reason));
+            }
+        }
+        let link = set_state(target, &link, LinkState::Closed).await?;
+        if let Some(reason) = self.compare_clusters(&link).await? {
+            set_state(target, &link, LinkState::Following).await?;
+            return Ok(Some(reason));
+        }
+        self.copy_final_offsets(&link).await?;
+        set_state(target, &link, LinkState::CutOver).await.map(|_| None)
+    }
+
+    async fn compare_clusters(&mut self, link: &Link) -> Result<WaitReason> {
+        let Clients { source, target } = self.clients;
+        let copies = read_copies(target, link).await?;
+        for ((topic, id), copy) in link.iter_partitions().zip(&copies) {
+            if let Some(reason) = &copy.position.stop_reason {
+                bail!("partition {} of {} is stopped: {reason}", id.partition, topic.source.name);
+            }
+        }
+        if follow_topics(self.clients, link).await? {
+            return Ok(Some("the source has added partitions or changed configs".into()));
+        }
+        let ends = read_source_ends(source, link).await?;
+        if self.idle_source.as_ref().is_none_or(|idle| idle.ends != ends) {
+            let (time, copies) = (Instant::now(), read_copies(target, link).await?);
+            if self.idle_source.replace(IdleSource { ends: ends.clone(), time, copies }).is_some() {
+                return Ok(Some("the source still receives records: stop its producers".into()));
+            }
+        }
+        let mut pairs = link.iter_partitions().zip(copies.iter().zip(ends));
+        if let Some(((topic, id), _)) = pairs.find(|(_, (copy, end))| copy.end_offset != *end) {
+            return Ok(Some(format!(
+                "partition {} of {} lacks records, or has an open transaction in the source",
+                id.partition, topic.source.name
+            )));
+        }
+        let group_ids = list_active_groups(source, link).await?;
+        Ok((!group_ids.is_empty()).then(|| {
+            format!("the groups {group_ids:?} still consume the source: stop their members")
+        }))
+    }
+
+    /// Equal end offsets prove nothing until a link process has verified the source's logs.
+    async fn check_idle_source(&self, link: &Link) -> Result<WaitReason> {
+        let copies = read_copies(&self.clients.target, link).await?;
+        let is_idle = self.idle_source.as_ref().is_some_and(|idle| {
+            idle.time.elapsed() >= MIN_IDLE_TIME && is_read_since(&copies, &idle.copies)
+        });
+        Ok((!is_idle).then(|| "checking that the source stays unchanged".into()))
+    }
+
+    async fn copy_final_offsets(&self, link: &Link) -> Result<()> {
+        let groups = read_source_offsets(self.clients, link, true).await?;
+        let ends = &self.idle_source.as_ref().expect("the clusters were compared").ends;
+        let mut group_ids = commit_offsets(&self.clients.target, link, groups, ends).await?;
+        group_ids.retain(|id| !matches_any_pattern(&self.options.kept_group_patterns, id));
+        group_ids.is_empty().then_some(()).ok_or_else(|| {
+            anyhow!(
+                "the groups {group_ids:?} have committed other offsets in this cluster than in the \
+                 source: name those that have moved here in --keep-offsets, and remove the offsets \
+                 of the others with `forklog group drop`"
+            )
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! A connection to a source broker, with its incremental fetch session (KIP-227).
+//!
+//! Unlike the consumer's, its requests are `read_committed` and carry topic IDs and leader epochs, so
+//! the broker itself refuses to continue in a recreated or truncated log.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use forklog_client::{Connection, Result, TopicPartition, check_error_code};
+use forklog_kafka::protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use forklog_kafka::protocol::messages::fetch_response::PartitionData;
+use forklog_kafka::protocol::messages::{FetchRequest, TopicName};
+
+use crate::cursor::Cursor;
+
+const MAX_WAIT: Duration = Duration::from_millis(500);
+/// A partition's batches become one Raft entry, behind which its shard's other appends wait.
+const MAX_PARTITION_BYTES: i32 = 2 << 20;
+const MAX_RESPONSE_BYTES: i32 = 8 << 20;
+const READ_COMMITTED: i8 = 1;
+const LAST_FETCHED_EPOCH_VERSION: i16 = 12;
+const TOPIC_ID_VERSION: i16 = 13;
+
+pub(crate) struct FetchSession {
+    pub connection: Connection,
+    version: i16,
+    /// 0 without a session.
+    session_id: i32,
+    next_epoch: i32,
+    /// For each cursor, the position that the broker has.
+    positions: Vec<Option<(i64, Option<i32>)>>,
+    request_count: usize,
+    /// The index of each cursor, by the topic ID and the partition that responses have for it.
+    indexes: BTreeMap<(uuid::Uuid, TopicPartition), usize>,
+}
+
+impl FetchSession {
+    pub fn new(connection: Connection, cursors: &[Cursor]) -> Result<Self> {
+        let uses_ids = connection.supports_version::<FetchRequest>(TOPIC_ID_VERSION)
+            && cursors.iter().all(|cursor| !cursor.assignment.source_uuid.is_nil());
+        let version =
+            if uses_ids { TOPIC_ID_VERSION } else { connection.get_version::<FetchRequest>()? };
+        let create_key = |Cursor { assignment, .. }: &Cursor| match uses_ids {
+            true => {
+                (assignment.source_uuid, TopicPartition::new("", assignment.partition.partition))
+            }
+            false => (uuid::Uuid::nil(), assignment.partition.clone()),
+        };
+        Ok(Self {
+            connection,
+            version,
+            session_id: 0,
+            next_epoch: 0,
+            positions: vec![None; cursors.len()],
+            request_count: 0,
+            indexes: cursors.iter().map(create_key).zip(0..).collect(),
+        })
+    }
+
+    fn build_request(&mut self, cursors: &[Cursor]) -> FetchRequest {
+        let positions = Vec::from_iter(cursors.iter().map(Cursor::get_fetch_position));
+        let has_removal =
+            positions.iter().zip(&self.positions).any(|(new, old)| new.is_none() && old.is_some());
+        if has_removal || cursors.iter().any(Cursor::needs_response) {
+            // It replaces the session, and its response lists every partition.
+            self.next_epoch = 0;
+        }
+        // Without a session, a broker fills a response in request order, which would starve the last.
+        self.request_count += 1;
+        let mut topics = Vec::<FetchTopic>::new();
+        for index in (0..cursors.len()).map(|index| (index + self.request_count) % cursors.len()) {
+            let is_sent = self.next_epoch == 0 || positions[index] != self.positions[index];
+            let Some((offset, epoch)) = positions[index].filter(|_| is_sent) else { continue };
+            let assignment = &cursors[index].assignment;
+            let name = TopicName(assignment.partition.topic.clone());
+            if topics.last().is_none_or(|topic| topic.topic != name) {
+                topics.push(
+                    FetchTopic::default().with_topic(name).with_topic_id(assignment.source_uuid),
+                );
+            }
+            let epoch = epoch.filter(|_| self.version >= LAST_FETCHED_EPOCH_VERSION);
+            let entry = FetchPartition::default()
+                .with_partition(assignment.partition.partition)
+                .with_current_leader_epoch(assignment.leader_epoch)
+                .with_fetch_offset(offset)
+                .with_last_fetched_epoch(epoch.unwrap_or(-1))
+                .with_partition_max_bytes(MAX_PARTITION_BYTES);
+            topics.last_mut().expect("the topic was just added").partitions.push(entry);
+        }
+        self.positions = positions;
+        FetchRequest::default()
+            .with_max_wait_ms(MAX_WAIT.as_millis() as i32)
+            .with_min_bytes(1)
+            .with_max_bytes(MAX_RESPONSE_BYTES)
+            .with_isolation_level(READ_COMMITTED)
+            .with_session_id(self.session_id)
+            .with_session_epoch(self.next_epoch)
+            .with_topics(topics)
+    }
+
+    /// Returns the partitions that have changed, each with the index of its cursor.
+    pub async fn fetch_partitions(
+        &mut self,
+        cursors: &[Cursor],
+    ) -> Result<Vec<(usize, PartitionData)>> {
+        let request = self.build_request(cursors);
+        let timeout = self.connection.get_config().request_timeout + MAX_WAIT;
+        let response = self.connection.send_with_version(&request, self.version, timeout).await?;
+        check_error_code(response.error_code, None)?;
+        self.session_id = response.session_id;
+        self.next_epoch = match response.session_id {
+            0 => 0,
+            _ => self.next_epoch.checked_add(1).unwrap_or(1),
+        };
+        let mut partitions = Vec::new();
+        for topic in response.responses {
+            for data in topic.partitions {
+                let partition = TopicPartition {
+                    topic: topic.topic.0.clone(),
+                    partition: data.partition_index,
+                };
+                partitions
+                    .extend(self.indexes.get(&(topic.topic_id, partition)).map(|&i| (i, data)));
+            }
+        }
+        Ok(partitions)
+    }
+}

@@ -1,0 +1,208 @@
+//! Copies the offsets of consumer groups.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use forklog_api::{
+    CopyState, Link, LinkedGroups, LinkedOffset, LinkedPartitionId, matches_any_pattern,
+};
+use forklog_client::{
+    Client, ClientError, Connection, GroupListing, OffsetQuery, ResponseError, TopicPartition,
+    check_error_code,
+};
+use forklog_kafka::protocol::messages::{
+    ConsumerGroupDescribeRequest, GroupId, OffsetFetchRequest,
+};
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::sleep;
+
+use crate::Clients;
+use crate::administration::read_copies;
+use crate::source_topics::{list_topic_names, read_source_metadata};
+
+const CONCURRENT_REQUEST_COUNT: usize = 16;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const REQUIRE_STABLE_VERSION: i16 = 7;
+
+/// With `is_final`, it waits for the offsets of an open transaction.
+async fn fetch_offsets(
+    connection: Connection,
+    topic_ids: &BTreeMap<&str, u64>,
+    group_id: &str,
+    is_final: bool,
+) -> Result<Vec<LinkedOffset>, ClientError> {
+    let version = connection.get_version::<OffsetFetchRequest>()?;
+    let request = OffsetFetchRequest::default()
+        .with_group_id(GroupId(group_id.to_owned().into()))
+        .with_topics(None)
+        .with_require_stable(is_final && version >= REQUIRE_STABLE_VERSION);
+    let response = connection.send(&request).await?;
+    check_error_code(response.error_code, None)?;
+    let mut offsets = Vec::new();
+    for topic in response.topics {
+        let Some(&topic_id) = topic_ids.get(topic.name.as_str()) else { continue };
+        for entry in topic.partitions {
+            check_error_code(entry.error_code, None)?;
+            offsets.extend((entry.committed_offset >= 0).then(|| LinkedOffset {
+                partition_id: LinkedPartitionId {
+                    topic_id,
+                    partition: entry.partition_index as u32,
+                },
+                offset: entry.committed_offset,
+                metadata: entry.metadata.unwrap_or_default().to_string(),
+            }));
+        }
+    }
+    Ok(offsets)
+}
+
+/// It also asks for the target's groups, so that a group which the source has deleted loses its
+/// copied offsets.
+pub(crate) async fn read_source_offsets(
+    Clients { source, target }: &Clients,
+    link: &Link,
+    is_final: bool,
+) -> Result<LinkedGroups> {
+    let patterns = &link.settings.group_patterns;
+    if patterns.is_empty() {
+        return Ok(LinkedGroups::new());
+    }
+    let source_groups = source.list_groups().await.context("cannot list the source's groups")?;
+    let group_ids = source_groups.keys().cloned().chain(target.list_groups().await?.into_keys());
+    let group_ids = BTreeSet::from_iter(group_ids.filter(|id| matches_any_pattern(patterns, id)));
+    let topic_ids = link.topics.iter().map(|topic| (topic.source.name.as_str(), topic.topic_id));
+    let (topic_ids, source_groups) = (&BTreeMap::from_iter(topic_ids), &source_groups);
+    let reads = Vec::from_iter(group_ids.iter().map(|group_id| async move {
+        let attempt = |connection| fetch_offsets(connection, topic_ids, group_id, is_final);
+        let offsets = source.retry_on_coordinator(group_id, attempt).await.or_else(|error| {
+            match error.get_code() {
+                Some(ResponseError::GroupIdNotFound) => Ok(Vec::new()),
+                Some(ResponseError::GroupAuthorizationFailed)
+                    if !source_groups.contains_key(group_id) =>
+                {
+                    Ok(Vec::new())
+                }
+                _ => Err(error),
+            }
+        });
+        let offsets =
+            offsets.with_context(|| format!("cannot read the source's group {group_id:?}"));
+        anyhow::Ok((group_id.clone(), offsets?))
+    }));
+    futures::stream::iter(reads).buffered(CONCURRENT_REQUEST_COUNT).try_collect().await
+}
+
+/// The high watermarks, in the order of [`Link::iter_partitions`].
+pub(crate) async fn read_source_ends(source: &Client, link: &Link) -> Result<Vec<i64>> {
+    for topic in link.topics.iter().map(|topic| &topic.source) {
+        let cached = source.get_topic_metadata(&topic.name).await?;
+        if cached.partitions.len() < topic.partition_count as usize {
+            source.invalidate_topic_metadata(&topic.name);
+        }
+    }
+    let queries = Vec::from_iter(link.iter_partitions().map(|(topic, id)| {
+        (TopicPartition::new(&topic.source.name, id.partition as i32), OffsetQuery::Latest)
+    }));
+    let ends =
+        source.list_offsets(&queries).await.context("cannot read the source's end offsets")?;
+    Ok(ends.iter().map(|end| end.offset).collect())
+}
+
+/// The copy has reached `ends`, which were read after `groups`. Returns the groups that keep an
+/// offset of their own which differs from the source's.
+pub(crate) async fn commit_offsets(
+    target: &Client,
+    link: &Link,
+    mut groups: LinkedGroups,
+    ends: &[i64],
+) -> Result<Vec<String>> {
+    let ends = BTreeMap::from_iter(link.iter_partitions().map(|(_, id)| id).zip(ends));
+    // A broker accepts the commit of any offset.
+    for linked in groups.values_mut().flatten() {
+        linked.offset = ends.get(&linked.partition_id).map_or(0, |end| linked.offset.min(**end));
+    }
+    let (name, epoch) = (link.settings.name.clone(), link.epoch);
+    Ok(execute_link!(target, CopyOffsets { name, epoch, groups })?)
+}
+
+/// Copies the offsets once. They take effect only after all partitions have reached the ends that
+/// followed them, or a failover would skip inputs whose outputs were not copied.
+pub(crate) async fn follow_groups(clients: &Clients, link: &Link) -> Result<()> {
+    let Clients { source, target } = clients;
+    let groups = read_source_offsets(clients, link, false).await?;
+    if groups.is_empty() {
+        return Ok(());
+    }
+    let ends = read_source_ends(source, link).await?;
+    for (topic, metadata) in link.topics.iter().zip(read_source_metadata(source, link).await?) {
+        if metadata?.partitions.len() != topic.source.partition_count as usize {
+            return Ok(());
+        }
+    }
+    let earlier = read_copies(target, link).await?;
+    loop {
+        let copies = read_copies(target, link).await?;
+        let has_reached_ends = copies.iter().zip(&ends).all(|(copy, end)| copy.end_offset >= *end);
+        if has_reached_ends && is_read_since(&copies, &earlier) {
+            return commit_offsets(target, link, groups, &ends).await.map(drop);
+        }
+        if copies.iter().any(|copy| copy.position.stop_reason.is_some()) {
+            return Ok(());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Whether a link process has read each partition since the copies were `earlier`. Until then, an
+/// offset from the source can belong to a truncated or recreated log.
+pub(crate) fn is_read_since(copies: &[CopyState], earlier: &[CopyState]) -> bool {
+    let mut pairs = copies.iter().zip(earlier);
+    pairs.all(|(copy, earlier)| copy.position.report_time_ms > Some(earlier.read_time_ms))
+}
+
+/// Whether the group's members can still commit offsets of `topic_names`.
+async fn has_consumers(
+    source: &Client,
+    (group_id, listing): (&str, &GroupListing),
+    topic_names: &[&str],
+) -> Result<bool, ClientError> {
+    match (listing.state.as_str(), listing.protocol.to_ascii_lowercase().as_str()) {
+        ("Empty" | "Dead", _) | (_, "share") => Ok(false),
+        (_, "" | "classic") => Ok(source.describe_group(group_id).await?.is_some_and(|group| {
+            let mut partitions = group.members.iter().flat_map(|member| &member.partitions);
+            (group.state != "Stable" && !group.members.is_empty())
+                || partitions.any(|partition| topic_names.contains(&partition.topic.as_str()))
+        })),
+        ("Stable", "consumer") => {
+            let group_ids = vec![GroupId(group_id.to_owned().into())];
+            let request = &ConsumerGroupDescribeRequest::default().with_group_ids(group_ids);
+            let attempt = |connection: Connection| async move {
+                let groups = connection.send(request).await?.groups;
+                groups.iter().try_for_each(|group| check_error_code(group.error_code, None))?;
+                let members = groups.iter().flat_map(|group| &group.members);
+                let mut topics = members.flat_map(|member| &member.assignment.topic_partitions);
+                Ok(topics.any(|topic| topic_names.contains(&topic.topic_name.as_str())))
+            };
+            source.retry_on_coordinator(group_id, attempt).await
+        }
+        _ => Ok(true),
+    }
+}
+
+/// The linked groups whose members can still commit offsets of linked topics in the source.
+pub(crate) async fn list_active_groups(source: &Client, link: &Link) -> Result<Vec<String>> {
+    let (patterns, topic_names) = (&link.settings.group_patterns, list_topic_names(link));
+    let mut group_ids = Vec::new();
+    if patterns.is_empty() {
+        return Ok(group_ids);
+    }
+    for (group_id, listing) in source.list_groups().await? {
+        if matches_any_pattern(patterns, &group_id)
+            && has_consumers(source, (&group_id, &listing), &topic_names).await?
+        {
+            group_ids.push(group_id);
+        }
+    }
+    Ok(group_ids)
+}

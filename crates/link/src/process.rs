@@ -1,0 +1,197 @@
+//! One link process. It takes its share of the partitions, and keeps a copier for each pair of their
+//! leaders. The process with the first share also follows the source's topics and groups.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use forklog_api::{Link, LinkState};
+use forklog_client::{Client, ClientError, TopicPartition};
+use forklog_env::Pool;
+use futures::future::RemoteHandle;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+use uuid::Uuid;
+
+use crate::Clients;
+use crate::administration::find_link;
+use crate::copier::{CopierContext, Leaders, run_copier};
+use crate::cursor::Assignment;
+use crate::error_log::ErrorLog;
+use crate::groups::follow_groups;
+use crate::source_topics::{
+    follow_topics, get_tombstone_retention_ms, is_recreated, list_topic_names, read_source_metadata,
+};
+
+const REFRESH_INTERVAL: Duration = Duration::from_millis(400);
+/// Limits the refreshes that the errors of copiers cause.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
+
+struct Process {
+    context: Arc<CopierContext>,
+    /// Without one, the process copies only while no other does.
+    process_id: Option<u64>,
+    /// It takes every `count`th partition from `index`.
+    share: Option<Share>,
+    copiers: BTreeMap<Leaders, (Vec<Assignment>, RemoteHandle<()>)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Share {
+    index: usize,
+    count: usize,
+}
+
+/// Copies until the link is cut over. It retries the errors of both clusters without limit, except
+/// a refusal by the target.
+pub async fn run_link(clients: &Clients, name: &str) -> Result<()> {
+    let process_id = clients.target.get_environment().generate_random_u64();
+    run_process(clients, name, Some(process_id)).await
+}
+
+pub(crate) async fn run_process(
+    clients: &Clients,
+    name: &str,
+    process_id: Option<u64>,
+) -> Result<()> {
+    let context =
+        CopierContext { clients: clients.clone(), link_name: name.into(), failure: Notify::new() };
+    let mut process =
+        Process { context: Arc::new(context), process_id, share: None, copiers: BTreeMap::new() };
+    let (sender, receiver) = watch::channel(None);
+    let topic_step = |link| async move { follow_topics(clients, &link).await.map(drop) };
+    let group_step = |link| async move { follow_groups(clients, &link).await };
+    tokio::select! {
+        biased;
+        result = process.follow_link(sender) => result,
+        never = repeat_step(receiver.clone(), topic_step) => match never {},
+        never = repeat_step(receiver, group_step) => match never {},
+    }
+}
+
+/// Repeats `step` while `links` has a link.
+async fn repeat_step<F: Future<Output = Result<()>>>(
+    mut links: watch::Receiver<Option<Link>>,
+    step: impl Fn(Link) -> F,
+) -> Infallible {
+    let mut errors = ErrorLog::default();
+    loop {
+        let link = links.wait_for(Option::is_some).await.ok().and_then(|link| link.clone());
+        if let Some(link) = link
+            && let Err(error) = step(link).await
+        {
+            errors.log_error(error);
+        }
+        sleep(FOLLOW_INTERVAL).await;
+    }
+}
+
+/// All processes register with the node that has the lowest ID.
+async fn register_process(
+    target: &Client,
+    name: &str,
+    process_id: Option<u64>,
+) -> Result<Vec<u64>> {
+    let node_id = target.list_nodes().await?.into_keys().next().context("no node is available")?;
+    let connection = target.get_connection(node_id).await?;
+    Ok(execute_link!(connection, RegisterProcess { name: name.into(), process_id })?)
+}
+
+impl Process {
+    /// Sends the link to `first_share_link` while this process has its first share.
+    async fn follow_link(&mut self, first_share_link: watch::Sender<Option<Link>>) -> Result<()> {
+        let (context, mut errors) = (self.context.clone(), ErrorLog::default());
+        let Clients { source, target } = &context.clients;
+        loop {
+            match find_link(target, &context.link_name).await {
+                Ok(link) if link.state == LinkState::CutOver => return Ok(()),
+                Ok(link) => {
+                    self.update_copiers(&link)
+                        .await
+                        .unwrap_or_else(|error| errors.log_error(error));
+                    let is_first = self.share.is_some_and(|share| share.index == 0);
+                    let is_followed = is_first && link.state == LinkState::Following;
+                    first_share_link.send_replace(is_followed.then_some(link));
+                }
+                Err(error) if error.downcast_ref().is_some_and(ClientError::is_retriable) => {
+                    errors.log_error(error);
+                }
+                Err(error) => return Err(error),
+            }
+            sleep(MIN_REFRESH_INTERVAL).await;
+            if timeout(REFRESH_INTERVAL, context.failure.notified()).await.is_ok() {
+                source.select_next_node();
+                target.select_next_node();
+            }
+        }
+    }
+
+    /// Keeps the previous share if the registration fails.
+    async fn update_share(&mut self) -> Result<()> {
+        let CopierContext { clients, link_name, .. } = &*self.context;
+        let process_ids = register_process(&clients.target, link_name, self.process_id).await?;
+        let index = match self.process_id {
+            Some(process_id) => process_ids.binary_search(&process_id).ok(),
+            None => process_ids.is_empty().then_some(0),
+        };
+        let share = index.map(|index| Share { index, count: process_ids.len().max(1) });
+        if std::mem::replace(&mut self.share, share) != share
+            && let Some(Share { index, count }) = share
+        {
+            tracing::info!("copying share {} of {count} of the link {link_name}", index + 1);
+        }
+        Ok(())
+    }
+
+    async fn update_copiers(&mut self, link: &Link) -> Result<()> {
+        let Clients { source, target } = &self.context.clients.clone();
+        // A process that cannot reach the source does not register, so the others take its share.
+        let source_topics = read_source_metadata(source, link).await?;
+        let mut outcome = self.update_share().await;
+        let Some(share) = self.share.filter(|_| link.state == LinkState::Following) else {
+            self.copiers.clear();
+            return outcome;
+        };
+        let target_topics = target.describe_topics(&list_topic_names(link)).await?.topics;
+        let topic_ids = link.topics.iter().map(|topic| topic.topic_id);
+        let metadata = BTreeMap::from_iter(topic_ids.zip(source_topics.iter().zip(&target_topics)));
+        let mut assignments = BTreeMap::<Leaders, Vec<Assignment>>::new();
+        for (topic, id) in link.iter_partitions().skip(share.index).step_by(share.count) {
+            let (source_topic, target_topic) = match metadata[&id.topic_id] {
+                (Ok(source_topic), Ok(target_topic)) => (source_topic, target_topic),
+                (Err(error), _) => {
+                    outcome = outcome.and_then(|()| Err(error.clone()).context("the source"));
+                    continue;
+                }
+                (_, Err(_)) => continue,
+            };
+            let (index, is_recreated) = (id.partition as i32, is_recreated(topic, source_topic));
+            let leaders = Leaders {
+                source: source_topic.get_leader(index).ok().filter(|_| !is_recreated),
+                target: target_topic.get_leader(index).ok(),
+            };
+            if leaders.source.is_some() || is_recreated {
+                assignments.entry(leaders).or_default().push(Assignment {
+                    id,
+                    partition: TopicPartition::new(&topic.source.name, index),
+                    source_uuid: Uuid::from_bytes(topic.source.uuid),
+                    leader_epoch: source_topic.get_partition(index).map_or(-1, |p| p.leader_epoch),
+                    is_recreated,
+                    is_initial: id.partition < topic.initial_partition_count,
+                    tombstone_retention_ms: get_tombstone_retention_ms(&topic.source),
+                });
+            }
+        }
+        self.copiers.retain(|leaders, (current, _)| assignments.get(leaders) == Some(current));
+        for (leaders, assignments) in assignments {
+            self.copiers.entry(leaders).or_insert_with(|| {
+                let copier = run_copier(self.context.clone(), leaders, assignments.clone());
+                (assignments, target.get_environment().spawn_with_handle(Pool::Production, copier))
+            });
+        }
+        outcome
+    }
+}

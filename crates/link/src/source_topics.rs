@@ -1,0 +1,114 @@
+//! Reads the source's topics, and makes their copies follow added partitions and changed configs.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use forklog_api::{Link, LinkedTopic, MAX_MESSAGE_BYTES, SourceTopic};
+use forklog_client::{Client, ClientError, ConfigEntry, TopicMetadata};
+
+use crate::Clients;
+
+/// The highest `max.message.bytes` of forklog, which is also its default.
+const MAX_BATCH_BYTES: u64 = 16 << 20;
+
+/// For the configs that decide which records a topic has, it also takes the source's defaults.
+fn select_configs(configs: BTreeMap<String, ConfigEntry>) -> BTreeMap<String, String> {
+    let policy = configs.get("cleanup.policy").and_then(|entry| entry.value.as_deref());
+    let has_policy = |name| policy.unwrap_or("delete").contains(name);
+    let selected = configs.iter().filter_map(|(name, ConfigEntry { value, is_default })| {
+        let value = value.as_ref().filter(|value| !value.is_empty())?;
+        let is_selected = match name.as_str() {
+            "retention.ms" | "retention.bytes" if !has_policy("delete") => {
+                return Some((name.clone(), "-1".into()));
+            }
+            "retention.ms" | "retention.bytes" | "cleanup.policy" | "message.timestamp.type" => {
+                true
+            }
+            "delete.retention.ms" => has_policy("compact"),
+            MAX_MESSAGE_BYTES => {
+                !is_default && value.parse().is_ok_and(|n: u64| n <= MAX_BATCH_BYTES)
+            }
+            "max.compaction.lag.ms"
+            | "min.compaction.lag.ms"
+            | "partitioner"
+            | "producer.idempotence.required" => !is_default,
+            _ => false,
+        };
+        is_selected.then(|| (name.clone(), value.clone()))
+    });
+    selected.collect()
+}
+
+/// `None` unless the source compacts the topic.
+pub(crate) fn get_tombstone_retention_ms(topic: &SourceTopic) -> Option<i64> {
+    topic.configs.get("cleanup.policy").filter(|policy| policy.contains("compact"))?;
+    topic.configs.get("delete.retention.ms")?.parse().ok()
+}
+
+pub(crate) fn is_recreated(topic: &LinkedTopic, metadata: &TopicMetadata) -> bool {
+    topic.source.uuid != [0; 16] && topic.source.uuid != *metadata.topic_id.as_bytes()
+}
+
+pub(crate) async fn describe_source_topic(
+    source: &Client,
+    metadata: &TopicMetadata,
+) -> Result<SourceTopic, ClientError> {
+    Ok(SourceTopic {
+        name: metadata.name.clone(),
+        uuid: metadata.topic_id.into_bytes(),
+        partition_count: metadata.partitions.len() as u32,
+        configs: select_configs(source.describe_configs(&metadata.name).await?),
+    })
+}
+
+pub(crate) fn list_topic_names(link: &Link) -> Vec<&str> {
+    link.topics.iter().map(|topic| topic.source.name.as_str()).collect()
+}
+
+/// Returns the source's metadata for each of the link's topics, with one attempt.
+pub(crate) async fn read_source_metadata(
+    source: &Client,
+    link: &Link,
+) -> Result<Vec<Result<TopicMetadata, ClientError>>> {
+    let metadata = source.describe_topics(&list_topic_names(link)).await;
+    let metadata = metadata.context("cannot read the source's metadata")?;
+    let (actual, expected) = (metadata.cluster_id, &link.settings.source_cluster_id);
+    ensure!(
+        actual == *expected,
+        "the source is the cluster {actual}, but the link follows {expected}"
+    );
+    Ok(metadata.topics)
+}
+
+/// Returns whether a topic has changed. The error of one topic does not hold up the others.
+pub(crate) async fn follow_topics(clients: &Clients, link: &Link) -> Result<bool> {
+    let mut outcome = Ok(false);
+    for (topic, metadata) in
+        link.topics.iter().zip(read_source_metadata(&clients.source, link).await?)
+    {
+        let result = async { follow_topic(clients, link, topic, &metadata?).await }.await;
+        let result = result.with_context(|| format!("cannot follow {}", topic.source.name));
+        outcome = outcome.and_then(|has_changed| Ok(result? || has_changed));
+    }
+    outcome
+}
+
+async fn follow_topic(
+    Clients { source, target }: &Clients,
+    link: &Link,
+    topic: &LinkedTopic,
+    metadata: &TopicMetadata,
+) -> Result<bool> {
+    ensure!(
+        !is_recreated(topic, metadata),
+        "the source's topic has another ID than the copied one"
+    );
+    let current = describe_source_topic(source, metadata).await?;
+    ensure!(current.partition_count >= topic.source.partition_count, "its metadata is old");
+    if current == topic.source {
+        return Ok(false);
+    }
+    let (name, previous) = (link.settings.name.clone(), topic.clone());
+    execute_link!(target, UpdateTopic { name, previous, current })?;
+    Ok(true)
+}

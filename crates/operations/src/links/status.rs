@@ -1,0 +1,86 @@
+//! The status of links, and their problems.
+
+use std::time::Duration;
+
+use forklog_api::{
+    Link, LinkState, LinkStatus, LinkedPartitionId, LinkedPartitionState, LinkedPartitionStatus,
+    LinkedTopicStatus,
+};
+use forklog_cluster::Cluster;
+use futures::future::join_all;
+
+use super::copies::{READ_TIMEOUT, read_copies};
+
+/// A link process reads each partition at least every 2 s.
+const MAX_REPORT_AGE_MS: i64 = 30_000;
+
+/// Describes the partitions that pass `is_selected`.
+pub(super) async fn describe_link(
+    cluster: &Cluster,
+    link: &Link,
+    is_selected: impl Fn(LinkedPartitionId) -> bool,
+    max_wait: Duration,
+) -> LinkStatus {
+    let ids = link.iter_partitions().map(|(_, id)| id).filter(|id| is_selected(*id));
+    let ids = Vec::from_iter(ids);
+    let is_writable = link.state == LinkState::CutOver;
+    let mut copies =
+        read_copies(cluster, if is_writable { &[] } else { &ids }, max_wait).await.into_iter();
+    let mut ids = ids.iter().peekable();
+    let topics = link.topics.iter().map(|topic| {
+        let topic_ids = std::iter::from_fn(|| ids.next_if(|id| id.topic_id == topic.topic_id));
+        let partitions = topic_ids.map(|&LinkedPartitionId { partition, .. }| {
+            let state = match copies.next() {
+                Some(Ok(copy)) => return LinkedPartitionStatus::new(partition, copy),
+                Some(Err(_)) => LinkedPartitionState::Unavailable,
+                None => LinkedPartitionState::Writable,
+            };
+            LinkedPartitionStatus { partition, state, ..LinkedPartitionStatus::default() }
+        });
+        LinkedTopicStatus::new(topic.source.name.clone(), partitions.collect())
+    });
+    let (name, source) = (link.settings.name.clone(), link.settings.source_address.clone());
+    LinkStatus { name, source, state: link.state, topics: topics.collect() }
+}
+
+pub(super) async fn get_status(cluster: &Cluster, link: &Link) -> LinkStatus {
+    describe_link(cluster, link, |_| true, READ_TIMEOUT).await
+}
+
+fn find_problem(LinkStatus { name, state, topics, .. }: &LinkStatus) -> Option<String> {
+    let partitions = topics.iter().flat_map(|topic| &topic.partitions);
+    let stopped_count = partitions.clone().filter(|p| p.stop_reason.is_some()).count();
+    let report_age_ms = partitions.filter_map(|p| p.report_age_ms).max().unwrap_or(0);
+    if stopped_count > 0 {
+        Some(format!(
+            "the link {name} has stopped {stopped_count} of its partitions, and copies no group \
+             offsets: see `forklog link status {name}`"
+        ))
+    } else if report_age_ms <= MAX_REPORT_AGE_MS {
+        None
+    } else if *state == LinkState::Closed {
+        Some(format!("the link {name} is closed: repeat `forklog link cutover {name}`"))
+    } else {
+        Some(format!(
+            "the link {name} has not read a partition of its source for {} s: check that \
+             `forklog link run {name}` runs, and see its output",
+            report_age_ms / 1000
+        ))
+    }
+}
+
+/// Returns the links that are not cut over, with only their stopped partitions, and their problems.
+pub(crate) async fn summarize_links(
+    cluster: &Cluster,
+    max_wait: Duration,
+) -> (Vec<LinkStatus>, Vec<String>) {
+    let map = cluster.map.load_full();
+    let links = map.links.values().filter(|link| link.state != LinkState::CutOver);
+    let reads = Vec::from_iter(links.map(|link| describe_link(cluster, link, |_| true, max_wait)));
+    let mut statuses = join_all(reads).await;
+    let problems = statuses.iter().filter_map(find_problem).collect();
+    for topic in statuses.iter_mut().flat_map(|status| &mut status.topics) {
+        topic.partitions.retain(|partition| partition.stop_reason.is_some());
+    }
+    (statuses, problems)
+}

@@ -1,0 +1,35 @@
+# Following another cluster with links
+
+## Problem
+
+A firm that runs Kafka could not try forklog on its own data. Piping a consumer into a producer changes the offsets, so every group
+needs a translation. MirrorMaker has that design, and three known faults: it has translated offsets past the target's end, copied an
+offset literally into an empty partition, and silently skipped deleted records or appended a recreated topic.
+
+The goals were equal offsets, 300 MB/s for one process, and a p99 of 100 ms for a live record on one host.
+[The design](../../docs/internals/links.md) is a stateless process whose appends carry an expected offset.
+
+## Options
+
+These were decided by reasoning, and none of the alternatives was measured.
+
+| Question | First plan | Chosen, and why |
+| --- | --- | --- |
+| Where the copy runs | A separate process | The same. Inside the nodes it would need the source's credentials in the cluster map, and a route from every node to the source. |
+| What refuses a producer | A state in each log, checked at apply | A flag in the map. It changes once, from read-only to writable, so an old map can only refuse, and refusals are already confirmed. Production's apply has no new check. Only the link's own late appends need a fence in the shard. |
+| Cut-over | One irreversible commit to each shard | The state `closed`, which can reopen under a higher epoch. Otherwise one record that reached the source just after the fence would force a new copy of everything. |
+| A source that starts above 0 | Create the log at that offset | A gap from 0, which retention then trims. A continuous fork or a consumer can exist at offset 0 before the first append. |
+| Groups that also commit here | Skip groups that have local members | A mark on each copied offset. A group that has moved has no member while it restarts, and would have been rewound. A group with members on a fork would have got no offsets at all. |
+| Such a group at the cut-over | | Refuse until the operator chooses. A group that moved early and a trial under the same ID look the same. "The higher offset wins" would skip records after a trial. |
+| Sharing partitions | | A list of live processes in one node's memory. The expected offset makes any division safe. A flag such as `--share 1/3` would leave a third uncopied after a crash, and a consumer group would appear among the user's groups. |
+| Missed tombstones | Stop at a lag above `delete.retention.ms` | Stop only if the fetch also has a hole. Apply compares two append times of this cluster, so the source's clock does not matter. It still stops a slow first copy of a log that was already clean. |
+
+## What failed
+
+- **An idle partition was never confirmed after a restart.** The verification and the first real fetch shared a fetch session, and an
+  incremental response omits a partition that has not changed. So the cut-over waited without end. Only the test that kills all link
+  processes before an idle cut-over showed it. A cursor without a response now forces a full fetch.
+- **A compacted source looked truncated** while the link did not yet read `cleanup.policy`: Kafka's cleaner had removed the last copied
+  record. The tests against Apache Kafka showed it.
+- Counting a partition's reports could not tell that one was fetched after a given moment, because two can be in flight. Each report now
+  carries its age, and the state is read together with the leader's time.
