@@ -6,7 +6,9 @@ The load is the `freight` profile without agents. The fault starts with the thir
 import argparse
 import contextlib
 import json
+import mmap
 import shutil
+import struct
 import subprocess
 import tempfile
 import time
@@ -15,12 +17,21 @@ from pathlib import Path
 
 from support.cluster import Cluster
 from support.node import get_binary
+from support.raw import (
+    BATCH_HEADER_SIZE,
+    RawClient,
+    build_batch,
+    encode_frame,
+    encode_string,
+    replace_payload,
+)
 
 INTERVAL_S = 5
 BASELINE_INTERVAL_COUNT = 2
 ZONE_COUNT = 3
 # The time for a throttled node's pauses, and their period.
 PAUSE_S, THROTTLE_PERIOD_S = 0.03, 0.1
+CHURN_IDS_PER_S, CHURN_WINDOW = 20_000, 200
 
 
 def throttle_node(cluster: Cluster, duration_s: float) -> None:
@@ -59,6 +70,36 @@ def rebuild_node(cluster: Cluster, _: float) -> None:
     cluster.restart_nodes([1])
 
 
+def churn_producers(cluster: Cluster, duration_s: float) -> None:
+    """Each of very many producer IDs appends one record to the same partition."""
+    cluster.create_topic("churn", 1)
+    template, start_time = build_batch([b"value"], producer_id=0), time.monotonic()
+    prefix = struct.pack(">hhii", -1, -1, 30_000, 1) + encode_string(b"churn")
+    prefix += struct.pack(">iii", 1, 0, len(template))
+
+    def encode_request(producer_id: int) -> bytes:
+        batch = template[:43] + struct.pack(">q", producer_id) + template[51:]
+        batch = replace_payload(batch, "none", template[BATCH_HEADER_SIZE:])
+        return encode_frame(0, 3, b"churn", prefix + batch)
+
+    id_count, refusal_count = int(duration_s * CHURN_IDS_PER_S), 0
+    with contextlib.closing(RawClient(cluster)) as client:
+        connection = client.connect_node(client.find_leader("churn"))
+        for first_id in range(0, id_count, CHURN_WINDOW):
+            time.sleep(max(0, start_time + first_id / CHURN_IDS_PER_S - time.monotonic()))
+            ids = range(first_id, first_id + CHURN_WINDOW)
+            connection.socket.sendall(b"".join(map(encode_request, ids)))
+            # The error code precedes two offsets and the throttle time.
+            refusal_count += sum(
+                (connection.receive_frame() or b"")[-22:-20] != bytes(2) for _ in ids
+            )
+    print(f"{refusal_count} of {id_count} producers were refused")
+    resident_pages = (
+        Path(f"/proc/{node.pid}/statm").read_text().split()[1] for node in cluster.nodes.values()
+    )
+    print("resident MB:", *(int(count) * mmap.PAGESIZE // 10**6 for count in resident_pages))
+
+
 FAULTS: dict[str, Callable[[Cluster, float], None]] = {
     "throttle": throttle_node,
     "pause": pause_node,
@@ -69,6 +110,7 @@ FAULTS: dict[str, Callable[[Cluster, float], None]] = {
     "rolling-restart": restart_each_node,
     "drain": drain_node,
     "rebuild": rebuild_node,
+    "producer-churn": churn_producers,
 }
 
 

@@ -55,6 +55,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Making stock clients leave a node](decisions/client-failover.md)
 - [Matching S3's behavior](decisions/s3-behavior.md)
 - [Finding slow nodes](decisions/slow-nodes.md)
+- [Millions of short-lived producers](decisions/producer-archive.md)
 - [Metadata of uploaded history](decisions/object-metadata.md)
 - [One admission path](decisions/admission-path.md)
 - [One cut link between two nodes](decisions/cut-links.md)

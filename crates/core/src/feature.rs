@@ -65,6 +65,8 @@ define_features! {
     NodeHealth since 6,
     /// Nodes report their latencies, and the map lists the slow ones.
     SlowNodes since 6,
+    /// A log with very many producers archives the idle ones.
+    ProducerArchive since 6,
     /// Every node reports its busiest partitions and principals on request.
     ThroughputReports since 6,
     /// A producer's recent batches have the range of their timestamps.

@@ -19,6 +19,7 @@ mod metrics;
 mod moves;
 mod paging;
 mod points;
+mod producer_archival;
 mod promotion;
 mod promotion_resources;
 mod reader;

@@ -22,6 +22,7 @@ use crate::disk_budget::measure_disk;
 use crate::end_leases::EndLeases;
 use crate::files::{NewSegment, ShardFiles};
 use crate::moves::MoveTransfers;
+use crate::producer_archival::archive_producers;
 use crate::promotion_resources::PromotionResources;
 use crate::reclamation::free_dead_chunks;
 use crate::repair::repair_segments;
@@ -90,6 +91,7 @@ impl ShardTasks {
     pub fn spawn_tasks(self, service: &Arc<ShardService>) {
         let (environment, segments) = (&service.cluster.environment, service.segments.clone());
         environment.spawn(Pool::Background, watch_production_activity(service.clone()));
+        environment.spawn(Pool::Background, archive_producers(service.clone()));
         environment.spawn(Pool::Background, enforce_retention(service.clone()));
         environment.spawn(Pool::Background, collect_garbage(service.clone()));
         environment.spawn(Pool::Background, measure_disk(service.clone()));

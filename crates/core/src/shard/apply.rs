@@ -71,6 +71,9 @@ impl Shard {
                 let reduce = ProducerTable::expire_producers;
                 return self.reduce_producers(&topic_ids, before_ms, reduce);
             }
+            ShardCommand::ArchiveProducers { log_id, kept_count, before_ms } => {
+                return self.archive_producers(log_id, kept_count, before_ms);
+            }
             ShardCommand::TrimProducerHistory { topic_ids, before_ms } => {
                 let reduce = ProducerTable::trim_history;
                 return self.reduce_producers(&topic_ids, before_ms, reduce);

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::idempotency::{IdempotencyKeys, KeyDigest};
 use super::log::LogHeader;
 use super::merge_list::MergeLists;
-use super::producer::{Producer, SequenceOnlyProducer};
+use super::producer::{Producer, ProducerPage, SequenceOnlyProducer};
 use super::{Chunk, LiveChunks, Log, ObjectId, SealedChunks, Shard, find_log_mut};
 use crate::changes::ChangeList;
 use crate::{LazyChanges, LogId, ShardId, TopicId, decode, encode};
@@ -44,6 +44,7 @@ pub(super) enum Key<'a> {
     /// The flag selects the table of fork work. Since protocol version 5.
     Refusal(bool, u64) = 16,
     LinkFence(&'a str) = 40,
+    ProducerPage(LogId, u64) = 47,
     ClosedFork(TopicId) = 50,
     SplitState = 120,
     ImportPage(u32) = 121,
@@ -133,6 +134,7 @@ impl Shard {
         let mut idempotency_keys = Vec::new();
         let mut merge_pages = BTreeMap::new();
         let missing_log = |log_id| io::Error::other(format!("the checkpoint lacks {log_id:?}"));
+        let mut pages = Vec::new();
         for (key, value) in entries {
             match forklog_encoding::decode(&key).map_err(io::Error::other)? {
                 Key::Counters => shard.counters = decode(&value)?,
@@ -165,6 +167,9 @@ impl Shard {
                         _ => decode::<SequenceOnlyProducer>(&value)?.into(),
                     };
                     logs.get_mut(&log_id).ok_or_else(|| missing_log(log_id))?.2.push(producer);
+                }
+                Key::ProducerPage(log_id, number) => {
+                    pages.push((log_id, number, decode::<ProducerPage>(&value)?))
                 }
                 Key::Idempotency(is_fork_work, digest) => {
                     idempotency_keys.push((is_fork_work, digest, decode(&value)?))
@@ -199,6 +204,10 @@ impl Shard {
             }
             let log = Log::restore(header, chunks, producers);
             shard.owners.entry(owner_id).or_default().insert_log(partition, log);
+        }
+        for (log_id, number, page) in pages {
+            let log = find_log_mut(&mut shard.owners, log_id).ok_or_else(|| missing_log(log_id))?;
+            log.get_state_mut().producers.archive.restore_page(number, page);
         }
         for owner_id in dropped_ids {
             shard.owners.entry(owner_id).or_default().is_dropped = true;

@@ -185,6 +185,13 @@ pub enum ShardCommand {
         time_ms: i64,
         entry: Box<super::LinkEntry>,
     } = 40,
+    /// Archives the least recently used producers that have been idle since `before_ms`, while the
+    /// log has more than `kept_count` others.
+    ArchiveProducers {
+        log_id: LogId,
+        kept_count: usize,
+        before_ms: i64,
+    } = 47,
     /// Refuses all later appends to a fork that the catalog has dropped at `drop_index`.
     CloseFork {
         fork_id: TopicId,

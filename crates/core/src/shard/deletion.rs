@@ -243,6 +243,19 @@ impl Shard {
         self.finish_deletion(budget)
     }
 
+    pub(super) fn archive_producers(
+        &mut self,
+        log_id: LogId,
+        kept_count: usize,
+        before_ms: i64,
+    ) -> ShardOutput {
+        let Some(log) = find_log_mut(&mut self.owners, log_id) else { return ShardOutput::None };
+        let (producers, Budget(max_count)) = (&mut log.get_state_mut().producers, Budget::new());
+        let count = producers.count_archivable(kept_count, before_ms);
+        producers.archive_producers(count.min(max_count), before_ms, (log_id, &mut self.changes));
+        if count > max_count { ShardOutput::DeletionIncomplete } else { ShardOutput::None }
+    }
+
     pub(super) fn reduce_producers(
         &mut self,
         topic_ids: &[TopicId],

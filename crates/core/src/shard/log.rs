@@ -207,6 +207,7 @@ impl Log {
         let producers = state.producers.as_slice();
         if state.is_dirty
             || state.link_position.is_some()
+            || !state.producers.archive.is_empty()
             || producers.len() > MAX_PACKED_PRODUCER_COUNT
             || state.chunks.iter().nth(MAX_PACKED_CHUNK_COUNT).is_some()
         {

@@ -98,6 +98,7 @@ pub fn list_appended_batches(
         | ShardCommand::TrimLogs { .. }
         | ShardCommand::StopForks { .. }
         | ShardCommand::DropOwners { .. }
+        | ShardCommand::ArchiveProducers { .. }
         | ShardCommand::TrimProducerHistory { .. }
         | ShardCommand::ExpireProducers { .. } => Vec::new(),
     })

@@ -69,7 +69,16 @@ impl Log {
 
     /// Can be true of a producer that has appended since the last expiry of this log's producers.
     pub fn has_producers_idle_since(&self, time_ms: i64) -> bool {
-        self.get_state().producers.min_append_time_ms < time_ms
+        self.get_state().producers.has_history_before(time_ms)
+    }
+
+    /// Without the archived ones.
+    pub fn count_producers(&self) -> usize {
+        self.get_state().producers.as_slice().len()
+    }
+
+    pub fn can_archive_producers(&self, kept_count: usize, before_ms: i64) -> bool {
+        self.get_state().producers.count_archivable(kept_count, before_ms) > 0
     }
 
     /// The first chunks that end within `offsets`, whose start it moves past them. Iterate on another

@@ -1,9 +1,9 @@
 //! Deduplication by content, when a producer reuses, rewinds or skips sequences.
 
-use forklog_core::TopicId;
 use forklog_core::shard::{
     AppendError, Appended, FirstSequence, SessionId, ShardCommand, ShardOutput,
 };
+use forklog_core::{LogId, TopicId};
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -76,6 +76,21 @@ impl Producer {
     fn send_text(&mut self, epoch: i16, sequence: i32, text: &str) -> Result<i64, AppendError> {
         self.cluster.restart();
         self.append_text(epoch, sequence, text).map(|appended| appended.base_offset)
+    }
+
+    /// Fills a page with other producers, which each append `-`, and archives it.
+    fn archive(&mut self) -> usize {
+        let (own_id, first_id) = (self.producer_id, i64::from(self.session_count) * 1000);
+        for producer_id in first_id..first_id + 128 {
+            self.producer_id = producer_id;
+            self.append_text(0, 0, "-").unwrap();
+        }
+        self.producer_id = own_id;
+        self.start_session();
+        let log_id = LogId { owner_id: self.topic_id, partition: 0 };
+        let command = ShardCommand::ArchiveProducers { log_id, kept_count: 0, before_ms: i64::MAX };
+        self.cluster.commit_to_shard(0, &command);
+        128
     }
 
     fn trim_history(&mut self) {
@@ -480,4 +495,53 @@ fn retry_is_refused_after_that_of_its_rival_got_an_offset() {
     assert_eq!(producer.send_text(0, 0, "b"), Ok(1));
     assert_eq!(producer.send_text(0, 0, "a"), Ok(0));
     assert_eq!(producer.send_text(0, 1, "b"), Err(AppendError::Resequenced));
+}
+
+#[test]
+fn archived_producer_continues_without_a_refusal_and_stores_no_retry() {
+    let mut unverified_count = 0;
+    for seed in 0..10 {
+        let (mut random, mut producer) =
+            (StdRng::seed_from_u64(seed), Producer::new(Command::Current));
+        let (mut sent, mut sequence, mut end_offset) = (Vec::<(i32, String, i64)>::new(), 0, 0);
+        for index in 0..100 {
+            match random.random_range(0..10) {
+                0 => end_offset += producer.archive() as i64,
+                1 => producer.cluster.restart(),
+                2..6 if !sent.is_empty() => {
+                    let age = random.random_range(0..sent.len().min(8));
+                    let (sequence, text, offset) = &sent[sent.len() - 1 - age];
+                    match producer.append_text(0, *sequence, text) {
+                        Ok(appended) => {
+                            assert_eq!(appended.base_offset, *offset, "seed {seed}");
+                            unverified_count += u32::from(appended.is_unverified);
+                        }
+                        Err(error) => assert!(age >= 5, "seed {seed}: {error}"),
+                    }
+                }
+                _ => {
+                    let text = char::from(index).to_string().repeat(random.random_range(1..4));
+                    let appended = producer.append_text(0, sequence, &text).unwrap();
+                    assert_eq!(
+                        (appended.base_offset, appended.may_follow_gap),
+                        (end_offset, false)
+                    );
+                    sent.push((sequence, text.clone(), end_offset));
+                    sequence += text.len() as i32;
+                    end_offset += text.len() as i64;
+                }
+            }
+        }
+    }
+    assert!(unverified_count > 0, "no retry has met an archived batch");
+}
+
+#[test]
+fn archived_producers_expire_except_the_last_1024() {
+    let mut producer = Producer::with_batches(Command::Current, &["a"]);
+    let end_offset = 1 + (0..9).map(|_| producer.archive() as i64).sum::<i64>();
+    producer.trim_history();
+    assert_eq!(producer.send_text(0, 0, "a"), Ok(end_offset));
+    producer.producer_id = 2000;
+    assert_eq!(producer.send_text(0, 0, "-"), Ok(129));
 }

@@ -30,6 +30,7 @@ mod membership;
 mod memory;
 mod object_store;
 mod partitions;
+mod producer_archive;
 mod producers;
 mod promotion;
 mod replay_nodes;

@@ -3,6 +3,7 @@
 //! Stock clients reuse, rewind and skip sequences. So a sequence only selects the stored batches to
 //! compare with, and digests decide. See `journal/decisions/content-deduplication.md`.
 
+mod archive;
 mod rewinds;
 mod sequence_only;
 mod table;
@@ -14,6 +15,7 @@ use forklog_kafka::records::{BatchContent, BatchDigest, BatchHeader, Fingerprint
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(super) use self::archive::ProducerPage;
 use self::rewinds::DisplacedBatches;
 pub(super) use self::sequence_only::SequenceOnlyProducer;
 pub(super) use self::table::{ProducedBatch, ProducerTable};
@@ -256,7 +258,7 @@ impl Producer {
             let batch = self.batches.remove(indexes.start);
             if !self.can_be_forgotten(&batch) {
                 self.max_forgotten = Some((batch.epoch, batch.base_sequence));
-                if batch.base_sequence == 0 {
+                if batch.base_sequence == 0 && !batch.was_archived() {
                     self.epoch_first_record = batch.get_first_record();
                 }
             }

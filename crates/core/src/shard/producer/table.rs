@@ -1,8 +1,11 @@
 //! The producers of one log, their checkpoint entries and their expiry.
 
+use std::borrow::Cow;
+
 use forklog_kafka::records::BatchHeader;
 use smallvec::SmallVec;
 
+use super::archive::{PRODUCERS_PER_PAGE, ProducerArchive};
 use super::{
     BatchEvidence, EarlierBatch, Producer, RecentBatch, SessionId, WINDOW_SIZE, is_sequence_after,
 };
@@ -27,6 +30,7 @@ pub(in crate::shard) struct ProducedBatch<'a> {
 pub(in crate::shard) struct ProducerTable {
     /// Sorted by ID.
     producers: Vec<Producer>,
+    pub archive: ProducerArchive,
     dirty_ids: SmallVec<[i64; 2]>,
     /// The state of a producer with a higher ID cannot have expired.
     pub max_expired_id: i64,
@@ -58,7 +62,13 @@ impl ProducerTable {
     /// `producers` is sorted by ID.
     pub fn new(producers: Vec<Producer>, max_expired_id: i64) -> Self {
         let min_append_time_ms = find_min_append_time_ms(&producers);
-        Self { producers, dirty_ids: SmallVec::new(), max_expired_id, min_append_time_ms }
+        Self {
+            producers,
+            archive: ProducerArchive::default(),
+            dirty_ids: SmallVec::new(),
+            max_expired_id,
+            min_append_time_ms,
+        }
     }
 
     pub fn as_slice(&self) -> &[Producer] {
@@ -69,8 +79,22 @@ impl ProducerTable {
         self.producers.binary_search_by_key(&id, |producer| producer.id)
     }
 
-    fn get_producer(&self, id: i64) -> Option<&Producer> {
-        Some(&self.producers[self.find_index(id).ok()?])
+    fn get_producer(&self, id: i64) -> Option<Cow<'_, Producer>> {
+        match self.find_index(id) {
+            Ok(index) => Some(Cow::Borrowed(&self.producers[index])),
+            Err(_) => self.archive.find_producer(id).map(Cow::Owned),
+        }
+    }
+
+    /// Like [`Self::find_index`], but first restores the producer if it is archived.
+    fn find_or_restore(&mut self, id: i64) -> Result<usize, usize> {
+        self.find_index(id).or_else(|index| {
+            let mut producer = self.archive.find_producer(id).ok_or(index)?;
+            producer.mark_dirty(&mut self.dirty_ids);
+            self.min_append_time_ms = self.min_append_time_ms.min(producer.last_append_time_ms);
+            self.producers.insert(index, producer);
+            Ok(index)
+        })
     }
 
     /// The producer's window at its own offsets, if `header` has a newer epoch.
@@ -80,7 +104,7 @@ impl ProducerTable {
         session_id: SessionId,
     ) -> Vec<EarlierBatch> {
         let is_earlier =
-            |producer: &&Producer| producer.get_last_batch().epoch < header.producer_epoch;
+            |producer: &Cow<Producer>| producer.get_last_batch().epoch < header.producer_epoch;
         let Some(producer) = self.get_producer(header.producer_id).filter(is_earlier) else {
             return Vec::new();
         };
@@ -98,15 +122,17 @@ impl ProducerTable {
         let ProducedBatch { header, evidence, .. } = produced;
         let batch = RecentBatch::new(header, evidence, 0);
         let stored_digest = evidence.and_then(|evidence| evidence.stored_digest);
-        let batches = self.get_producer(header.producer_id)?.batches.iter();
-        batches
+        let producer = self.get_producer(header.producer_id)?;
+        producer
+            .batches
+            .iter()
             .map(|stored| RecentBatch { digest: stored.digest.or(stored_digest), ..*stored })
             .find(|stored| batch.is_retry_of(stored))
     }
 
     /// Whether the producer's batches here can have started at another sequence than 0.
     pub fn may_lack_first_batch(&self, id: i64) -> bool {
-        self.get_producer(id).is_some_and(Producer::may_lack_first_batch)
+        self.get_producer(id).is_some_and(|producer| producer.may_lack_first_batch())
     }
 
     /// Whether the client may have missed the response to a batch that can be in flight together
@@ -153,7 +179,7 @@ impl ProducerTable {
             return Ok(None);
         }
         let batch = RecentBatch::new(header, evidence, base_offset);
-        let producer = match self.find_index(id) {
+        let producer = match self.find_or_restore(id) {
             Ok(index) => {
                 let producer = &mut self.producers[index];
                 let original = match evidence {
@@ -217,16 +243,15 @@ impl ProducerTable {
         }
     }
 
-    /// Removes up to `max_count` producers, and returns their number.
-    fn remove_producers(
+    /// Takes up to `max_count` producers out of the table, by ascending ID.
+    fn take_producers(
         &mut self,
-        is_expired: impl FnMut(&mut Producer) -> bool,
+        is_selected: impl FnMut(&mut Producer) -> bool,
         max_count: usize,
         (log_id, changes): (LogId, &mut ChangeList),
-    ) -> usize {
-        let previous_count = self.producers.len();
-        for producer in self.producers.extract_if(.., is_expired).take(max_count) {
-            self.max_expired_id = self.max_expired_id.max(producer.id);
+    ) -> Vec<Producer> {
+        let taken = Vec::from_iter(self.producers.extract_if(.., is_selected).take(max_count));
+        for producer in &taken {
             if producer.sequence_only_count.is_some() || producer.is_converted {
                 changes.remove(&Key::SequenceOnlyProducer(log_id, producer.id));
             }
@@ -236,7 +261,73 @@ impl ProducerTable {
         }
         self.producers.shrink_to(2 * self.producers.len());
         self.min_append_time_ms = find_min_append_time_ms(&self.producers);
-        previous_count - self.producers.len()
+        taken
+    }
+
+    /// Removes up to `max_count` producers, and returns their number.
+    fn remove_producers(
+        &mut self,
+        is_expired: impl FnMut(&mut Producer) -> bool,
+        max_count: usize,
+        checkpoint: (LogId, &mut ChangeList),
+    ) -> usize {
+        let removed = self.take_producers(is_expired, max_count, checkpoint);
+        self.max_expired_id = self.max_expired_id.max(removed.last().map_or(-1, |last| last.id));
+        removed.len()
+    }
+
+    /// Removes up to `max_count` archived pages from before `before_ms`, except those of the last
+    /// `kept_count` producers. Returns their number.
+    fn expire_pages(
+        &mut self,
+        (before_ms, kept_count): (i64, usize),
+        max_count: usize,
+        (log_id, changes): (LogId, &mut ChangeList),
+    ) -> usize {
+        for count in 0..max_count {
+            if self.archive.get_expirable_time_ms(kept_count).is_none_or(|time| time >= before_ms) {
+                return count;
+            }
+            self.max_expired_id =
+                self.max_expired_id.max(self.archive.remove_page((log_id, changes)));
+        }
+        max_count
+    }
+
+    /// Can be true of a producer that has appended since the last [`Self::trim_history`].
+    pub fn has_history_before(&self, time_ms: i64) -> bool {
+        let archived_time_ms = self.archive.get_expirable_time_ms(MAX_TRIMMED_COUNT);
+        self.min_append_time_ms.min(archived_time_ms.unwrap_or(i64::MAX)) < time_ms
+    }
+
+    /// Counts the producers that can be archived in whole pages, so that `kept_count` remain.
+    pub fn count_archivable(&self, kept_count: usize, before_ms: i64) -> usize {
+        let idle = self.producers.iter().filter(|producer| producer.can_be_archived(before_ms));
+        let count = idle.take(self.producers.len().saturating_sub(kept_count)).count();
+        count - count % PRODUCERS_PER_PAGE
+    }
+
+    /// Archives the `count` least recently used producers that [`Self::count_archivable`] has counted.
+    pub fn archive_producers(
+        &mut self,
+        count: usize,
+        before_ms: i64,
+        (log_id, changes): (LogId, &mut ChangeList),
+    ) {
+        let Some(last_index) = count.checked_sub(1) else { return };
+        let get_rank = |producer: &Producer| {
+            producer
+                .can_be_archived(before_ms)
+                .then_some((producer.last_append_time_ms, producer.id))
+        };
+        let mut ranks = Vec::from_iter(self.producers.iter().filter_map(get_rank));
+        let max_rank = *ranks.select_nth_unstable(last_index).1;
+        let is_selected =
+            |producer: &mut Producer| get_rank(producer).is_some_and(|r| r <= max_rank);
+        let producers = self.take_producers(is_selected, count, (log_id, changes));
+        for page in producers.chunks(PRODUCERS_PER_PAGE) {
+            self.archive.add_page(page, (log_id, changes));
+        }
     }
 
     /// Removes up to `max_count` producers whose last append was before `before_ms`, and returns
@@ -247,8 +338,13 @@ impl ProducerTable {
         max_count: usize,
         checkpoint: (LogId, &mut ChangeList),
     ) -> usize {
+        // The pages go first, since the collector looks only for unarchived producers.
+        let page_count = self.expire_pages((before_ms, 0), max_count, (checkpoint.0, checkpoint.1));
+        if page_count == max_count {
+            return page_count;
+        }
         let is_expired = |producer: &mut Producer| producer.last_append_time_ms < before_ms;
-        if max_count == 0 { 0 } else { self.remove_producers(is_expired, max_count, checkpoint) }
+        page_count + self.remove_producers(is_expired, max_count - page_count, checkpoint)
     }
 
     /// Trims the producers whose last append was before `before_ms`, and removes the oldest
@@ -259,6 +355,7 @@ impl ProducerTable {
         max_count: usize,
         checkpoint: (LogId, &mut ChangeList),
     ) -> usize {
+        self.expire_pages((before_ms, MAX_TRIMMED_COUNT), max_count, (checkpoint.0, checkpoint.1));
         if self.min_append_time_ms >= before_ms || max_count == 0 {
             return 0;
         }

@@ -27,6 +27,7 @@ fn get_scope<'a>(key: &Key<'a>) -> Scope<'a> {
         | Key::Chunk(log_id, _)
         | Key::SequenceOnlyProducer(log_id, _)
         | Key::Producer(log_id, _)
+        | Key::ProducerPage(log_id, _)
         | Key::MergePage(log_id, _)
         | Key::Promotions(log_id)
         | Key::PromotionFence(log_id) => Scope::Log(log_id),

@@ -1,0 +1,28 @@
+# Millions of short-lived producers
+
+## Problem
+
+A partition kept each producer's full state for a day. From 450,000 producer IDs, the nodes' memory counted as exhausted and every new
+fork was refused, also after a restart. The state must shrink without letting a retry be stored twice.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+| --- | --- |
+| Forget the least recently used | The retry of a forgotten producer's first batch looks like a new producer, and is stored again. |
+| Also refuse unknown producers that are older than the newest forgotten one | Safe and bounded, but a long-lived service could never write to that partition for the first time. |
+| Refuse them only if their timestamps are not above all forgotten ones | The first plan. It assumes that a retry keeps its timestamps, and kafkajs gives it new ones. |
+| A Bloom filter of forgotten IDs | About 2 bytes each, but a forgotten producer that is still alive could never continue. |
+| Pack idle producers into pages, without digests | Chosen. It refuses nobody. |
+
+A page has 128 producers, with IDs and offsets as differences. A producer that returns is unpacked. Its batches have no digest, as after an upgrade from
+release 0.1, so the leader's existing comparison with the stored batch decides whether a request is a retry. A producer that has reused or rewound sequences
+needs its digests, and is not archived.
+
+A new producer's ID is usually above all archived ones, which one comparison shows. An old unknown ID costs one range check for each page.
+
+## What remains
+
+The archive still grows with the producers of one day. Forks' tails are not archived: their quotas and leases bound them.
