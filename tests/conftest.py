@@ -31,6 +31,7 @@ OPTIONAL_REPLAY_MODULES = {
     "test_administration",
     "test_branches",
     "test_clients",
+    "test_edits",
     "test_fork_creation",
     "test_fork_lifecycle",
     "test_fork_visibility",

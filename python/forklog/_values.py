@@ -6,7 +6,7 @@ import functools
 import math
 import re
 import typing
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta, timezone
 from typing import Any, TypeVar
 
@@ -60,6 +60,32 @@ def encode_partitions(partitions: Partitions | None) -> str | None:
 
 def encode_bytes(value: bytes | str) -> bytes:
     return value.encode() if isinstance(value, str) else value
+
+
+def encode_blob(content: bytes | str | None) -> object:
+    if isinstance(content, bytes):
+        return {"base64": base64.b64encode(content).decode()}
+    return content
+
+
+def encode_new_record(record: Mapping[str, Any]) -> dict[str, Any]:
+    """A missing field stays missing. The server checks the names and the types."""
+    fields = dict(record)
+    for name in fields.keys() & {"key", "value"}:
+        fields[name] = encode_blob(fields[name])
+    if (headers := fields.pop("headers", None)) is not None:
+        pairs = headers.items() if isinstance(headers, Mapping) else headers
+        fields["headers"] = [{"key": key, "value": encode_blob(value)} for key, value in pairs]
+    return fields
+
+
+def encode_edits(edits: Iterable[Mapping[str, Any]]) -> dict[str, Any]:
+    """Returns the field `edits` of a request, or no field if there is no edit."""
+    items = [dict(edit) for edit in edits]
+    for item in items:
+        if isinstance(item.get("record"), Mapping):
+            item["record"] = encode_new_record(item["record"])
+    return {"edits": items} if items else {}
 
 
 def _decode_blob(blob: Any) -> bytes:

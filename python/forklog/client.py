@@ -15,6 +15,7 @@ from forklog._values import (
     Time,
     decode_model,
     encode_duration_ms,
+    encode_edits,
     encode_partitions,
     encode_time,
 )
@@ -90,6 +91,7 @@ class Client:
         history: Duration | None = None,
         lease: Duration | None = None,
         mode: ForkMode = "severed",
+        edits: Iterable[Mapping[str, Any]] = (),
         reuse_name: bool | None = None,
     ) -> Fork:
         """Creates a fork of a topic or of another fork, by default at its end.
@@ -102,6 +104,8 @@ class Client:
             history: Inherit only this much before the fork point, such as `"6h"`.
             lease: The fork is dropped after this long without use. The default is an hour.
             mode: A `"continuous"` fork keeps receiving its parent's records.
+            edits: Records to replace, insert or omit, such as `{"partition": 0, "offset": 7,
+                "operation": "replace", "record": {"value": b"port closed"}}`.
             reuse_name: Take the name of a dropped fork. No client of that fork may still run.
         """
         parent_id = None
@@ -117,6 +121,7 @@ class Client:
             "history_ms": encode_duration_ms(history),
             "lease_ms": encode_duration_ms(lease),
             "mode": mode,
+            **encode_edits(edits),
             **({} if reuse_name is None else {"reuse_name": reuse_name}),
         }
         created = self._api.send_request("POST", "/v1/forks", body, expected_id=parent_id)
@@ -132,6 +137,8 @@ class Client:
         lease: Duration | None = None,
         mode: ForkMode = "severed",
         copy_groups: Iterable[str] = (),
+        rerun_topics: Iterable[str] = (),
+        edits: Iterable[Mapping[str, Any]] = (),
         reuse_name: bool | None = None,
     ) -> Branch:
         """Creates forks of `topics` that one credential sees under their original names.
@@ -139,9 +146,12 @@ class Client:
         Args:
             copy_groups: The consumer groups that start from their committed offsets, as names or
                 as prefixes that end in `*`. With `at`, the topics and these groups start where
-                they were at the latest branch point before that time. The other arguments are
-                those of `fork`.
+                they were at the latest branch point before that time.
+            rerun_topics: With `at` and `copy_groups`, the input topics. They keep their records up
+                to the present, so that the groups process those again.
+            edits: Each also has a `topic`. These and the other arguments are those of `fork`.
         """
+        rerun_names = _list_names(rerun_topics)
         body = {
             "name": generate_name("branch") if name is None else name,
             "topics": _list_names(topics),
@@ -149,8 +159,10 @@ class Client:
             "history_ms": encode_duration_ms(history),
             "lease_ms": encode_duration_ms(lease),
             "mode": mode,
+            **encode_edits(edits),
             **({} if reuse_name is None else {"reuse_name": reuse_name}),
             "copy_groups": _list_names(copy_groups),
+            **({"rerun_topics": rerun_names} if rerun_names else {}),
             # The request can be repeated only if it has the password.
             "password": secrets.token_urlsafe(24),
         }

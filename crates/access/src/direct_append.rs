@@ -1,7 +1,7 @@
-//! Appends one batch for a client that is not a Kafka producer. Any node forwards it to the leader.
+//! Appends batches for a client that is not a Kafka producer. Any node forwards them to the leader.
 
 use bytes::Bytes;
-use forklog_cluster::protocol::{DirectAppend, PartitionAddress};
+use forklog_cluster::protocol::{AppendToShard, DirectAppend, PartitionAddress};
 use forklog_cluster::{RequestError, Result};
 use forklog_core::shard::{AppendCondition, AppendError, AppendItem, AppendResult};
 use forklog_kafka::records::{stamp_append_time, validate_and_visit_batch};
@@ -97,4 +97,27 @@ pub async fn handle_direct_append(
             Ok(result)
         }
     }
+}
+
+pub async fn handle_shard_append(
+    access: &LogAccess,
+    AppendToShard { shard_id, class, principal_key, items }: AppendToShard,
+) -> Result<Vec<AppendResult>> {
+    let deadline = Instant::now() + FORK_WORK_TIMEOUT;
+    let sizes = Vec::from_iter(items.iter().map(|(_, batch)| batch.len()));
+    let (items, batches) = items.into_iter().unzip();
+    let append = ShardAppend {
+        items,
+        batches,
+        evidence: sizes.iter().map(|_| None).collect(),
+        byte_count: sizes.iter().sum(),
+        ..ShardAppend::default()
+    };
+    let pending =
+        access.appender.start_append(class, principal_key, shard_id, append, deadline).await?;
+    let results = timeout_at(deadline + FORK_WORK_TIMEOUT, pending.wait_for_results()).await??;
+    let appended_sizes = results.iter().zip(sizes).filter(|(result, _)| result.is_ok());
+    let appended_bytes = appended_sizes.map(|(_, size)| size as u64).sum();
+    access.metrics.get_class(class).appended_bytes.inc_by(appended_bytes);
+    Ok(results.into_vec())
 }

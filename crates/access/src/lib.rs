@@ -20,7 +20,7 @@ mod security;
 mod throughput_meter;
 
 pub use self::authorization::Permission;
-pub use self::direct_append::handle_direct_append;
+pub use self::direct_append::{handle_direct_append, handle_shard_append};
 pub use self::late_requests::{
     AuditedAction, BacklogMonitor, GuardedRequest, OriginTracker, RequestGuards, check_admin_login,
     classify_request, fence_promotion,

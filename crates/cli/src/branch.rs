@@ -8,6 +8,7 @@ use forklog_api::{
 };
 use forklog_client::{Client, generate_password};
 
+use crate::edits::EditFile;
 use crate::output::{Output, format_fields, format_list, format_optional, format_table};
 use crate::user::format_credential;
 use crate::values::{
@@ -31,8 +32,9 @@ Examples:
   forklog branch create --topics shipments,routes --json > branch.json
   forklog branch create storm --topics shipments,sensors,routes --copy-groups '*'
   forklog branch create yesterday --topics shipments --at -24h --lease 10m
+  forklog branch create --topics routes --at -20m --copy-groups router --rerun shipments --edits edits.jsonl
   forklog branch create worse-storm --parent storm")]
-    Create(CreateArguments),
+    Create(Box<CreateArguments>),
     /// List branches
     #[command(after_help = "Example:\n  forklog branch list")]
     List,
@@ -83,6 +85,12 @@ struct CreateArguments {
     /// Consumer groups that start from the parent's committed offsets, such as '*' [default: none]
     #[arg(long, value_name = "PATTERN,...", value_delimiter = ',')]
     copy_groups: Vec<String>,
+    /// With --at and --copy-groups: input topics that keep their records up to the present, so that
+    /// the groups process those again
+    #[arg(long = "rerun", value_name = "TOPIC,...", value_delimiter = ',')]
+    rerun_topics: Vec<String>,
+    #[command(flatten)]
+    edit_file: EditFile,
     /// The value of the config fork.mode for all topics [default: severed]
     #[arg(long)]
     mode: Option<String>,
@@ -113,6 +121,8 @@ impl From<CreateArguments> for BranchOptions {
             mode: arguments.mode,
             lease_ms: arguments.lease_ms,
             copy_groups: arguments.copy_groups,
+            rerun_topics: arguments.rerun_topics,
+            edits: Vec::new(),
             reuse_name: arguments.reuse_name.then_some(true),
             // It makes a retry safe.
             password: Some(Secret(generate_password())),
@@ -127,14 +137,19 @@ pub async fn run_branch(
 ) -> anyhow::Result<()> {
     match arguments.command {
         BranchCommand::Create(arguments) => {
-            let created = execute_admin!(client, CreateBranch(arguments.into()))?;
+            let mut edit_file = arguments.edit_file.clone();
+            let options = BranchOptions { edits: edit_file.read_edits()?, ..(*arguments).into() };
+            let created = execute_admin!(client, CreateBranch(options))
+                .map_err(|error| edit_file.locate_error(error))?;
             let BranchSummary { name, topics, point_time_ms, .. } = &created.branch;
             let point = point_time_ms.map(|time_ms| format!(" at {}", format_time_ms(time_ms)));
             output.print_result(&created, || {
                 format!(
-                    "Created branch {name} of {}{}.\n{}",
+                    "Created branch {name} of {}{}.\n{}{}",
                     topics.join(", "),
                     point.unwrap_or_default(),
+                    format_rerun(&created.branch)
+                        .map_or(String::new(), |text| format!("It reruns {text}.\n")),
                     format_credential(&created.credential)
                 )
             })
@@ -191,6 +206,11 @@ fn format_branches(branches: &[BranchSummary]) -> String {
     format_table(["BRANCH", "OWNER", "PARENT", "EXPIRY", "TOPICS"], rows)
 }
 
+fn format_rerun(branch: &BranchSummary) -> Option<String> {
+    let (topics, record_count) = (branch.rerun_topics.join(", "), branch.uncommitted_record_count?);
+    Some(format!("{topics}, of which {record_count} records were uncommitted at the branch point"))
+}
+
 fn format_description(branch: &BranchSummary) -> String {
     format_fields([
         ("Name", branch.name.clone()),
@@ -200,6 +220,7 @@ fn format_description(branch: &BranchSummary) -> String {
         ("Mode", branch.mode.to_string()),
         ("Copied groups", branch.copied_group_count.to_string()),
         ("Branch point", format_optional(branch.point_time_ms.map(format_time_ms))),
+        ("Rerun", format_optional(format_rerun(branch))),
         ("Created", format_time_ms(branch.created_at_ms)),
         ("Lease", format_duration_ms(branch.lease_ms)),
         ("Expiry", format_expiry(branch.expires_at_ms)),

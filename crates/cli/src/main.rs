@@ -9,6 +9,7 @@ mod connection;
 mod consume;
 mod deletion;
 mod dev;
+mod edits;
 mod fork;
 mod group;
 mod help;

@@ -22,7 +22,7 @@ pub async fn commit_command(
     let (catalog_index, has_proposed_starts, committed) =
         cluster.call_controller(class, request).await?;
     cluster.record_catalog_index(catalog_index);
-    Ok(Committed { has_proposed_starts, ..committed })
+    Ok(Committed { catalog_index, has_proposed_starts, ..committed })
 }
 
 /// Returns the version of the resulting cluster map.

@@ -139,6 +139,8 @@ fn summarize_branch(catalog: &Catalog, entry: &BranchEntry, now_ms: i64) -> Bran
         mode: modes.find(|&mode| mode == ForkMode::Continuous).unwrap_or_default(),
         copied_group_count: entry.copied_offsets.len() as u32,
         point_time_ms: branch.point_time_ms,
+        rerun_topics: branch.rerun_topics.clone(),
+        uncommitted_record_count: branch.uncommitted_record_count,
         created_at_ms: branch.created_at_ms,
         lease_ms: catalog.get_lease_ms(branch.id),
         expires_at_ms: catalog

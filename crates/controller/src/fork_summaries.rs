@@ -111,6 +111,7 @@ mod tests {
             request_digest: 0,
             prefixes: Default::default(),
             highest_term: 1,
+            edit_layer: None,
             name_reuse: Default::default(),
         });
         apply_command(catalog, CatalogCommand::CreatePrivateTopic { fork, partition_count: 1 })

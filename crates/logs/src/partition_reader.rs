@@ -113,6 +113,16 @@ impl PartitionReader<'_> {
                 batches
             }
         };
+        // An edit can have replaced the batch's earlier records.
+        if let Some(first) = batches.first().filter(|batch| batch.base_offset < piece.offset)
+            && self.address.source.prefix.has_merged_records()
+        {
+            let start_time = Instant::now();
+            let slices = first.slice_offsets(piece.offset..piece.end_offset);
+            batches.splice(..1, slices.map_err(convert_batch_error)?);
+            let work = ForkWork::Computation { duration: start_time.elapsed() };
+            self.admission.pacer.charge_work(self.address.principal_key, work);
+        }
         if let Some(last) = batches.pop_if(|batch| batch.get_end_offset() > piece.end_offset) {
             let start_time = Instant::now();
             let slices = last.slice_offsets(last.base_offset..piece.end_offset);

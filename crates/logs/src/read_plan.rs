@@ -36,6 +36,8 @@ pub struct ReadPlan {
     pub is_end_unconfirmed: bool,
     /// The shard has no local copy of one of its uploaded chunks.
     has_evicted_chunk: bool,
+    /// A run of its source can start inside a batch.
+    has_merged_records: bool,
 }
 
 impl ReadPlan {
@@ -47,6 +49,7 @@ impl ReadPlan {
         max_bytes: usize,
     ) -> Result<Self, ReadError> {
         let (mut plan, mut offset) = (Self::default(), offsets.start);
+        plan.has_merged_records = source.prefix.has_merged_records();
         while offset < offsets.end
             && plan.byte_count < max_bytes.max(1)
             && plan.pieces.len() < MAX_PLAN_PIECES
@@ -111,8 +114,9 @@ impl ReadPlan {
     /// Returns the batches if they are all in memory and none needs re-encoding.
     pub fn take_cached(&mut self) -> Option<Vec<StoredBatch>> {
         match &mut self.pieces[..] {
-            [Piece { location: Location::Cached(batches), end_offset, .. }]
-                if batches.last().is_some_and(|batch| batch.get_end_offset() <= *end_offset) =>
+            [Piece { location: Location::Cached(batches), offset, end_offset, .. }]
+                if batches.last().is_some_and(|batch| batch.get_end_offset() <= *end_offset)
+                    && !(self.has_merged_records && batches[0].base_offset < *offset) =>
             {
                 Some(std::mem::take(batches))
             }

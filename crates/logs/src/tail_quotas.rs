@@ -29,8 +29,13 @@ impl OwnersOverQuota {
 
     pub fn check_append(&self, target: &Target) -> Result<()> {
         let Target::Fork { descriptor, .. } = target else { return Ok(()) };
+        self.check_owner(&descriptor.owner, descriptor.id)
+    }
+
+    /// For an append to the fork or edit layer `id` of `owner`.
+    pub fn check_owner(&self, owner: &str, id: forklog_core::TopicId) -> Result<()> {
         let violations = self.violations.load();
-        let account = self.cluster.map.load().get_quota_account(&descriptor.owner, descriptor.id);
+        let account = self.cluster.map.load().get_quota_account(owner, id);
         match violations.binary_search_by_key(&&*account, |(account, _)| account) {
             Ok(index) => {
                 Err(RequestError::new(ResponseError::PolicyViolation, &violations[index].1))

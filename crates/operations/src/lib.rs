@@ -3,6 +3,7 @@
 
 mod admin;
 mod branches;
+mod edits;
 mod forks;
 mod kafka_configs;
 mod lag;

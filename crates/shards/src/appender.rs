@@ -76,7 +76,8 @@ async fn revalidate_forks(
         .items
         .iter_mut()
         .filter_map(|item| Some((item.log_id.owner_id, item.tail_origin.as_mut()?)));
-    let stale_tails = tails.filter(|(_, origin)| origin.catalog_index < min_catalog_index);
+    let stale_tails = tails
+        .filter(|(_, origin)| origin.catalog_index < min_catalog_index && origin.edit.is_none());
     let resolutions: Vec<_> =
         stale_tails.map(|(fork_id, origin)| (origin, directory.revalidate(fork_id))).collect();
     for (origin, resolution) in resolutions {
@@ -93,7 +94,10 @@ async fn admit_fork_append(
     principal_key: u64,
     mut append: ShardAppend,
 ) -> (ShardAppend, BytePermit) {
-    let tails = append.items.iter().filter(|item| item.tail_origin.is_some());
+    let tails = append
+        .items
+        .iter()
+        .filter(|item| item.tail_origin.is_some() && item.get_edit_position().is_none());
     let fork_ids = std::collections::BTreeSet::from_iter(tails.map(|item| item.log_id.owner_id));
     let track_use = |fork_id| service.directory.uses.track_request(ForkUse::from_id(fork_id));
     let _uses = Vec::from_iter(fork_ids.into_iter().map(track_use));

@@ -75,7 +75,9 @@ impl Cut {
             (reader.address.source.log_id.partition, prefix.start, prefix.end);
         let mut search = TimeSearch::new(reader, &prefix);
         let (end_offset, point_time_ms) = match self.point {
-            PointRequest::Timestamp(time_ms) => (search.find_offset(time_ms).await?, Some(time_ms)),
+            PointRequest::Timestamp(time_ms) | PointRequest::ResolvedTimestamp(time_ms) => {
+                (search.find_offset(time_ms).await?, Some(time_ms))
+            }
             PointRequest::Offset(offset) if !(start..=end).contains(&offset) => {
                 return Err(RequestError::invalid_config(format!(
                     "the fork point {offset} of partition {partition} is outside the parent's range, {start} to {end}"

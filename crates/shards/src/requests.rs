@@ -72,6 +72,7 @@ impl ShardService {
             }
             ShardRequest::Records(_)
             | ShardRequest::DirectAppend(_)
+            | ShardRequest::AppendToShard(_)
             | ShardRequest::DirectAppendWithAttempt(_) => encode_error(
                 RequestError::invalid_request("the request is not for the shard service"),
             ),

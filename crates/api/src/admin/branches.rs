@@ -38,6 +38,14 @@ pub struct BranchOptions {
     /// Patterns of the consumer groups that start from the parent's committed offsets, such as `*`.
     #[serde(default)]
     pub copy_groups: Vec<String>,
+    /// With `timestamp` and `copy_groups`: the input topics, which keep their records up to the
+    /// present, so that the groups process those again. `topics` need not repeat them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rerun_topics: Vec<String>,
+    /// Records of the parent to replace, insert or omit. Nothing else is copied.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(max_items = 1000)]
+    pub edits: Vec<crate::Edit>,
     /// Take the name of a dropped branch. No client of that branch may still run.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reuse_name: Option<bool>,
@@ -62,6 +70,13 @@ pub struct BranchSummary {
     /// With `timestamp` and `copy_groups`: the time of the branch point that gave all its offsets.
     #[tag(80)]
     pub point_time_ms: Option<i64>,
+    /// The topics that have their parents' records past the branch point.
+    #[tag(160)]
+    pub rerun_topics: Vec<String>,
+    /// Their records that a copied group had not committed at the branch point, counted for each
+    /// group. The branch can already have the output of these, which the rerun then repeats.
+    #[tag(161)]
+    pub uncommitted_record_count: Option<i64>,
     pub created_at_ms: i64,
     /// -1 if the branch never expires.
     pub lease_ms: i64,

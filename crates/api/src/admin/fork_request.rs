@@ -35,6 +35,10 @@ pub struct ForkRequest {
     pub reuse_name: Option<bool>,
     /// Further topic configs, such as `producer.idempotence.required`.
     pub configs: Option<BTreeMap<String, String>>,
+    /// Records of the parent to replace, insert or omit. Nothing else is copied.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(max_items = 1000)]
+    pub edits: Vec<crate::Edit>,
 }
 
 /// A list of partitions, or a text such as `0-9,42`.

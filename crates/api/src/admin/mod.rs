@@ -8,6 +8,7 @@
 mod audit;
 mod branches;
 mod cluster;
+mod edits;
 mod fork_request;
 mod forks;
 mod lag;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 pub use self::audit::*;
 pub use self::branches::*;
 pub use self::cluster::*;
+pub use self::edits::*;
 pub use self::fork_request::*;
 pub use self::forks::*;
 pub use self::lag::*;

@@ -16,6 +16,7 @@ use serde_json::json;
 use self::promotion::{PromoteArguments, promote_fork};
 use self::tree::{build_tree, format_tree};
 use crate::deletion::{TopicKind, drop_fork_trees, drop_topics};
+use crate::edits::EditFile;
 use crate::output::{Output, format_fields, format_list, format_table};
 use crate::progress::Progress;
 use crate::values::{
@@ -41,7 +42,7 @@ Examples:
   forklog fork create replay --parent shipments --at -2h --partitions 0-9 --history 6h
   forklog fork create variant --parent what-if --offsets 0:1200,7:88 --lease 10m
   forklog fork create shadow --parent shipments --mode continuous")]
-    Create(CreateArguments),
+    Create(Box<CreateArguments>),
     /// List forks
     #[command(after_help = "Example:\n  forklog fork list --topic shipments")]
     List {
@@ -147,6 +148,8 @@ struct CreateArguments {
     /// severed, or continuous to keep receiving the parent's records [default: severed]
     #[arg(long)]
     mode: Option<api::ForkMode>,
+    #[command(flatten)]
+    edit_file: EditFile,
     /// Let the fork's own forks be promoted into it
     #[arg(long = "accept-promotions")]
     accepts_promotions: bool,
@@ -161,7 +164,7 @@ pub async fn run_fork(
     output: &mut Output,
 ) -> anyhow::Result<()> {
     match arguments.command {
-        ForkCommand::Create(arguments) => create_fork(client, arguments, output).await,
+        ForkCommand::Create(arguments) => create_fork(client, *arguments, output).await,
         ForkCommand::List { root_topic } => {
             let forks = list_forks(client, root_topic).await?;
             output.print_result(&forks, || format_forks(&forks))
@@ -223,7 +226,7 @@ pub async fn run_fork(
 
 async fn create_fork(
     client: &Client,
-    arguments: CreateArguments,
+    mut arguments: CreateArguments,
     output: &mut Output,
 ) -> anyhow::Result<()> {
     let is_name_generated = arguments.name.is_none();
@@ -239,11 +242,17 @@ async fn create_fork(
         mode: arguments.mode.map(|mode| mode.to_string()),
         reuse_name: arguments.reuse_name.then_some(true),
         configs: None,
+        edits: arguments.edit_file.read_edits()?,
     };
     let request = request.with_promotions(arguments.accepts_promotions);
     let (api::ForkRequest { name, parent, .. }, configs) =
         (&request, Vec::from_iter(request.to_configs()));
-    client.create_topic(name, -1, &configs).await.context(format!("cannot create fork {name}"))?;
+    let result = match request.edits.is_empty() {
+        true => client.create_topic(name, -1, &configs).await.map(drop),
+        false => execute_admin!(client, CreateFork(request.clone())).map(drop),
+    };
+    let result = result.map_err(|error| arguments.edit_file.locate_error(error));
+    result.context(format!("cannot create fork {name}"))?;
     let result = json!({"name": name, "parent_name": parent});
     output.print_result(&result, || match is_name_generated {
         true => name.clone(),

@@ -32,7 +32,7 @@ impl<R: BufRead> LineReader<R> {
         self.line.clear();
         self.line_number += 1;
         let has_ending = loop {
-            let bytes = self.input.fill_buf().context("cannot read standard input")?;
+            let bytes = self.input.fill_buf().context("cannot read the input")?;
             if std::mem::take(&mut self.follows_carriage_return) && bytes.starts_with(b"\n") {
                 self.input.consume(1);
                 continue;

@@ -1,6 +1,6 @@
 //! `forklog produce`: one record for each line of standard input.
 
-mod input;
+pub mod input;
 mod routing;
 
 use std::collections::BTreeMap;

@@ -58,6 +58,7 @@ impl ForkOptions {
             )
         };
         let request = api::ForkRequest {
+            edits: Vec::new(),
             name: String::new(),
             parent: self.parent.clone(),
             offsets: (!self.offsets.is_empty()).then(|| offsets.collect()),

@@ -82,6 +82,13 @@ define_requests! {
             stop_ids: Vec<TopicId>,
             #[tag(120)] split_count: usize,
         } -> () = 13;
+        /// Appends the batch of each item in one entry. The sender has built or validated them.
+        AppendToShard {
+            shard_id: ShardId,
+            class: TrafficClass,
+            principal_key: u64,
+            items: Vec<(forklog_core::shard::AppendItem, Bytes)>,
+        } -> Vec<AppendResult> = 116;
         GetStops { shard_id: ShardId } -> StopTable = 14;
         GetObjectStatus -> ObjectStatus = 15;
         /// Takes the object store's prefix from any other copy of the cluster.
@@ -192,6 +199,8 @@ pub enum PointRequest {
     ResolvedForkPoint = 5,
     /// Records that are certain to precede the fork point at this time. It reads none.
     BeforeTimestamp(i64) = 6,
+    /// Like `Timestamp`, with any timestamps resolved. It needs `Feature::EditedForks`.
+    ResolvedTimestamp(i64) = 116,
     /// The end offset at `time_ms`, from which a history is measured. Without one, the partition did
     /// not exist yet, and has no records.
     BranchPoint {

@@ -68,6 +68,7 @@ impl Append {
             .copy_from_slice(&(self.record_count as i32 - 1).to_be_bytes());
         let tail_origin = (self.log_id.owner_id != TOPIC_ID).then_some(TailOrigin {
             root_id: TOPIC_ID,
+            edit: None,
             inherited: 1 << 31..1 << 32,
             catalog_index: 0,
             followed: None,

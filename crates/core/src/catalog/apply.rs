@@ -108,6 +108,7 @@ impl Catalog {
 
             // Forks
             CatalogCommand::CreateFork(fork) => return self.create_fork(*fork),
+            CatalogCommand::ReserveEditLayer => return Ok(self.reserve_edit_layer()),
             CatalogCommand::StopForks => self.stop_forks(),
             CatalogCommand::FinishStop { stop_id } => self.finish_stop(stop_id),
             CatalogCommand::ShareFork { fork_id, added_users, removed_users } => {

@@ -39,6 +39,11 @@ pub struct Branch {
     /// The time of the branch point that it started from.
     #[tag(80)]
     pub point_time_ms: Option<i64>,
+    /// See [`forklog_api::BranchSummary`] for this field and the next.
+    #[tag(160)]
+    pub rerun_topics: Vec<String>,
+    #[tag(161)]
+    pub uncommitted_record_count: Option<i64>,
 }
 
 /// By group ID: the encoded offsets that the group had committed for the parents of a branch's forks.

@@ -51,6 +51,7 @@ pub(super) enum Key {
     BranchPoint(branch_point::EntryKey) = 80,
     /// By node of the fork tree. Since protocol version 6.
     TreeParent(TopicId) = 100,
+    EditReservation(TopicId) = 116,
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -88,6 +89,7 @@ impl Catalog {
                     .and_then(|fork| fork.stored_first_ancestor_id.as_ref())
                     .map(encode),
                 Key::TreeParent(id) => self.tree.stored_parent_ids.get(id).map(encode),
+                Key::EditReservation(id) => self.edit_reservations.get(id).map(encode),
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
@@ -140,6 +142,9 @@ impl Catalog {
                 Key::IdSkipTerm => catalog.id_skip_term = decode(&value)?,
                 Key::FirstAncestor(id) => catalog.store_first_ancestor_id(id, decode(&value)?),
                 Key::TreeParent(id) => catalog.set_tree_parent(id, decode(&value)?),
+                Key::EditReservation(id) => {
+                    catalog.edit_reservations.extend([(id, decode(&value)?)])
+                }
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {
                     drop(catalog.start_offsets.insert(topic_id, decode(&value)?))

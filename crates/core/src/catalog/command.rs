@@ -38,6 +38,9 @@ pub struct NewFork {
     pub highest_term: u32,
     #[tag(50)]
     pub name_reuse: NameReuse,
+    /// `prefixes` names it as the last merge of each edited partition.
+    #[tag(160)]
+    pub edit_layer: Option<super::EditLayer>,
 }
 
 #[wire_format]
@@ -100,6 +103,8 @@ pub enum CatalogCommand {
         starts: Vec<(LogId, i64)>,
     } = 10,
     CreateFork(Box<NewFork>) = 11,
+    /// The result is the ID of the layer. It needs [`crate::Feature::EditedForks`].
+    ReserveEditLayer = 116,
     /// Restarts the leases of forks or branches, and changes their length if `lease_ms` is given.
     /// With `lease_ms`, `fork_ids` names a branch instead of any of its forks.
     RenewForks {

@@ -133,7 +133,7 @@ impl Catalog {
     }
 
     pub fn has_leases(&self) -> bool {
-        !self.expirations.is_empty()
+        !self.expirations.is_empty() || !self.edit_reservations.is_empty()
     }
 
     /// Returns the ID of the fork or branch whose lease keeps `id` alive, and that lease.
@@ -176,6 +176,7 @@ impl Catalog {
 
     pub(super) fn create_fork(&mut self, mut fork: NewFork) -> CatalogResult {
         let grant = self.check_new_fork(&fork, false)?;
+        self.check_edit_layer(&fork)?;
         let parent_fork = self.forks.get(&fork.parent_id).map(|entry| &entry.descriptor);
         let parent = match (parent_fork, self.map.get_topic_by_id(fork.parent_id)) {
             // The child reads a part of what its parent pins or holds.
@@ -263,6 +264,7 @@ impl Catalog {
     fn add_child(&mut self, parent: Parent, fork: NewFork, grant: NameGrant) -> TopicId {
         self.take_name(&grant);
         let followed_sources = self.list_followed_sources(&fork);
+        let edits = self.take_edit_layer(&fork);
         let (placement, lease_ms) =
             (parent.placement, if fork.branch_id.is_some() { -1 } else { fork.lease_ms });
         let mut descriptor = ForkDescriptor {
@@ -291,6 +293,7 @@ impl Catalog {
             name: fork.name,
             name_history: grant.history,
             first_offset: parent.first_offset,
+            edits,
         };
         self.compress_offsets(&mut descriptor);
         let fork_id = descriptor.id;
@@ -413,6 +416,7 @@ impl Catalog {
         time_ms: i64,
     ) -> Vec<Subject> {
         self.counters.clock_ms += elapsed_ms.min(MAX_TICK_MS);
+        self.expire_edit_reservations(self.counters.clock_ms);
         let ids = self.expirations.list_expired(self.get_lease_time(), reported_ms, max_delay_ms);
         let names = ids.iter().filter_map(|&id| self.find_name(id)).collect();
         for id in ids {

@@ -190,6 +190,7 @@ impl Catalog {
             | AdvanceClock { .. }
             | ExtendLeases { .. }
             | ChangeBranchPoints(_)
+            | ReserveEditLayer
             | StopForks
             | FinishStop { .. }
             | ChargeTails(_)

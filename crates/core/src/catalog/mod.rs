@@ -10,6 +10,7 @@ mod checkpoint;
 mod cluster_map;
 mod command;
 mod descriptor_changes;
+mod edit_layers;
 mod followers;
 mod fork_access;
 mod fork_point_bounds;
@@ -51,6 +52,7 @@ use self::checkpoint::Key;
 pub use self::cluster_map::{ClusterMap, Topic};
 pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
 pub use self::descriptor_changes::ForkSelector;
+pub use self::edit_layers::EditLayer;
 pub use self::fork_point_bounds::ForkPointBounds;
 pub use self::forks::ForkEntry;
 pub use self::kafka_configs::KafkaConfigs;
@@ -101,6 +103,8 @@ pub struct Catalog {
     forks: BTreeMap<TopicId, ForkEntry>,
     fork_ids: BTreeMap<String, TopicId>,
     tree: fork_tree::ForkTree,
+    /// By edit layer without a fork: its expiry on the catalog's clock, which rises with the ID.
+    edit_reservations: BTreeMap<TopicId, u64>,
     fork_counts: stops::ForkCounts,
     stops: stops::ForkStops,
     /// (its owner or a user that it is shared with, fork)

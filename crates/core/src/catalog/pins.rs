@@ -31,6 +31,8 @@ pub struct CatalogSnapshot {
     stops: ForkStops,
     /// Their logs stay until the shards have reported their end offsets.
     closing_forks: Vec<Arc<ForkDescriptor>>,
+    /// The edit layers that are being written.
+    reserved_layer_ids: Vec<TopicId>,
     /// Sorted by ID.
     pub forks: Vec<Arc<ForkDescriptor>>,
 }
@@ -49,6 +51,7 @@ impl Catalog {
             start_offsets: self.start_offsets.clone(),
             stops: self.stops.clone(),
             closing_forks: self.iter_closing_forks().map(|fork| fork.descriptor.clone()).collect(),
+            reserved_layer_ids: self.edit_reservations.keys().copied().collect(),
             forks: self.forks.values().map(|fork| fork.descriptor.clone()).collect(),
         }
     }
@@ -196,10 +199,11 @@ impl PinTable {
             start_offsets,
             stops,
             closing_forks,
+            reserved_layer_ids,
             mut forks,
         } = snapshot;
         forks.extend(closing_forks);
-        let fork_ids = forks.iter().map(|fork| fork.id).collect();
+        let fork_ids = forks.iter().map(|fork| fork.id).chain(reserved_layer_ids).collect();
         let (root_pins, tail_pins, whole_tail_pins, stopped_pins) = Default::default();
         (
             Self {

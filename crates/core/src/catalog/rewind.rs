@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use forklog_api::AuditEvent;
 use serde::{Deserialize, Serialize};
 
+use super::edit_layers::has_lost_edits;
 use super::{Catalog, CatalogError, CatalogResult, ForkEntry, Key};
 use crate::fork::{ForkDescriptor, Prefix};
 use crate::shard::LogSource;
@@ -109,8 +110,9 @@ impl Catalog {
                         0
                     })
                 };
-                is_past_end |=
-                    is_selected(prefix) && may_exceed_ends(prefix, fork.placement.root_id, get_end);
+                is_past_end |= has_lost_edits(fork, (partition, prefix), &end_offsets)
+                    || is_selected(prefix)
+                        && may_exceed_ends(prefix, fork.placement.root_id, get_end);
             });
             is_past_end
         };
@@ -198,6 +200,8 @@ impl Catalog {
             }
             self.dirty_keys.insert(Key::StartOffsets(root_id));
         }
+        // A layer that is being written can have lost acknowledged edits.
+        self.expire_edit_reservations(u64::MAX);
         self.rewind_branch_points(shard_id, end_offsets);
         let forks = self.forks.values().filter(|fork| has_lost_records(&fork.descriptor));
         let fork_ids: Vec<_> = forks.map(|fork| fork.descriptor.id).collect();

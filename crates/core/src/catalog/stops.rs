@@ -18,6 +18,10 @@ pub(super) struct ForkStops {
 }
 
 impl ForkStops {
+    pub fn get_last_stop_id(&self) -> TopicId {
+        self.stop_ids.last().copied().unwrap_or(0).max(self.finished_stop_id)
+    }
+
     pub fn find_stop_id(&self, follower_id: TopicId) -> Option<TopicId> {
         self.stop_ids.range(follower_id..).next().copied()
     }

@@ -15,7 +15,7 @@ use crate::TopicId;
 /// A read takes one binary search for each continuous ancestor.
 pub const MAX_CONTINUOUS_DEPTH: usize = 64;
 
-/// A continuous fork whose own records are interleaved with those of the logs below it.
+/// A continuous fork or an edit layer, whose own records are interleaved with those of the logs below it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Merge {
     pub owner_id: TopicId,
@@ -42,7 +42,7 @@ impl Prefix {
     }
 
     /// Whether only the shard's merge lists tell where the prefix's records are.
-    pub(crate) fn has_merged_records(&self) -> bool {
+    pub fn has_merged_records(&self) -> bool {
         self.merges.iter().any(|merge| merge.record_count > 0)
     }
 

@@ -2,6 +2,7 @@
 //! ancestors are dropped, and a read never climbs a chain of parents.
 
 mod column;
+mod edits;
 mod merges;
 mod prefix;
 
@@ -9,6 +10,7 @@ use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::column::{Baseline, Column};
+pub use self::edits::{EditedPartition, ForkEdits};
 pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};
 pub use self::prefix::{Extent, Prefix, PrefixTable};
 use crate::catalog::{NameHistory, UserReference};
@@ -78,6 +80,8 @@ pub struct ForkDescriptor {
     /// The first offset of the topic or private topic from which it descends.
     #[tag(51)]
     pub first_offset: i64,
+    #[tag(160)]
+    pub edits: Option<Box<ForkEdits>>,
 }
 
 impl ForkDescriptor {
@@ -96,6 +100,8 @@ impl ForkDescriptor {
         let names = [&self.name, &self.parent_name, &self.root_name, &self.owner].into_iter();
         let configs = self.configs.iter().flat_map(|(name, value)| [name, value]);
         let text_bytes: usize = names.chain(configs).map(String::len).sum();
-        (size_of::<Self>() + INDEX_BYTES + text_bytes + self.prefixes.get_heap_size()) as u64
+        let edit_bytes = self.edits.as_ref().map_or(0, |edits| edits.get_heap_size());
+        (size_of::<Self>() + INDEX_BYTES + text_bytes + edit_bytes + self.prefixes.get_heap_size())
+            as u64
     }
 }

@@ -200,6 +200,9 @@ impl Shard {
         let append_item = |(index, item): (usize, &AppendItem)| {
             self.has_deleted_batches |= self.closed_topics.contains(&item.log_id.owner_id);
             let batch = create_batch(term, batches.split_to(item.batch_size as usize));
+            if let Some(position) = item.get_edit_position() {
+                return self.append_edit((item, position), batch, append_time_ms, on_change);
+            }
             let evidence = evidence.get(index).and_then(Option::as_ref);
             if let Some((origin, evidence)) = origin.as_ref().zip(evidence) {
                 let batch = (&batch.bytes, evidence);

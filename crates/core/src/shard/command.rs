@@ -30,6 +30,9 @@ pub struct TailOrigin {
     /// Tells whether a split has moved the partition. With 0, it counts as older than all splits.
     #[tag(120)]
     pub root_id: TopicId,
+    /// Present for a batch of an edit layer.
+    #[tag(160)]
+    pub edit: Option<Box<super::EditPosition>>,
 }
 
 /// The sequences that a log accepts from a producer for which it has no state.
@@ -77,6 +80,7 @@ impl AppendItem {
             catalog_index,
             followed: source.get_followed_logs().map(Box::new),
             root_id: if map.supports(Feature::ShardSplits) { source.root_id } else { 0 },
+            edit: None,
         });
         let (batch_size, first_sequence) = (batch.len() as u32, FirstSequence::Zero);
         Self {

@@ -8,6 +8,7 @@ mod checkpoint;
 mod chunks;
 mod command;
 mod deletion;
+mod edits;
 mod idempotency;
 mod legacy_refusals;
 mod links;
@@ -41,6 +42,7 @@ pub use self::command::{
     ShardCommand, ShardOutput, TailOrigin, encode_with_batches, find_last_owner_id,
     find_topic_batches,
 };
+pub use self::edits::EditPosition;
 pub use self::idempotency::{
     IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
     MIN_IDEMPOTENCY_KEY_LIFETIME_MS,

@@ -120,6 +120,8 @@ fn creation_fails_if_a_trim_has_passed_a_copied_offset_since_its_preparation() {
         let offsets = encode(&vec![(PartitionId { topic_id, index: 0 }, offset)]);
         let rows = [(0, Prefix { end: 30, ..Prefix::default() })];
         let branch = Branch {
+            rerun_topics: Vec::new(),
+            uncommitted_record_count: None,
             has_reused_name: false,
             id: 0,
             name: "rewind".into(),

@@ -45,8 +45,12 @@ fn compact_json(json: &str, depth: usize) -> Option<String> {
 
 fn quote_contents_at(path: &[&str], json: &str) -> Option<String> {
     let field_path = match path {
-        [] | ["params"] | ["params", "arguments", "records"] => &[],
-        ["params", "arguments", "records", ELEMENT, rest @ ..]
+        []
+        | ["params"]
+        | ["params", "arguments", "records" | "edits"]
+        | ["params", "arguments", "edits", ELEMENT] => &[],
+        ["params", "arguments", "edits", ELEMENT, "record", rest @ ..]
+        | ["params", "arguments", "records", ELEMENT, rest @ ..]
         | ["params", "arguments", rest @ ..] => rest,
         _ => return Some(json.into()),
     };
@@ -55,7 +59,7 @@ fn quote_contents_at(path: &[&str], json: &str) -> Option<String> {
             quote_contents_at(&[path, &[name]].concat(), member)
         }),
         // A list as the key of a search is left for `Content` to refuse.
-        ["key"] if path[2] != "records" && json.starts_with('[') => Some(json.into()),
+        ["key"] if path[2] == "key" && json.starts_with('[') => Some(json.into()),
         ["key" | "value"] | ["headers", _] if !json.starts_with('"') && json != "null" => {
             let members = serde_json::from_str::<BTreeMap<String, &RawValue>>(json);
             match members.is_ok_and(|members| members.keys().eq(["base64"])) {

@@ -4,8 +4,9 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use forklog_api::{
-    Blob, BranchOptions, ConflictCheck, ForkRequest, GENERATED_BRANCH_PREFIX, Header, NewRecord,
-    PartitionSelection, Partitioner, RecordFilter, TIME_DESCRIPTION, Time, format_generated_name,
+    Blob, BranchOptions, ConflictCheck, Edit, EditOperation, EditRecord, ForkRequest,
+    GENERATED_BRANCH_PREFIX, Header, NewRecord, PartitionSelection, Partitioner, RecordFilter,
+    TIME_DESCRIPTION, Time, deserialize_present, format_generated_name,
 };
 use rmcp::schemars::{self, JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::Deserialize;
@@ -47,6 +48,10 @@ fn create_time_schema(_: &mut SchemaGenerator) -> Schema {
 
 fn create_check_schema(_: &mut SchemaGenerator) -> Schema {
     json_schema!({"type": "string", "enum": ["keys", "unchanged", "none"]})
+}
+
+fn create_operation_schema(_: &mut SchemaGenerator) -> Schema {
+    json_schema!({"type": "string", "enum": ["replace", "insert", "omit"]})
 }
 
 fn create_partitioner_schema(_: &mut SchemaGenerator) -> Schema {
@@ -111,6 +116,9 @@ pub(super) struct CreateFork {
     lease_ms: Option<i64>,
     /// "severed" (the default), or "continuous" to also receive the parent's later records.
     mode: Option<String>,
+    /// Records of the parent to replace, insert or omit. The fork keeps all others.
+    #[serde(default)]
+    edits: Vec<EditArgument>,
     /// Take the name of a dropped fork. No client of that fork may still run.
     reuse_name: Option<bool>,
 }
@@ -127,6 +135,7 @@ impl From<CreateFork> for ForkRequest {
             lease_ms,
             mode,
             reuse_name,
+            edits,
         } = fork;
         let name = name.unwrap_or_else(|| format_generated_name(&parent, rand::random()));
         let (timestamp, configs) = (at, None);
@@ -141,6 +150,7 @@ impl From<CreateFork> for ForkRequest {
             mode,
             reuse_name,
             configs,
+            edits: edits.into_iter().map(Into::into).collect(),
         }
     }
 }
@@ -231,6 +241,49 @@ impl From<RecordArgument> for NewRecord {
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
+#[schemars(inline)]
+struct EditArgument {
+    /// Required for a branch.
+    topic: Option<String>,
+    partition: u32,
+    /// The record's offset in the parent. An insertion goes before that record.
+    offset: i64,
+    #[schemars(schema_with = "create_operation_schema")]
+    operation: EditOperation,
+    /// For replace and insert. A replacement keeps the parent's value of each field that you leave out.
+    record: Option<EditRecordArgument>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(inline)]
+struct EditRecordArgument {
+    #[serde(default, deserialize_with = "deserialize_present")]
+    key: Option<Option<Content>>,
+    /// Text, a JSON object, or {"base64": "..."} for binary data.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    value: Option<Option<Content>>,
+    headers: Option<BTreeMap<String, Option<Content>>>,
+    timestamp_ms: Option<i64>,
+}
+
+impl From<EditArgument> for Edit {
+    fn from(EditArgument { topic, partition, offset, operation, record }: EditArgument) -> Self {
+        let convert_content = |content: Option<Content>| content.map(|content| content.0);
+        let record = record.map(|record| EditRecord {
+            key: record.key.map(convert_content),
+            value: record.value.map(convert_content),
+            headers: record.headers.map(|headers| {
+                convert_headers(Some(headers)).map(|(key, value)| Header { key, value }).collect()
+            }),
+            timestamp_ms: record.timestamp_ms,
+        });
+        Self { topic, partition, offset, operation, record }
+    }
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
 pub(super) struct AppendRecords {
     /// The name of the fork.
     pub name: String,
@@ -289,7 +342,8 @@ pub(super) struct CreateBranch {
     /// Omit it to get a unique name in the result. Otherwise a name that was never used, of
     /// letters, digits, '.', '_' and '-'.
     name: Option<String>,
-    /// The topics to fork.
+    /// The topics to fork, besides rerun_topics.
+    #[serde(default)]
     topics: Vec<String>,
     /// Branch at this time. The default is now. With copy_groups, the topics and groups start where
     /// they were shortly before it, at the returned point_time_ms.
@@ -303,13 +357,30 @@ pub(super) struct CreateBranch {
     /// Patterns of the consumer groups that start from production's offsets, such as "*".
     #[serde(default)]
     copy_groups: Vec<String>,
+    /// With at and copy_groups: the input topics. They keep their records up to now, while the other
+    /// topics and the groups are rewound, so the application processes all input since then again.
+    #[serde(default)]
+    rerun_topics: Vec<String>,
+    /// Records of the topics to replace, insert or omit. The branch keeps all others.
+    #[serde(default)]
+    edits: Vec<EditArgument>,
     /// Take the name of a dropped branch. No client of that branch may still run.
     reuse_name: Option<bool>,
 }
 
 impl From<CreateBranch> for BranchOptions {
     fn from(
-        CreateBranch { name, topics, at, lease_ms, mode, copy_groups, reuse_name }: CreateBranch,
+        CreateBranch {
+            name,
+            topics,
+            at,
+            lease_ms,
+            mode,
+            copy_groups,
+            rerun_topics,
+            edits,
+            reuse_name,
+        }: CreateBranch,
     ) -> Self {
         let name =
             name.unwrap_or_else(|| format_generated_name(GENERATED_BRANCH_PREFIX, rand::random()));
@@ -320,6 +391,8 @@ impl From<CreateBranch> for BranchOptions {
             lease_ms,
             mode,
             copy_groups,
+            rerun_topics,
+            edits: edits.into_iter().map(Into::into).collect(),
             reuse_name,
             ..Self::default()
         }

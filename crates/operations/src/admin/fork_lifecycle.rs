@@ -10,7 +10,7 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 
 use crate::forks::{
-    compute_request_digest, confirm_fork_starts, create_fork, resolve_fork, summarize_fork,
+    compute_request_digest, confirm_fork_starts, create_edited_fork, resolve_fork, summarize_fork,
 };
 use crate::operations::Operations;
 use crate::topics::drop_topic_or_fork;
@@ -24,12 +24,15 @@ pub(crate) async fn create_or_find_fork(
     let access = &operations.access;
     let (name, configs) = (&request.name, request.to_configs());
     check_name(name)?;
-    let created = create_fork(operations, principal, name, None, &configs, false).await;
+    let created =
+        create_edited_fork(operations, principal, name, None, &configs, &request.edits, false)
+            .await;
     let (fork_id, is_new) = match created {
         Ok((fork_id, _)) => (fork_id, true),
         Err(error) => match access.names.resolve_name(principal, name, Permission::Inspect).await {
             Ok(Target::Fork { descriptor, .. })
-                if descriptor.request_digest == compute_request_digest(principal, &configs)
+                if descriptor.request_digest
+                    == compute_request_digest(principal, &configs, &request.edits)
                     && principal
                         .attempt
                         .check_id(&request.parent, descriptor.parent_id)

@@ -28,10 +28,16 @@ use tokio::time::{Instant, sleep};
 
 use super::group_offsets::{encode_copied_offsets, query_current_offsets};
 use super::management::describe_branch;
+use super::rerun::{
+    add_missing_offsets, check_edits_follow_offsets, check_rerun_options,
+    count_uncommitted_records, is_rerun_topic,
+};
 use super::start::BranchStart;
+use crate::edits::{IndexedEdit, apply_edits, group_edits, select_exact_point};
 use crate::forks::{
     commit_creation, confirm_fork_starts, create_new_fork, prepare_fork, reserve_creation_memory,
 };
+use crate::records::TargetReader;
 use crate::topics::DELETION_TIMEOUT;
 
 const CLOSURE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,14 +48,23 @@ const MAX_BRANCH_BYTES: usize = 2 << 20;
 fn list_fork_configs(
     options: &BranchOptions,
     (topic, parent): (&str, &Target),
-    timestamp: Option<i64>,
+    mut timestamp: Option<i64>,
+    now_ms: i64,
 ) -> BTreeMap<String, String> {
+    let (mut history_ms, mut mode) = (options.history_ms, options.mode.clone());
+    if is_rerun_topic(options, topic) {
+        // The fork point is the present, but the history counts from the branch point.
+        let age_ms = timestamp.take().map_or(0, |time_ms| (now_ms - time_ms).max(0));
+        history_ms = history_ms.map(|ms| if ms < 0 { ms } else { ms.saturating_add(age_ms) });
+    } else if !options.rerun_topics.is_empty() {
+        mode = None;
+    }
     let configs = [
         (FORK_OFFSETS, options.offsets.get(topic).map(format_fork_offsets)),
         (FORK_TIMESTAMP, timestamp.map(|timestamp| timestamp.to_string())),
-        (FORK_HISTORY_MS, options.history_ms.map(|history_ms| history_ms.to_string())),
+        (FORK_HISTORY_MS, history_ms.map(|history_ms| history_ms.to_string())),
         (FORK_LEASE_MS, options.lease_ms.map(|lease_ms| lease_ms.to_string())),
-        (FORK_MODE, options.mode.clone()),
+        (FORK_MODE, mode),
         (NAME_REUSE, options.reuse_name.map(|reuse_name| reuse_name.to_string())),
         (FORK_PROMOTE_ENABLE, parent.accepts_promotions().then(|| true.to_string())),
     ];
@@ -83,7 +98,7 @@ fn select_topics<'a>(
     let topics = parent
         .filter(|_| options.topics.is_empty())
         .map_or(&options.topics, |parent| &parent.topics);
-    let topics = BTreeSet::from_iter(topics);
+    let topics = BTreeSet::from_iter(topics.iter().chain(&options.rerun_topics));
     if !(1..=MAX_FORKS_PER_BRANCH).contains(&topics.len()) {
         return Err(RequestError::invalid_config(format!(
             "a branch has 1 to {MAX_FORKS_PER_BRANCH} topics, but not {}",
@@ -143,16 +158,21 @@ async fn prepare_forks(
     parents: &[(&String, Target)],
     start: &BranchStart,
     timestamp: Option<i64>,
+    edits: &[Vec<IndexedEdit<'_>>],
 ) -> Result<Vec<NewFork>> {
-    let preparations = parents.iter().map(|(topic, parent)| async move {
+    let now_ms = access.cluster.get_current_time_ms();
+    let preparations = parents.iter().zip(edits).map(|((topic, parent), edits)| async move {
         let name = format!("{}{BRANCH_SEPARATOR}{topic}", options.name);
         let result = prepare_fork(
             access,
             principal,
             name,
             parent,
-            &list_fork_configs(options, (topic, parent), start.point_time_ms.or(timestamp)),
-            |partition, point| start.select_fork_point(options, (topic, parent), partition, point),
+            &list_fork_configs(options, (topic, parent), start.point_time_ms.or(timestamp), now_ms),
+            |partition, point| {
+                let point = start.select_fork_point(options, (topic, parent), partition, point);
+                select_exact_point(edits, partition, point)
+            },
         )
         .await;
         result.map_err(|error| RequestError {
@@ -184,6 +204,7 @@ pub(crate) async fn create_branch(
     let name = &options.name;
     check_name(name)?;
     check_patterns(options.copy_groups.iter())?;
+    check_rerun_options(&access.cluster, &options)?;
     let user_name = format!("{BRANCH_USER_PREFIX}{name}");
     let (credential, password_hash) = access
         .security
@@ -236,6 +257,8 @@ async fn commit_branch(
     let detail = parent.as_ref().map_or(String::new(), |parent| format!("parent={} ", parent.name))
         + &detail;
     let parents = resolve_parents(&access.names, principal, topics, parent.as_ref()).await?;
+    let topics = Vec::from_iter(parents.iter().map(|(topic, _)| topic.as_str()));
+    let edits = group_edits(&access.cluster, &options.edits, &topics, None)?;
     let targets = Vec::from_iter(parents.iter().map(|(_, target)| target.clone()));
     let partition_count =
         targets.iter().map(|target| target.get_placement().partition_count as usize).sum();
@@ -251,15 +274,31 @@ async fn commit_branch(
             query_current_offsets(access, principal, parent.as_ref(), targets, patterns).await?,
         ),
     };
-    let copied_offsets = encode_copied_offsets(&start.groups)?;
-    let query_forks = || prepare_forks(access, principal, options, &parents, &start, timestamp);
+    let query_forks =
+        || prepare_forks(access, principal, options, &parents, &start, timestamp, &edits);
     let prepare_command = || async {
-        let (mut forks, mut copied_offsets) = (query_forks().await?, copied_offsets.clone());
+        let (mut forks, mut groups) = (query_forks().await?, start.groups.clone());
         // A group can have processed the deleted input after the query of its output's fork point.
         // The catalog refuses the command if a later deletion passes these offsets too.
-        if let Some(groups) = start.skip_deleted_input(&forks) {
-            copied_offsets = encode_copied_offsets(&groups)?;
+        if let Some(raised_groups) = start.skip_deleted_input(&forks) {
+            groups = raised_groups;
             forks = query_forks().await?;
+        }
+        let inputs = topics.iter().zip(&forks).filter(|(topic, _)| is_rerun_topic(options, topic));
+        let (rerun_topics, inputs): (Vec<_>, Vec<_>) =
+            inputs.map(|(topic, fork)| (topic.to_string(), fork)).unzip();
+        add_missing_offsets(&mut groups, &inputs);
+        let uncommitted_record_count =
+            (!inputs.is_empty()).then(|| count_uncommitted_records(&start, &groups, &inputs));
+        let copied_offsets = encode_copied_offsets(&groups)?;
+        let mut edit_bytes = 0;
+        for (index, fork) in forks.iter_mut().enumerate() {
+            if !edits[index].is_empty() {
+                check_edits_follow_offsets(&groups, fork.parent_id, &edits[index])?;
+                let (target, class) = (&parents[index].1, TrafficClass::Fork);
+                let reader = TargetReader { access, principal, target, class };
+                Box::pin(apply_edits(reader, fork, &edits[index], &mut edit_bytes)).await?;
+            }
         }
         let branch = Branch {
             id: 0,
@@ -271,6 +310,8 @@ async fn commit_branch(
             created_at_ms: forks[0].created_at_ms,
             password_hash: password_hash.clone(),
             point_time_ms: start.point_time_ms,
+            rerun_topics,
+            uncommitted_record_count,
         };
         let branch = NewBranch {
             branch,

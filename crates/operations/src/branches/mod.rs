@@ -3,6 +3,7 @@
 mod creation;
 mod group_offsets;
 mod management;
+mod rerun;
 mod start;
 
 pub(crate) use self::creation::{create_branch, create_private_topic};

@@ -11,13 +11,15 @@ use forklog_core::{Feature, TopicId};
 use forklog_groups::PartitionId;
 use forklog_logs::Target;
 
+use super::rerun::is_rerun_topic;
+
 pub(super) struct BranchStart {
     /// By the IDs of the parents. No offset is negative.
     pub groups: GroupOffsets,
     /// The time of its branch point, if it has one.
     pub point_time_ms: Option<i64>,
     /// The branch point's end offsets, by topic and partition.
-    end_offsets: BTreeMap<TopicId, Vec<i64>>,
+    pub end_offsets: BTreeMap<TopicId, Vec<i64>>,
 }
 
 fn check_has_branch_points(options: &BranchOptions, parents: &[(&String, Target)]) -> Result<()> {
@@ -95,7 +97,7 @@ impl BranchStart {
         partition: u32,
         requested_point: PointRequest,
     ) -> PointRequest {
-        match (self.point_time_ms, requested_point) {
+        match (self.point_time_ms.filter(|_| !is_rerun_topic(options, topic)), requested_point) {
             (Some(time_ms), _) => {
                 let offset = self.end_offsets[&parent.get_id()].get(partition as usize).copied();
                 PointRequest::BranchPoint { offset, time_ms }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use forklog_access::{AuditedAction, LogAccess, Permission, Principal};
 use forklog_admission::{MemoryPermit, MemoryUse};
 use forklog_api::{
-    FORK_LEASE_MS, FORK_PARENT, FORK_PARTITIONS, ForkMode, PARTITIONER, Role, parse_partitions,
+    Edit, FORK_LEASE_MS, FORK_PARENT, FORK_PARTITIONS, ForkMode, PARTITIONER, Role,
+    parse_partitions,
 };
 use forklog_cluster::protocol::PointRequest;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
@@ -21,8 +22,10 @@ use tokio::time::{Instant, sleep};
 use super::options::ForkOptions;
 use super::parent_starts::confirm_fork_starts;
 use super::points::{query_points, query_prefixes};
+use crate::edits::{apply_edits, group_edits, select_exact_point};
 use crate::name_reuse::{check_name_history, parse_name_reuse};
 use crate::operations::Operations;
+use crate::records::TargetReader;
 
 /// A descriptor grows with the partitions in which ancestors have records that the fork reads.
 const MAX_DESCRIPTOR_BYTES: usize = 1 << 20;
@@ -56,16 +59,23 @@ fn count_inherited_partitions(configs: &BTreeMap<String, String>, partition_coun
 pub(crate) fn compute_request_digest(
     principal: &Principal,
     configs: &BTreeMap<String, String>,
+    edits: &[Edit],
 ) -> u64 {
-    let compute_content_digest = || u64::from_le_bytes(compute_digest(&(&principal.name, configs)));
+    let compute_content_digest = || {
+        u64::from_le_bytes(match edits {
+            [] => compute_digest(&(&principal.name, configs)),
+            // Only JSON names the fields that a record has.
+            _ => compute_digest(&(&principal.name, configs, serde_json::to_string(edits).ok())),
+        })
+    };
     principal.attempt.get_creation_digest().unwrap_or_else(compute_content_digest)
 }
 
-fn check_continuous_depth(rows: &[(u32, Prefix)]) -> Result<()> {
+pub(crate) fn check_continuous_depth(rows: &[(u32, Prefix)]) -> Result<()> {
     let get_depth = |prefix: &Prefix| prefix.merges.len() + usize::from(prefix.is_continuous);
     if rows.iter().any(|(_, prefix)| get_depth(prefix) > MAX_CONTINUOUS_DEPTH) {
         let message = format!(
-            "a chain of forks has at most {MAX_CONTINUOUS_DEPTH} continuous ones, dropped ancestors included; fork an ancestor that is nearer to the topic"
+            "a chain of forks has at most {MAX_CONTINUOUS_DEPTH} continuous or edited ones, dropped ancestors included; fork an ancestor that is nearer to the topic"
         );
         return Err(RequestError::new(ResponseError::PolicyViolation, message));
     }
@@ -81,8 +91,23 @@ pub async fn create_fork(
     configs: &BTreeMap<String, String>,
     is_dry_run: bool,
 ) -> Result<(TopicId, u32)> {
+    create_edited_fork(operations, principal, name, partition_count, configs, &[], is_dry_run).await
+}
+
+/// Like [`create_fork`]. The fork shows its parent's records with `edits`.
+pub(crate) async fn create_edited_fork(
+    operations: &Operations,
+    principal: &Principal,
+    name: &str,
+    partition_count: Option<u32>,
+    configs: &BTreeMap<String, String>,
+    edits: &[Edit],
+    is_dry_run: bool,
+) -> Result<(TopicId, u32)> {
     let access = &operations.access;
-    match attempt_creation(access, principal, name, partition_count, configs, is_dry_run).await {
+    match attempt_creation(access, principal, name, partition_count, configs, edits, is_dry_run)
+        .await
+    {
         // What an earlier attempt needed can be gone: the parent, its records, or a quota.
         Err(error) if !error.is_retriable() || error.is_not_found() => {
             Err(match access.names.resolve_name(principal, name, Permission::Inspect).await {
@@ -112,9 +137,11 @@ async fn attempt_creation(
     name: &str,
     partition_count: Option<u32>,
     configs: &BTreeMap<String, String>,
+    edits: &[Edit],
     is_dry_run: bool,
 ) -> Result<(TopicId, u32)> {
     let parent_name = configs[FORK_PARENT].trim();
+    let sorted_edits = &group_edits(&access.cluster, edits, &[parent_name], Some(parent_name))?[0];
     let parent =
         access.names.resolve_request_target(principal, parent_name, Permission::Use).await?;
     let parent_partition_count = parent.get_placement().partition_count;
@@ -132,9 +159,15 @@ async fn attempt_creation(
     let _permit = reserve_creation_memory(access, principal, inherited_count).await;
     let name = principal.get_stored_name(name.into());
     let prepare_command = || async {
-        let fork =
-            prepare_fork(access, principal, name.clone(), &parent, configs, |_, point| point)
-                .await?;
+        let select_point = |partition, point| select_exact_point(sorted_edits, partition, point);
+        let mut fork =
+            prepare_fork(access, principal, name.clone(), &parent, configs, select_point).await?;
+        if !edits.is_empty() {
+            let reader =
+                TargetReader { access, principal, target: &parent, class: TrafficClass::Fork };
+            Box::pin(apply_edits(reader, &mut fork, sorted_edits, &mut 0)).await?;
+            fork.request_digest = compute_request_digest(principal, configs, edits);
+        }
         let action = AuditedAction::new("fork.create", &name)
             .with_detail(format!("parent={}", parent.get_name()));
         Ok(access.guards.audit_command(
@@ -176,6 +209,7 @@ pub(crate) fn create_new_fork(
         prefixes,
         name_reuse: NameReuse::Refused,
         highest_term: view.get_highest_term(),
+        edit_layer: None,
     }
 }
 
@@ -252,7 +286,7 @@ pub(crate) async fn prepare_fork(
             .chain(parent.iter_inherited_configs())
             .collect(),
         name_reuse: parse_name_reuse(&access.cluster, principal, configs)?,
-        request_digest: compute_request_digest(principal, configs),
+        request_digest: compute_request_digest(principal, configs, &[]),
         ..create_new_fork(&access.cluster, principal, name, prefixes)
     })
 }

@@ -8,7 +8,8 @@ mod points;
 
 pub use self::creation::create_fork;
 pub(crate) use self::creation::{
-    commit_creation, compute_request_digest, create_new_fork, prepare_fork, reserve_creation_memory,
+    check_continuous_depth, commit_creation, compute_request_digest, create_edited_fork,
+    create_new_fork, prepare_fork, reserve_creation_memory,
 };
 pub use self::management::summarize_fork;
 pub(crate) use self::management::{

@@ -103,6 +103,9 @@ pub(crate) async fn resolve_parent(
     principal.authorize(Permission::Use, &parent)?;
     principal.authorize_followed_sources(directory, &parent).await?;
     parent.check_writable()?;
+    if descriptor.has_own_edits() {
+        return Err(create_refusal("it has edits, so its history is not its parent's".into()));
+    }
     if !parent.accepts_promotions() {
         return Err(create_refusal(format!(
             "its parent {parent_name} lacks {FORK_PROMOTE_ENABLE}=true"

@@ -22,19 +22,28 @@ use crate::forks::retry_on_target;
 const FENCED_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_FENCED_ATTEMPT_COUNT: usize = 20;
 
-fn describe_invalid_record((index, record): (usize, &NewRecord)) -> Option<String> {
-    if record.timestamp_ms.is_some_and(i64::is_negative) {
-        return Some(format!("records[{index}].timestamp_ms is negative"));
+/// The message starts with the name of the field.
+pub(crate) fn describe_invalid_fields(
+    timestamp_ms: Option<i64>,
+    headers: &[forklog_api::Header],
+) -> Option<String> {
+    if timestamp_ms.is_some_and(i64::is_negative) {
+        return Some("timestamp_ms is negative".into());
     }
     // Kafka's format defines it as a string, and some consumers cannot read past any other.
     // librdkafka's consumers cut it at U+0000.
-    record.headers.iter().enumerate().find_map(|(header_index, header)| {
+    headers.iter().enumerate().find_map(|(header_index, header)| {
         let problem = match str::from_utf8(&header.key) {
             Ok(key) => key.contains('\0').then_some("contains U+0000")?,
             Err(_) => "is not valid UTF-8",
         };
-        Some(format!("records[{index}].headers[{header_index}].key {problem}"))
+        Some(format!("headers[{header_index}].key {problem}"))
     })
+}
+
+fn describe_invalid_record((index, record): (usize, &NewRecord)) -> Option<String> {
+    let problem = describe_invalid_fields(record.timestamp_ms, &record.headers)?;
+    Some(format!("records[{index}].{problem}"))
 }
 
 fn check_request(request: &AppendRequest) -> Result<()> {
@@ -61,7 +70,10 @@ fn check_request(request: &AppendRequest) -> Result<()> {
     Err(RequestError::invalid_request(message))
 }
 
-fn build_batch(records: &[NewRecord], now_ms: i64) -> Bytes {
+pub(crate) fn build_batch<'a>(
+    records: impl IntoIterator<Item = &'a NewRecord>,
+    now_ms: i64,
+) -> Bytes {
     let mut builder = BatchBuilder::new();
     for NewRecord { key, value, headers, timestamp_ms } in records {
         let headers: Vec<_> = headers

@@ -140,7 +140,8 @@ pub(crate) async fn diff_fork(
             (prefix.end, contents.count_own_records(descriptor.id, &prefix));
         let fork =
             DiffSide { record_count, ..create_side(&(contents.start..contents.end), fork_offset) };
-        let parent = parent_ranges.get(&partition).map(|range| create_side(range, fork_offset));
+        let parent_offset = descriptor.get_parent_offset(partition, fork_offset);
+        let parent = parent_ranges.get(&partition).map(|range| create_side(range, parent_offset));
         (fork.record_count > 0 || parent.as_ref().is_some_and(|side| side.record_count > 0))
             .then_some(PartitionDiff { partition, fork_offset, fork, parent })
     };

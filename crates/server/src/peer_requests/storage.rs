@@ -1,7 +1,7 @@
 //! The requests that only a storage node answers.
 
 use bytes::Bytes;
-use forklog_access::handle_direct_append;
+use forklog_access::{handle_direct_append, handle_shard_append};
 use forklog_admission::ForkWork;
 use forklog_cluster::protocol::{
     DirectAppendWithAttempt, ForwardAppendsWithAttempts, ForwardDeleteRecords, Request,
@@ -50,6 +50,9 @@ impl Services {
         match request {
             Request::Shard(ShardRequest::DirectAppend(request)) => {
                 respond(request, |request| handle_direct_append(&self.access, request)).await
+            }
+            Request::Shard(ShardRequest::AppendToShard(request)) => {
+                respond(request, |request| handle_shard_append(&self.access, request)).await
             }
             Request::Shard(ShardRequest::DirectAppendWithAttempt(request)) => {
                 respond(request, |DirectAppendWithAttempt { append, .. }| {

@@ -12,6 +12,7 @@ mod consumer_protocol;
 mod continuous_forks;
 mod controller;
 mod disks;
+mod edits;
 mod erasure;
 mod failover;
 mod fetch_limits;

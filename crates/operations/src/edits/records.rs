@@ -1,0 +1,108 @@
+//! Builds the batch of an edit. The fields that it lacks come from the parent's record.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use forklog_api::{Edit, EditOperation, EditRecord, MAX_EDIT_BYTES, NewRecord, PageLimits, Record};
+use forklog_cluster::Result;
+use forklog_cluster::protocol::{Filter, Scan};
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::records::create_gap_batches;
+
+use super::{IndexedEdit, create_edit_error};
+use crate::records::{MAX_SCAN_BYTES, TargetReader, build_batch};
+
+/// Returns the parent's first record in `offsets`, whose value is empty unless `needs_value`.
+async fn read_first_record(
+    parent: TargetReader<'_>,
+    (index, edit): IndexedEdit<'_>,
+    mut offsets: Range<i64>,
+    needs_value: bool,
+) -> Result<Option<Record>> {
+    let max_value_bytes = (!needs_value).then_some(0);
+    let limits = PageLimits { record_count: 1, byte_count: MAX_EDIT_BYTES as u32, max_value_bytes };
+    while !offsets.is_empty() {
+        let scan = Scan {
+            offset: Some(offsets.start),
+            end_offset: Some(offsets.end),
+            filter: Filter::ALL,
+            limits,
+            max_scan_bytes: MAX_SCAN_BYTES,
+            is_own_only: false,
+        };
+        let mut page = parent.scan_partition(edit.partition, scan).await.map_err(|error| {
+            match error.is(ResponseError::OffsetOutOfRange) {
+                true => create_edit_error(index, error.message),
+                false => error,
+            }
+        })?;
+        if let Some(record) = page.records.pop() {
+            return Ok(Some(record));
+        }
+        offsets.start = page.next_offset;
+    }
+    Ok(None)
+}
+
+async fn complete_replacement(
+    parent: TargetReader<'_>,
+    (index, edit): IndexedEdit<'_>,
+    mut fields: EditRecord,
+) -> Result<EditRecord> {
+    let EditRecord { key, value, headers, timestamp_ms } = &mut fields;
+    let Edit { partition, offset, .. } = *edit;
+    let read = read_first_record(parent, (index, edit), offset..offset + 1, value.is_none());
+    let problem = match read.await? {
+        None => format!("offset {offset} of partition {partition} has no record to replace"),
+        Some(original) if original.is_placeholder() => format!(
+            "the record to replace exceeds {MAX_EDIT_BYTES} bytes; omit it, and insert another"
+        ),
+        Some(original) => {
+            key.get_or_insert(original.key);
+            value.get_or_insert(original.value);
+            headers.get_or_insert(original.headers);
+            timestamp_ms.get_or_insert(original.timestamp_ms);
+            return Ok(fields);
+        }
+    };
+    Err(create_edit_error(index, problem))
+}
+
+/// The timestamp of the record that follows an insertion, or else of the one that precedes it.
+async fn find_adjacent_timestamp(
+    parent: TargetReader<'_>,
+    (index, edit): IndexedEdit<'_>,
+    inherited: Range<i64>,
+) -> Result<Option<i64>> {
+    let offset = edit.offset;
+    for offsets in [offset..inherited.end, inherited.start.max(offset - 1)..offset] {
+        if let Some(record) = read_first_record(parent, (index, edit), offsets, false).await? {
+            return Ok(Some(record.timestamp_ms));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns a batch of one offset. The fork inherits the offsets `inherited` of the edit's partition.
+pub(super) async fn build_edit_batch(
+    parent: TargetReader<'_>,
+    (index, edit): IndexedEdit<'_>,
+    inherited: Range<i64>,
+    now_ms: i64,
+) -> Result<Bytes> {
+    let Some(mut fields) = edit.record.clone() else {
+        return Ok(create_gap_batches(0..1, 0).next().expect("the range is not empty").bytes);
+    };
+    if edit.operation == EditOperation::Replace {
+        fields = complete_replacement(parent, (index, edit), fields).await?;
+    } else if fields.timestamp_ms.is_none() {
+        fields.timestamp_ms = find_adjacent_timestamp(parent, (index, edit), inherited).await?;
+    }
+    let record = NewRecord {
+        key: fields.key.flatten(),
+        value: fields.value.flatten(),
+        headers: fields.headers.unwrap_or_default(),
+        timestamp_ms: fields.timestamp_ms,
+    };
+    Ok(build_batch([&record], now_ms))
+}
