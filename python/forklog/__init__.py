@@ -16,6 +16,7 @@ from forklog.fork import Fork
 from forklog.models import (
     AppendReceipt,
     Conflict,
+    ContentDiff,
     DiffSide,
     ForkDiff,
     ForkSummary,
@@ -24,6 +25,7 @@ from forklog.models import (
     PartitionPromotion,
     PromotionReport,
     Record,
+    RecordDifference,
 )
 from forklog.topic import Topic
 
@@ -33,6 +35,7 @@ __all__ = [
     "Branch",
     "Client",
     "Conflict",
+    "ContentDiff",
     "DeliveryError",
     "DiffSide",
     "Fork",
@@ -48,6 +51,7 @@ __all__ = [
     "PromotionError",
     "PromotionReport",
     "Record",
+    "RecordDifference",
     "Topic",
     "UnavailableError",
 ]

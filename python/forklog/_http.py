@@ -23,6 +23,8 @@ from forklog.errors import (
     convert_http_error,
 )
 
+# The longest time that a node spends on a content diff or a query.
+MAX_ANALYSIS_TIME_S = 60.0
 _CONNECT_TIMEOUT_S = 3.0
 _MIN_BACKOFF_S = 0.01
 _MAX_BACKOFF_S = 1.0
@@ -72,11 +74,13 @@ class HttpApi:
         body: Mapping[str, Any] | None = None,
         *,
         expected_id: int | None = None,
+        work_time_s: float = 0.0,
         **query: Any,
     ) -> Any:
         """Returns the response's JSON. Fields and parameters that are `None` are left out.
 
-        With `expected_id`, a fork or branch with another ID counts as not found.
+        With `expected_id`, a fork or branch with another ID counts as not found. An attempt waits
+        `work_time_s` longer for its response.
         """
         if parameters := _remove_absent(query):
             path = f"{path}?{urlencode(parameters, doseq=True)}"
@@ -87,7 +91,7 @@ class HttpApi:
         deadline = time.monotonic() + self._settings.timeout_s
         for attempt in itertools.count():
             try:
-                return self._try_request(method, path, content, headers, deadline)
+                return self._try_request(method, path, content, headers, deadline, work_time_s)
             except UnavailableError:
                 backoff_s = min(_MAX_BACKOFF_S, _MIN_BACKOFF_S * 2 ** min(attempt, 10))
                 if time.monotonic() + backoff_s >= deadline:
@@ -138,6 +142,7 @@ class HttpApi:
         content: bytes | None,
         headers: dict[str, str],
         deadline: float,
+        work_time_s: float,
     ) -> Any:
         connection = self._open_connection(deadline)
         address = f"{connection.host}:{connection.port}"
@@ -147,7 +152,7 @@ class HttpApi:
                     connection.connect()
             # A node that has stopped answering must leave time to try another.
             remaining_s = max(0.001, deadline - time.monotonic())
-            connection.sock.settimeout(min(remaining_s, self._settings.timeout_s / 2))
+            connection.sock.settimeout(min(remaining_s, self._settings.timeout_s / 2) + work_time_s)
             connection.request(method, path, content, headers)
             response = connection.getresponse()
             payload = response.read()

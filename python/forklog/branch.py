@@ -10,6 +10,7 @@ from forklog._resource import Resource
 from forklog._settings import Settings
 from forklog._values import Duration, encode_duration_ms
 from forklog.errors import NotFoundError
+from forklog.fork import Fork
 from forklog.topic import Topic
 
 
@@ -29,7 +30,7 @@ class Branch(Resource):
         self.token: str = created["token"]
         self.kafka_config: dict[str, str] = created["kafka_config"]
         self.point_time_ms: int | None = created.get("point_time_ms")
-        self._owner_api = api
+        self._owner_settings, self._owner_api = settings, api
         # The owner's bootstrap servers are known to be reachable from here.
         servers = {"bootstrap.servers": settings.kafka_config["bootstrap.servers"]}
         config = {**settings.kafka_config, **self.kafka_config, **servers}
@@ -42,6 +43,10 @@ class Branch(Resource):
         topic = Topic(self._settings, self._api, name)
         topic._queue = self._queues.setdefault(name, topic._queue)
         return topic
+
+    def get_fork(self, name: str) -> Fork:
+        """Returns the owner's handle of that fork, which can compare it with its parent."""
+        return Fork(self._owner_settings, self._owner_api, f"{self.name}:{name}")
 
     def renew_lease(self, lease: Duration | None = None) -> None:
         """Restarts the lease, as every read and append does. `lease` also changes its length."""

@@ -6,7 +6,7 @@ import uuid
 from collections.abc import Mapping
 from typing import Any
 
-from forklog._http import HttpApi, build_path
+from forklog._http import MAX_ANALYSIS_TIME_S, HttpApi, build_path
 from forklog._settings import Settings
 from forklog._values import (
     Duration,
@@ -14,7 +14,7 @@ from forklog._values import (
     encode_duration_ms,
 )
 from forklog.errors import NotFoundError, PermissionDeniedError, PromotionError
-from forklog.models import ConflictCheck, ForkDiff, ForkSummary, PromotionReport
+from forklog.models import ConflictCheck, ContentDiff, ForkDiff, ForkSummary, PromotionReport
 from forklog.topic import Topic
 
 _MAX_NAME_PREFIX_LENGTH = 200
@@ -54,6 +54,14 @@ class Fork(Topic):
             partitions += page["partitions"]
             next_partition = page["next_partition"]
         return decode_model(ForkDiff, {**page, "partitions": partitions})
+
+    def get_content_diff(self, *, record_limit: int = 20) -> ContentDiff:
+        """Counts the records whose keys, values or headers differ from the parent's, and lists up
+        to `record_limit` differences."""
+        self._flush_before_read()
+        query: dict[str, Any] = {"compare": "content", "record_limit": record_limit}
+        result = self._send_request("GET", "/diff", work_time_s=MAX_ANALYSIS_TIME_S, **query)
+        return decode_model(ContentDiff, result)
 
     def promote_records(
         self,

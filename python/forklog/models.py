@@ -69,6 +69,26 @@ class ForkDiff:
 
 
 @dataclass(frozen=True)
+class RecordDifference:
+    """A changed record has both sides, an added one only `fork`, a removed one only `parent`."""
+
+    fork: Record | None
+    parent: Record | None
+
+
+@dataclass(frozen=True)
+class ContentDiff:
+    """With `is_truncated`, the counts include differences that are not listed."""
+
+    equal_record_count: int
+    changed_record_count: int
+    added_record_count: int
+    removed_record_count: int
+    is_truncated: bool
+    differences: list[RecordDifference]
+
+
+@dataclass(frozen=True)
 class OffsetRange:
     """`end_offset` is the offset after the last record."""
 

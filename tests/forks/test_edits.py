@@ -42,9 +42,7 @@ def test_stock_clients_read_edits_inside_a_batch_and_at_both_ends(
     assert (diff["fork_record_count"], diff["parent_record_count"]) == (1, 1)
 
 
-def test_missing_fields_come_from_the_parent(
-    cluster: Cluster, api: HttpClient, topic: str
-) -> None:
+def test_missing_fields_come_from_the_parent(cluster: Cluster, api: HttpClient, topic: str) -> None:
     headers = [{"key": "source", "value": "gate"}]
     fields = {"key": "k", "value": "v", "headers": headers}
     api.append_records(topic, [{**fields, "timestamp_ms": 10 * index} for index in range(4)])

@@ -95,7 +95,8 @@ def production(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Production]
             options = {"timestamp": "-1ms", "copy_groups": ["router"]}
             body = {**options, "rerun_topics": ["shipments"]}
             reply = api.send_request("POST", "/v1/branches", body).parse_json()
-            return (reply.get("copied_group_count"), reply.get("uncommitted_record_count")) == (1, 0)
+            is_group_copied = reply.get("copied_group_count") == 1
+            return bool(is_group_copied and reply.get("uncommitted_record_count") == 0)
 
         # The group has no offset in the last partition at the branch point.
         route_shipments(range(EARLY_COUNT), PARTITION_COUNT - 1)
@@ -146,6 +147,14 @@ async def test_agent_reruns_the_router_with_one_replaced_input(production: Produ
         assert len(original) == len(rerun) == TOTAL_COUNT
         [(key, value)] = set(rerun) - set(original)
         assert key == EDITED_KEY and '"delay_minutes":400' in value
+
+        diff = await call_tool("diff_fork", name=routes, compare="content")
+        [pair] = diff["differences"]
+        assert diff["equal_record_count"] == TOTAL_COUNT - EARLY_COUNT - 1
+        assert [(pair[side]["key"], pair[side]["value"]) for side in ("parent", "fork")] == [
+            (EDITED_KEY, f"route of {create_shipment(250)}"),
+            (EDITED_KEY, f"route of {create_shipment(250, 400)}"),
+        ]
         await call_tool("drop_branch", name=branch["name"])
     assert len(called_tools) <= 6
 

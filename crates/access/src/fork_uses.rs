@@ -16,6 +16,7 @@ fn get_used_name(request: &AdminRequest) -> Option<&str> {
         AdminRequest::SearchRecords(request) => Some(&request.name),
         AdminRequest::AppendRecords(request) => Some(&request.name),
         AdminRequest::CreateFork(request) => Some(&request.parent),
+        AdminRequest::DiffContent(request) => Some(&request.name),
         AdminRequest::DiffFork(request) => Some(&request.name),
         AdminRequest::PromoteFork(request) => Some(&request.name),
         AdminRequest::RenewFork { name, .. } => Some(name),

@@ -81,6 +81,7 @@ impl ForkWork {
             // These ask every shard, or walk many forks on the controller's thread.
             DescribeTopic { .. }
             | DescribeFork { .. }
+            | DiffContent(_)
             | DiffFork(_)
             | SearchRecords(_)
             | GetForkUsage { .. }

@@ -52,6 +52,8 @@ define_features! {
     BranchPoints since 6,
     /// Forks with edits, reruns, and the request `AppendToShard`.
     EditedForks since 6,
+    /// Nodes answer `ReduceRecords`, for content diffs and queries.
+    Analyses since 6,
     /// Topics limit how far a timestamp can be ahead of the present.
     TimestampLimits since 6,
     /// Forks keep their ancestors through drops, a tree can be dropped, and a creation checks the

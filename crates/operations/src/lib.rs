@@ -2,6 +2,7 @@
 //! can run them.
 
 mod admin;
+mod analysis;
 mod branches;
 mod edits;
 mod forks;

@@ -62,6 +62,7 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
         | ReadRecords(_)
         | WaitForRecords { .. }
         | SearchRecords(_)
+        | DiffContent(_)
         | DiffFork(_)
         | GetGroupLag { .. }
         | ListForks { .. }

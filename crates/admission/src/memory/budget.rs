@@ -77,6 +77,7 @@ impl MemoryBudget {
         let percent = match memory_use {
             MemoryUse::ForkResponse => return self.fork_responses,
             MemoryUse::ProductionHttpBody => return (self.limit / 32).max(16 * MIB),
+            MemoryUse::Analysis => 20,
             MemoryUse::ProductionResponse | MemoryUse::PeerRequest => 8,
             MemoryUse::ProductionRequest
             | MemoryUse::LargeProductionRequest

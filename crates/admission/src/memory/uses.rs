@@ -28,6 +28,8 @@ pub enum MemoryUse {
     /// The values of a JSON body.
     ForkParsedBody,
     ForkCreation,
+    /// The state of a content diff or a query.
+    Analysis,
     /// Fork points, offsets or metadata of many partitions.
     PartitionQuery,
     /// Records that exceed the size of their page, until their response is written.
@@ -38,7 +40,7 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// In the order of the variants.
-    pub(crate) const ALL: [Self; 15] = [
+    pub(crate) const ALL: [Self; 16] = [
         Self::ProductionRequest,
         Self::LargeProductionRequest,
         Self::ProductionResponse,
@@ -51,6 +53,7 @@ impl MemoryUse {
         Self::ForkResponse,
         Self::ForkParsedBody,
         Self::ForkCreation,
+        Self::Analysis,
         Self::PartitionQuery,
         Self::LargeRecord,
         Self::LargeBatch,

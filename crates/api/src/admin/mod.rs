@@ -5,6 +5,7 @@
 //! the JSON of `Result<AdminResponse, AdminError>`.
 //! In version 1, a request ID of 8 bytes precedes the JSON. It is the same for all attempts.
 
+mod analysis;
 mod audit;
 mod branches;
 mod cluster;
@@ -23,6 +24,7 @@ mod users;
 use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
+pub use self::analysis::*;
 pub use self::audit::*;
 pub use self::branches::*;
 pub use self::cluster::*;
@@ -114,6 +116,7 @@ pub enum AdminRequest {
     AppendRecords(AppendRequest),
     CreateFork(ForkRequest),
     DiffFork(DiffRequest),
+    DiffContent(ContentDiffRequest),
     PromoteFork(PromotionRequest),
     DropFork {
         name: String,
@@ -203,6 +206,16 @@ pub enum AdminRequest {
 }
 
 /// Each variant answers the [`AdminRequest`] variant of the same name.
+impl AdminRequest {
+    /// What a client must add to its timeout for the response.
+    pub fn get_max_work_time(&self) -> std::time::Duration {
+        match self {
+            Self::DiffContent(_) => MAX_ANALYSIS_TIME,
+            _ => std::time::Duration::ZERO,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AdminResponse {
@@ -220,6 +233,7 @@ pub enum AdminResponse {
     AppendRecords(AppendReceipt),
     CreateFork(CreatedFork),
     DiffFork(ForkDiff),
+    DiffContent(ContentDiff),
     PromoteFork(PromotionReport),
     DropFork(()),
     DropForkTree(u64),

@@ -175,7 +175,8 @@ impl Connection {
             output.extend(request_id.into_iter().flat_map(u64::to_be_bytes));
             Ok(serde_json::to_writer(output.writer(), request)?)
         };
-        let mut frame = self.transport.send(kind, self.config.request_timeout, &encode).await?;
+        let timeout = self.config.request_timeout + request.get_max_work_time();
+        let mut frame = self.transport.send(kind, timeout, &encode).await?;
         frame.advance(size_of::<i32>()); // The transport has checked the correlation ID.
         let result: Result<AdminResponse, AdminError> = serde_json::from_slice(&frame)
             .map_err(|error| ClientError::MalformedResponse(error.to_string()))?;

@@ -1,7 +1,9 @@
 //! Requests for the records of one partition.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use forklog_api::{PageLimits, RecordPage};
 use forklog_core::ShardId;
 use forklog_core::shard::LogSource;
@@ -19,6 +21,8 @@ define_requests! {
         AwaitRecord { offset: i64, wait_ms: u32 } -> () = 1;
         /// Also sends the page's `is_stopped`.
         ScanContinuous { scan: Scan } -> (RecordPage, bool) = 2;
+        /// Passes the matching records of a first part of `offsets` to `reducer`.
+        ReduceRecords { offsets: Range<i64>, filter: Filter, reducer: Reducer } -> ReducedPage = 16;
     }
 }
 
@@ -49,4 +53,18 @@ pub struct Scan {
     pub max_scan_bytes: u64,
     /// Skips the records that a continuous fork inherits.
     pub is_own_only: bool,
+}
+
+#[forklog_encoding::wire_format]
+#[derive(Clone)]
+pub enum Reducer {
+    /// The output has the offset and the digests of each record.
+    Digests = 0,
+}
+
+#[forklog_encoding::wire_format]
+pub struct ReducedPage {
+    pub next_offset: i64,
+    pub scanned_bytes: u64,
+    pub output: Bytes,
 }

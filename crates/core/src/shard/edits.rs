@@ -7,6 +7,7 @@ use forklog_encoding::wire_format;
 use forklog_kafka::records::StoredBatch;
 
 use super::{AppendError, AppendItem, AppendResult, Appended, LogSource, Shard};
+use crate::catalog::ClusterMap;
 use crate::{LogId, TopicId};
 
 /// Where one batch of an edit layer goes. The layer's own offsets start at 0.
@@ -26,8 +27,9 @@ impl AppendItem {
         catalog_index: u64,
         position: EditPosition,
         batch: &Bytes,
+        map: &ClusterMap,
     ) -> Self {
-        let mut item = Self::new(&LogSource::from_log(log_id, root_id), catalog_index, batch);
+        let mut item = Self::new(&LogSource::from_log(log_id, root_id), catalog_index, batch, map);
         item.tail_origin.as_mut().expect("a layer is no topic").edit = Some(Box::new(position));
         item
     }

@@ -6,8 +6,8 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use axum::{Extension, Json};
 use forklog_api::{
-    CreatedFork, DiffRequest, ForkDescription, ForkDiff, ForkPartition, ForkRequest, ForkSummary,
-    ForkUsage, ThrottleState, execute_admin,
+    ContentDiff, ContentDiffRequest, CreatedFork, DiffRequest, ForkDescription, ForkDiff,
+    ForkPartition, ForkRequest, ForkSummary, ForkUsage, ThrottleState, execute_admin,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -16,7 +16,7 @@ use super::create_reserved_response;
 use super::reads::DEFAULT_PAGE_BYTES;
 use super::topics::{NamePath, check_limit, check_list_limit};
 use crate::caller::Caller;
-use crate::error::ApiResult;
+use crate::error::{ApiResult, create_invalid_argument};
 use crate::extract::{JsonBody, Path, Query};
 
 #[derive(Deserialize, IntoParams)]
@@ -43,6 +43,9 @@ pub(super) struct UsageParameters {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct DiffParameters {
+    /// `content` returns only the records that differ, and takes no parameter about partitions.
+    #[param(inline)]
+    compare: Option<Comparison>,
     /// Lists only the partitions in which the fork has own records. The totals cover all.
     #[serde(default, deserialize_with = "crate::extract::parse_boolean")]
     own_only: Option<bool>,
@@ -52,7 +55,7 @@ pub(super) struct DiffParameters {
     /// The most partitions in the page.
     #[param(default = 100, minimum = 1, maximum = 10000)]
     partition_limit: Option<u32>,
-    /// The most records from each side of each partition.
+    /// The most records from each side of each partition. With `content`, the most differences, up to 1,000.
     #[param(default = 10, maximum = 10000)]
     record_limit: Option<u32>,
     /// The page ends once its records have this many bytes.
@@ -61,6 +64,22 @@ pub(super) struct DiffParameters {
     /// Cuts longer values to this many bytes.
     #[param(maximum = 4294967295_u32)]
     max_value_bytes: Option<u32>,
+}
+
+#[derive(Deserialize, PartialEq, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Comparison {
+    Offsets,
+    Content,
+}
+
+/// Documents the body for each value of `compare`.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+#[expect(dead_code)]
+enum Diff {
+    Offsets(ForkDiff),
+    Content(ContentDiff),
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -212,23 +231,37 @@ pub(super) async fn accept_fork(
 ///
 /// Returns where the fork diverges, its own records, and what the parent has received since.
 #[utoipa::path(get, path = "/v1/forks/{name}/diff", tag = "forks", params(NamePath, DiffParameters),
-    responses((status = OK, body = ForkDiff, description = "Totals, and a page of partitions")))]
+    responses((status = OK, body = Diff, description = "Totals, and a page of partitions or the first differences")))]
 pub(super) async fn diff_fork(
     Extension(caller): Extension<Caller>,
     Path(NamePath { name }): Path<NamePath>,
     Query(parameters): Query<DiffParameters>,
 ) -> ApiResult<Response> {
     let max_bytes = parameters.max_bytes.unwrap_or(DEFAULT_PAGE_BYTES);
+    let (record_limit, max_value_bytes) =
+        (parameters.record_limit.unwrap_or(10), parameters.max_value_bytes);
+    let reservation = caller.reserve_bytes(max_bytes).await?;
+    if parameters.compare == Some(Comparison::Content) {
+        let DiffParameters { own_only: None, first_partition: None, partition_limit: None, .. } =
+            parameters
+        else {
+            let message =
+                "compare=content takes none of own_only, first_partition and partition_limit";
+            return Err(create_invalid_argument(message).into());
+        };
+        let request = ContentDiffRequest { name, record_limit, max_bytes, max_value_bytes };
+        let diff = execute_admin!(caller, DiffContent(request))?;
+        return Ok(create_reserved_response(reservation, diff));
+    }
     let request = DiffRequest {
         name,
         is_own_only: parameters.own_only.unwrap_or(false),
         first_partition: parameters.first_partition.unwrap_or(0),
         partition_limit: parameters.partition_limit.unwrap_or(100),
-        record_limit: parameters.record_limit.unwrap_or(10),
+        record_limit,
         max_bytes,
-        max_value_bytes: parameters.max_value_bytes,
+        max_value_bytes,
     };
-    let reservation = caller.reserve_bytes(max_bytes).await?;
     Ok(create_reserved_response(reservation, execute_admin!(caller, DiffFork(request))?))
 }
 

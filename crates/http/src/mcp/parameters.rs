@@ -313,7 +313,11 @@ pub(super) struct DiffFork {
     /// Also list the partitions in which only the parent has new records. The totals always count them.
     #[serde(default)]
     pub all_partitions: bool,
-    /// The most records from each side of each partition. The default is 5; 0 gives only counts.
+    /// "content" counts and lists only the records that differ, matched by key; use it after a rerun.
+    /// The default, "offsets", lists what each side has appended since the fork point.
+    pub compare: Option<Comparison>,
+    /// The most records from each side of each partition (5 by default), or with "content" the most
+    /// differences (20). 0 gives only counts.
     pub record_limit: Option<u32>,
 }
 
@@ -404,4 +408,12 @@ impl From<CreateBranch> for BranchOptions {
 pub(super) struct BranchName {
     /// The name of the branch.
     pub name: String,
+}
+
+#[derive(Deserialize, JsonSchema, PartialEq)]
+#[serde(rename_all = "snake_case")]
+#[schemars(inline)]
+pub(super) enum Comparison {
+    Offsets,
+    Content,
 }

@@ -4,7 +4,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use forklog_api::{
-    AdminError, DiffSide, ForkSummary, PageLimits, PartitionPromotion, PromotionReport, Record,
+    AdminError, ContentDiff, DiffSide, ForkSummary, PageLimits, PartitionPromotion,
+    PromotionReport, Record,
 };
 use rmcp::model::{CallToolResult, ContentBlock};
 use serde::Serialize;
@@ -15,7 +16,7 @@ use crate::error::ErrorBody;
 /// The records of one result take about 6,000 to 10,000 tokens.
 pub(super) const MAX_RESULT_BYTES: u32 = 24_000;
 pub(super) const DEFAULT_VALUE_BYTES: u32 = 2000;
-const DEFAULT_RECORD_LIMIT: u32 = 20;
+pub(super) const DEFAULT_RECORD_LIMIT: u32 = 20;
 /// For a key, and for each part of a header.
 const MAX_FIELD_BYTES: usize = 256;
 const MAX_LISTED_COUNT: usize = 20;
@@ -107,6 +108,16 @@ pub(super) fn render_records(records: &[Record]) -> Value {
 pub(super) fn render_diff_side(side: &DiffSide) -> Value {
     let DiffSide { record_count, end_offset, records, .. } = side;
     json!({"record_count": record_count, "end_offset": end_offset, "records": render_records(records)})
+}
+
+pub(super) fn render_content_diff(mut diff: ContentDiff) -> Value {
+    let differences = std::mem::take(&mut diff.differences).into_iter().map(|pair| {
+        let [fork, parent] = [pair.fork, pair.parent].map(|side| side.as_ref().map(render_record));
+        json!({"fork": fork, "parent": parent})
+    });
+    let mut result = json!(diff);
+    result["differences"] = differences.collect();
+    result
 }
 
 pub(super) fn render_fork(fork: &ForkSummary) -> Value {

@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use forklog_api::{
-    AppendRequest, DiffRequest, PartitionDiff, PromotionRequest, ReadRequest, SearchRequest,
-    execute_admin,
+    AppendRequest, ContentDiffRequest, DiffRequest, PartitionDiff, PromotionRequest, ReadRequest,
+    SearchRequest, execute_admin,
 };
 use rmcp::handler::server::tool::ToolRouter;
 use rmcp::handler::server::wrapper::Parameters;
@@ -15,8 +15,9 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::results::{
-    DEFAULT_VALUE_BYTES, MAX_RESULT_BYTES, ToolResult, create_limits, create_result,
-    render_diff_side, render_fork, render_promotion, render_records,
+    DEFAULT_RECORD_LIMIT, DEFAULT_VALUE_BYTES, MAX_RESULT_BYTES, ToolResult, create_limits,
+    create_result, render_content_diff, render_diff_side, render_fork, render_promotion,
+    render_records,
 };
 use super::{McpServer, parameters};
 
@@ -179,9 +180,18 @@ impl McpServer {
     }
 
     /// Compare a fork with its parent: where it diverges, its own records, and what the parent has
-    /// received since.
+    /// received since. With compare="content", only the records that differ.
     #[tool(annotations(read_only_hint = true))]
     async fn diff_fork(&self, Parameters(diff): Parameters<parameters::DiffFork>) -> ToolResult {
+        if diff.compare == Some(parameters::Comparison::Content) {
+            let request = ContentDiffRequest {
+                name: diff.name,
+                record_limit: diff.record_limit.unwrap_or(DEFAULT_RECORD_LIMIT),
+                max_bytes: MAX_RESULT_BYTES,
+                max_value_bytes: Some(DEFAULT_VALUE_BYTES),
+            };
+            return create_result(render_content_diff(execute_admin!(self, DiffContent(request))?));
+        }
         let request = DiffRequest {
             name: diff.name,
             is_own_only: !diff.all_partitions,

@@ -5,6 +5,7 @@ use forklog_api::{AdminError, AdminRequest, AdminResponse};
 use forklog_cluster::Result;
 use forklog_cluster::protocol::ListAuditEvents;
 use forklog_core::membership::NodeState;
+use forklog_env::Pool;
 
 use super::cluster::get_cluster_status;
 use super::fork_lifecycle::{create_or_find_fork, drop_fork, drop_fork_tree};
@@ -15,6 +16,7 @@ use super::users::{
     accept_fork, alter_user, create_user, describe_user, drop_user, list_users, reset_password,
     share_fork,
 };
+use crate::analysis::diff_content;
 use crate::branches::{create_branch, describe_branch, drop_branch, list_branches, renew_branch};
 use crate::forks::{describe_fork, list_forks, measure_forks, renew_fork};
 use crate::lag::get_group_lag;
@@ -39,6 +41,7 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
             | AdminRequest::SearchRecords(_)
             | AdminRequest::AppendRecords(_)
             | AdminRequest::CreateFork(_)
+            | AdminRequest::DiffContent(_)
             | AdminRequest::DiffFork(_)
             | AdminRequest::PromoteFork(_)
             | AdminRequest::DropFork { .. }
@@ -154,6 +157,13 @@ async fn dispatch_request(
         }
         AdminRequest::CreateFork(request) => {
             AdminResponse::CreateFork(create_or_find_fork(operations, principal, request).await?)
+        }
+        AdminRequest::DiffContent(request) => {
+            let (task_access, principal) = (access.clone(), principal.clone());
+            let task = async move { diff_content(&task_access, &principal, request).await };
+            AdminResponse::DiffContent(
+                access.cluster.environment.spawn_with_handle(Pool::Fork, task).await?,
+            )
         }
         AdminRequest::DiffFork(request) => {
             AdminResponse::DiffFork(diff_fork(access, principal, request).await?)

@@ -141,8 +141,9 @@ pub(crate) async fn apply_edits(
         summary.inserted_count += u32::from(is_insertion);
         *edit_count += 1;
         let log = (LogId { owner_id: layer_id, partition }, target.get_placement().root_id);
-        items
-            .push((AppendItem::from_edit(log, reservation.catalog_index, position, &batch), batch));
+        let map = access.cluster.map.load();
+        let item = AppendItem::from_edit(log, reservation.catalog_index, position, &batch, &map);
+        items.push((item, batch));
     }
 
     // An empty partition has no row.

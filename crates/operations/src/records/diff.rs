@@ -97,7 +97,7 @@ async fn read_changes(
 }
 
 /// Returns `None` if the parent was dropped, or `principal` may not read it.
-async fn resolve_parent(
+pub(crate) async fn resolve_parent(
     names: &NameResolver,
     principal: &Principal,
     id: u64,
@@ -106,6 +106,53 @@ async fn resolve_parent(
         Err(error) if error.is_retriable() && !error.is_not_found() => Err(error),
         result => Ok(result.ok()),
     }
+}
+
+/// One partition of a fork and its parent.
+pub(crate) struct Divergence {
+    pub partition: u32,
+    pub fork_offset: i64,
+    own_record_count: i64,
+    /// The readable offsets of each side. A partition that is not inherited has no parent.
+    pub fork: Range<i64>,
+    pub parent: Option<Range<i64>>,
+}
+
+pub(crate) async fn find_divergence(
+    access: &LogAccess,
+    principal: &Principal,
+    fork: &Target,
+    parent: Option<&Target>,
+) -> Result<Vec<Divergence>> {
+    let Target::Fork { descriptor, .. } = fork else { unreachable!("the target is a fork") };
+    let partitions = 0..fork.get_placement().partition_count;
+    let query_fork = |point| query_prefixes(access, principal, fork, partitions.clone(), point);
+    let query_parent = async {
+        let Some(parent) = parent else { return Ok(BTreeMap::new()) };
+        let mut inherited = list_inherited_partitions(descriptor);
+        if inherited.len() == partitions.len() {
+            inherited.extend(partitions.end..parent.get_placement().partition_count);
+        }
+        query_offsets(access, principal, parent, inherited).await
+    };
+    let (prefixes, fork_contents, parent_ranges) = futures::try_join!(
+        query_fork(PointRequest::ResolvedForkPoint),
+        query_fork(PointRequest::ResolvedEnd),
+        query_parent
+    )?;
+    let compare =
+        |((partition, prefix), (_, contents)): ((u32, Prefix), (u32, Prefix))| Divergence {
+            partition,
+            fork_offset: prefix.end,
+            own_record_count: contents.count_own_records(descriptor.id, &prefix),
+            fork: contents.start..contents.end,
+            parent: parent_ranges.get(&partition).cloned(),
+        };
+    // The fork has nothing of a partition that its parent has gained.
+    let added = (parent_ranges.range(partitions.end..))
+        .map(|(index, _)| (*index, Prefix::create_empty(descriptor.first_offset)));
+    let rows = prefixes.into_iter().zip(fork_contents).chain(added.clone().zip(added));
+    Ok(rows.map(compare).collect())
 }
 
 pub(crate) async fn diff_fork(
@@ -120,36 +167,15 @@ pub(crate) async fn diff_fork(
     let Target::Fork { descriptor, .. } = fork else { unreachable!("the target is a fork") };
     let parent = resolve_parent(&access.names, principal, descriptor.parent_id).await?;
 
-    let partitions = 0..fork.get_placement().partition_count;
-    let query_fork = |point| query_prefixes(access, principal, fork, partitions.clone(), point);
-    let query_parent = async {
-        let Some(parent) = &parent else { return Ok(BTreeMap::new()) };
-        let mut inherited = list_inherited_partitions(descriptor);
-        if inherited.len() == partitions.len() {
-            inherited.extend(partitions.end..parent.get_placement().partition_count);
-        }
-        query_offsets(access, principal, parent, inherited).await
-    };
-    let (prefixes, fork_contents, parent_ranges) = futures::try_join!(
-        query_fork(PointRequest::ResolvedForkPoint),
-        query_fork(PointRequest::ResolvedEnd),
-        query_parent
-    )?;
-    let compare = |((partition, prefix), (_, contents)): ((u32, Prefix), (u32, Prefix))| {
-        let (fork_offset, record_count) =
-            (prefix.end, contents.count_own_records(descriptor.id, &prefix));
-        let fork =
-            DiffSide { record_count, ..create_side(&(contents.start..contents.end), fork_offset) };
+    let compare = |Divergence { partition, fork_offset, own_record_count, fork, parent }| {
+        let fork = DiffSide { record_count: own_record_count, ..create_side(&fork, fork_offset) };
         let parent_offset = descriptor.get_parent_offset(partition, fork_offset);
-        let parent = parent_ranges.get(&partition).map(|range| create_side(range, parent_offset));
+        let parent = parent.map(|range| create_side(&range, parent_offset));
         (fork.record_count > 0 || parent.as_ref().is_some_and(|side| side.record_count > 0))
             .then_some(PartitionDiff { partition, fork_offset, fork, parent })
     };
-    // The fork has nothing of a partition that its parent has gained.
-    let added = (parent_ranges.range(partitions.end..))
-        .map(|(index, _)| (*index, Prefix::create_empty(descriptor.first_offset)));
-    let rows = prefixes.into_iter().zip(fork_contents).chain(added.clone().zip(added));
-    let mut changes: Vec<_> = rows.filter_map(compare).collect();
+    let divergence = find_divergence(access, principal, fork, parent.as_ref()).await?;
+    let mut changes = Vec::from_iter(divergence.into_iter().filter_map(compare));
     let parent_name = access.names.get_visible_parent_name(
         principal,
         (descriptor.id, &descriptor.owner),

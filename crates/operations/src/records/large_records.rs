@@ -65,7 +65,7 @@ async fn read_record(
 
 /// Replaces the placeholders among `records`. Pass all records of a response at once, since a second
 /// reservation could wait for the first.
-pub(super) async fn load_large_records(
+pub(crate) async fn load_large_records(
     mut records: Vec<(TargetReader<'_>, &mut Record)>,
     max_value_bytes: Option<u32>,
 ) -> Result<()> {

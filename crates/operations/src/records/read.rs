@@ -15,7 +15,7 @@ use super::scan::{MAX_SCAN_BYTES, check_limits, check_range};
 
 /// A longer wait ends early, so that the caller's next read renews a short lease.
 const MAX_LEADER_WAIT_MS: u32 = 500;
-const MAX_QUOTA_DELAY: Duration = Duration::from_secs(8);
+pub(crate) const MAX_QUOTA_DELAY: Duration = Duration::from_secs(8);
 
 impl TargetReader<'_> {
     pub async fn scan_partition(self, partition: u32, scan: Scan) -> Result<RecordPage> {

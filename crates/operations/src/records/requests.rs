@@ -10,6 +10,7 @@ use forklog_cluster::protocol::{
 };
 
 use super::scan::scan_partition;
+use crate::analysis::reduce_records;
 
 pub async fn handle_record_request(
     access: &Arc<LogAccess>,
@@ -21,16 +22,21 @@ pub async fn handle_record_request(
         let access = &*task_access;
         match request {
             RecordRequest::ScanPartition(request) => {
-                respond(request, |ScanPartition { scan }| scan_partition(access, address, scan))
-                    .await
+                respond(request, |ScanPartition { scan }| {
+                    scan_partition(access, address, scan, None)
+                })
+                .await
             }
             RecordRequest::ScanContinuous(request) => {
                 respond(request, |ScanContinuous { scan }| async {
-                    let page = scan_partition(access, address, scan).await?;
+                    let page = scan_partition(access, address, scan, None).await?;
                     let is_stopped = page.is_stopped;
                     Ok((page, is_stopped))
                 })
                 .await
+            }
+            RecordRequest::ReduceRecords(request) => {
+                respond(request, |request| Box::pin(reduce_records(access, address, request))).await
             }
             RecordRequest::AwaitRecord(request) => {
                 respond(request, |AwaitRecord { offset, wait_ms }| async move {

@@ -49,7 +49,11 @@ pub(crate) fn check_range(
     Ok(())
 }
 
-struct PageBuilder {
+/// Takes the matching records instead of the page, and returns whether it is full.
+pub(crate) type RecordSink<'a> = &'a mut (dyn FnMut(Record) -> bool + Send + Sync);
+
+struct PageBuilder<'a> {
+    sink: Option<RecordSink<'a>>,
     scan: Scan,
     partition: u32,
     /// The offsets that remain to be examined.
@@ -61,7 +65,7 @@ struct PageBuilder {
     uses_placeholders: bool,
 }
 
-impl PageBuilder {
+impl PageBuilder<'_> {
     fn new(
         scan: Scan,
         partition: u32,
@@ -84,6 +88,7 @@ impl PageBuilder {
         let offsets = offset..scan.end_offset.unwrap_or(i64::MAX).clamp(offset, end_offset);
         let page = RecordPage { start_offset, end_offset, ..RecordPage::default() };
         Ok(Self {
+            sink: None,
             scan,
             partition,
             offsets,
@@ -107,6 +112,11 @@ impl PageBuilder {
 
     /// Measures `record` before it copies any of it.
     fn add_record(&mut self, record: Record) -> Result<()> {
+        if let Some(sink) = &mut self.sink {
+            self.offsets.start = record.offset + 1;
+            self.is_full = sink(record);
+            return Ok(());
+        }
         let PageLimits { record_count, byte_count, max_value_bytes } = self.scan.limits;
         let max_value_length = max_value_bytes.map_or(usize::MAX, |length| length as usize);
         let get_length = |field: Option<&[u8]>| field.map_or(0, <[u8]>::len);
@@ -173,17 +183,17 @@ impl PageBuilder {
     }
 }
 
-struct Scanner<'a> {
+struct Scanner<'a, 's> {
     reader: PartitionReader<'a>,
     has_object_store: bool,
     deadline: Instant,
     step_bytes: usize,
     /// Only the deadline bounds these, so that they cannot end a page before it has advanced.
     summarized_bytes: u64,
-    builder: PageBuilder,
+    builder: PageBuilder<'s>,
 }
 
-impl Scanner<'_> {
+impl Scanner<'_, '_> {
     async fn admit_work(&self, mut cost: usize) {
         let PartitionAddress { class, principal_key, .. } = self.reader.address;
         while class == TrafficClass::Fork && cost > 0 {
@@ -297,6 +307,7 @@ pub(crate) async fn scan_partition(
     access: &LogAccess,
     address: PartitionAddress,
     scan: Scan,
+    sink: Option<RecordSink<'_>>,
 ) -> Result<RecordPage> {
     let deadline = Instant::now() + MAX_SCAN_TIME;
     let reader = access.open_partition(address).resolve_source().await?;
@@ -313,6 +324,7 @@ pub(crate) async fn scan_partition(
         scan.offset.map(|offset| reader.address.source.find_read_offset(offset, readable.start));
     let builder =
         PageBuilder::new(Scan { offset, ..scan }, partition, readable, uses_placeholders)?;
+    let builder = PageBuilder { sink, ..builder };
     let (step_bytes, end_offset) =
         (step_bytes.clamp(MIN_STEP_BYTES, MAX_STEP_BYTES), builder.offsets.end);
     let has_object_store = access.cluster.has_object_store();

@@ -105,6 +105,7 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Operation::Admin("wait_for_records"), Target(Read)),
     (Operation::Admin("search_records"), Target(Read)),
     (Operation::Admin("create_fork"), Target(Read)),
+    (Operation::Admin("diff_content"), Target(Read)),
     (Operation::Admin("diff_fork"), Target(Read)),
     (Operation::Admin("append_records"), Target(Write)),
     (Operation::Admin("renew_fork"), Target(Manage)),

@@ -1,0 +1,50 @@
+//! Requests that examine many records and return a small result.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Record;
+
+/// The longest time that a node spends on one of these requests.
+pub const MAX_ANALYSIS_TIME: Duration = Duration::from_secs(60);
+pub const MAX_DIFFERENCE_COUNT: u32 = 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentDiffRequest {
+    pub name: String,
+    /// The most differences to list, up to [`MAX_DIFFERENCE_COUNT`]. It can be 0.
+    pub record_limit: u32,
+    /// The list ends once its records have this many bytes.
+    pub max_bytes: u32,
+    pub max_value_bytes: Option<u32>,
+}
+
+/// The records from the fork points on, or from the first edits. Two records are equal if their keys,
+/// values and headers are, wherever and whenever they were appended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ContentDiff {
+    pub name: String,
+    pub parent_name: String,
+    /// Pairs of equal records.
+    pub equal_record_count: u64,
+    /// Pairs of other records with the same key.
+    pub changed_record_count: u64,
+    /// The remaining records of the fork.
+    pub added_record_count: u64,
+    /// The remaining records of the parent.
+    pub removed_record_count: u64,
+    /// Whether the counts include differences that are not listed.
+    pub is_truncated: bool,
+    /// The changed, the added and then the removed records, each in partition and offset order.
+    pub differences: Vec<RecordDifference>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecordDifference {
+    /// Null for a removed record.
+    pub fork: Option<Record>,
+    /// Null for an added record.
+    pub parent: Option<Record>,
+}

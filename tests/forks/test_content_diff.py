@@ -1,0 +1,66 @@
+"""The diff by content."""
+
+import forklog
+
+from support.clients import ConfluentClient
+from support.cluster import Cluster
+from support.http import HttpClient
+
+COUNT_FIELDS = [f"{kind}_record_count" for kind in ("equal", "changed", "added", "removed")]
+
+
+def create_records(*texts: str) -> list[dict[str, object]]:
+    """Each text is KEY=VALUE, and an empty key is null."""
+    pairs = (text.split("=") for text in texts)
+    return [{"key": key or None, "value": value} for key, value in pairs]
+
+
+def test_matches_records_by_key_in_any_partition_and_order(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 2)
+    api.append_records(name, create_records("a=before"))
+    api.create_fork(fork, name)
+    api.append_records(name, create_records("a=1", "a=2", "b=1", "b=1", "=x", "=y", "h=1"))
+    api.append_records(fork, create_records("=z", "=x", "b=1", "a=1", "a=3"), 1)
+    api.append_records(fork, [{"key": "h", "value": "1", "headers": [{"key": "k", "value": None}]}])
+    assert cluster.run_text_command("fork", "diff", fork, "--content").splitlines() == [
+        f"{fork} against {name}: 2 changed, 1 added, 2 removed, 3 equal",
+        "- 0:7  h  1",
+        "+ 0:1  h  1",
+        "- 0:2  a  2",
+        "+ 1:4  a  3",
+        "+ 1:0  (null)  z",
+        "- 0:4  b  1",
+        "- 0:6  (null)  y",
+    ]
+    with forklog.Client(cluster.bootstrap_servers, client_id="service") as client:
+        diff = client.get_fork(fork).get_content_diff(record_limit=2)
+    assert (diff.removed_record_count, diff.is_truncated) == (2, True)
+    assert [pair.fork.value for pair in diff.differences if pair.fork] == [b"1", b"3"]
+
+
+def test_lists_only_the_edits_of_a_long_log_within_the_limits(
+    confluent: ConfluentClient, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.append_records(topic, create_records(*(f"k{index}=v" for index in range(20_000))))
+    edits = [
+        {"offset": 10, "operation": "insert", "record": {"key": "new"}},
+        {"offset": 9000, "operation": "replace", "record": {"value": "x" * 100_000}},
+        {"offset": 19_999, "operation": "omit"},
+    ]
+    api.create_fork(fork, topic, edits=[{"partition": 0, **edit} for edit in edits])
+    path = f"/v1/forks/{fork}/diff"
+    diff = api.fetch_json("GET", path, compare="content")
+    assert [diff[field] for field in COUNT_FIELDS] == [19_988, 1, 1, 1]
+    keys = [(pair["fork"] or pair["parent"])["key"] for pair in diff["differences"]]
+    assert (keys, diff["is_truncated"]) == (["k9000", "new", "k19999"], False)
+    diff = api.fetch_json("GET", path, compare="content", max_bytes=1000)
+    [pair] = diff["differences"]
+    assert diff["is_truncated"] and pair["fork"]["value"] == "x" * 100_000
+
+    assert api.send_request("GET", path, compare="content", own_only=True).status == 400
+    confluent.delete_records(topic, 15)
+    assert b"offsets 10 to 14" in api.send_request("GET", path, compare="content").body
+    confluent.delete_topic(topic)
+    assert api.send_request("GET", path, compare="content").get_error() == (403, "refused")
