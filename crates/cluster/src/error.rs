@@ -65,6 +65,7 @@ impl From<ReplicaError> for RequestError {
         match error {
             ReplicaError::NotLeader => Self::not_leader(error),
             ReplicaError::OutcomeUnknown => Self::timed_out(error),
+            ReplicaError::Backlogged => Self::new(ResponseError::NotEnoughReplicas, error),
         }
     }
 }

@@ -56,7 +56,7 @@ pub async fn wait_for_results(output: PendingOutput) -> Result<AppendResults> {
 /// An append whose order is fixed. It is an enum, so that production's appends box no future.
 pub enum PendingAppend {
     /// It is in the queue of this node's Raft host.
-    Queued(oneshot::Receiver<Result<PendingOutput>>),
+    Queued(PendingOutput),
     /// Another task waits for its results.
     Delegated(oneshot::Receiver<Result<AppendResults>>),
 }
@@ -65,10 +65,7 @@ impl PendingAppend {
     /// After the error REQUEST_TIMED_OUT the outcome is unknown.
     pub async fn wait_for_results(self) -> Result<AppendResults> {
         match self {
-            Self::Queued(proposal) => {
-                let output = proposal.await.map_err(|_| ReplicaError::OutcomeUnknown)??;
-                wait_for_results(output).await
-            }
+            Self::Queued(output) => wait_for_results(output).await,
             Self::Delegated(results) => results.await.map_err(|_| ReplicaError::OutcomeUnknown)?,
         }
     }

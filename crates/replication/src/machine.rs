@@ -22,6 +22,9 @@ pub enum ReplicaError {
     /// The proposal may still commit under another leader.
     #[error("leadership was lost before the commit; the outcome is unknown")]
     OutcomeUnknown,
+    /// See [`Replicas::is_backlogged`](crate::Replicas::is_backlogged).
+    #[error("the replicas cannot keep up with appends; retry")]
+    Backlogged,
 }
 
 /// A deterministic state machine whose checkpoint is a key-value map.

@@ -139,7 +139,9 @@ impl GroupStorage for StorageServices {
                 Ok(ShardOutput::Moved) | Err(ReplicaError::NotLeader) => {
                     Err(BackendError::NotCoordinator)
                 }
-                Err(ReplicaError::OutcomeUnknown) => Err(BackendError::Unavailable),
+                Err(ReplicaError::OutcomeUnknown | ReplicaError::Backlogged) => {
+                    Err(BackendError::Unavailable)
+                }
                 Ok(_) => Ok(()),
             }
         })

@@ -15,7 +15,7 @@ use forklog_logs::{
     LogAppender, LogDirectory, MAX_VALIDATION_AGE, NewStarts, PendingAppend, PendingOutput,
     ShardAppend,
 };
-use forklog_replication::{ReplicaError, Replicas};
+use forklog_replication::{Replica, ReplicaError, Replicas};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -54,15 +54,20 @@ pub(crate) fn propose_entry(
     shard_id: ShardId,
     entry: bytes::Bytes,
 ) -> Result<PendingOutput> {
-    if replicas.is_backlogged(shard_id, MAX_UNFLUSHED_PERCENT[class as usize]) {
-        return Err(RequestError::new(
-            ResponseError::NotEnoughReplicas,
-            "the replicas cannot keep up with appends; retry",
-        ));
-    }
     let (reply, output) = oneshot::channel();
-    replicas.get_mut(shard_id)?.propose(entry, reply);
+    admit_entry(replicas, class, shard_id)?.propose(entry, reply);
     Ok(output)
+}
+
+fn admit_entry(
+    replicas: &mut Replicas<ShardMachine>,
+    class: TrafficClass,
+    shard_id: ShardId,
+) -> Result<&mut Replica<ShardMachine>, ReplicaError> {
+    if replicas.is_backlogged(shard_id, MAX_UNFLUSHED_PERCENT[class as usize]) {
+        return Err(ReplicaError::Backlogged);
+    }
+    replicas.get_mut(shard_id)
 }
 
 /// A shard refuses to create a tail for a fork that was validated before its last collection. Without
@@ -122,19 +127,6 @@ fn check_append(cluster: &Cluster, class: TrafficClass, shard_id: ShardId) -> Re
     check_replica_capacity(cluster, class, shard_id)
 }
 
-fn check_term(
-    replicas: &mut Replicas<ShardMachine>,
-    shard_id: ShardId,
-    expected_term: Option<u64>,
-) -> Result<()> {
-    match expected_term {
-        Some(term) if Some(term) != replicas.get_mut(shard_id)?.get_leader_term() => {
-            Err(ReplicaError::NotLeader.into())
-        }
-        _ => Ok(()),
-    }
-}
-
 fn queue_append(
     service: &ShardService,
     class: TrafficClass,
@@ -152,7 +144,7 @@ fn queue_append(
         }
     };
     let entry = encode_with_batches(&command, &append.batches);
-    let (reply, proposal) = oneshot::channel();
+    let (reply, output) = oneshot::channel();
     let end_leases = (class == TrafficClass::Fork).then(|| service.end_leases.clone());
     service.router.host_for(shard_id).run(class.get_priority(), move |replicas| {
         if let Some(end_leases) = end_leases
@@ -161,10 +153,14 @@ fn queue_append(
         {
             end_leases.record_leadership_start(lease.get_start_time());
         }
-        let check = check_term(replicas, shard_id, append.term);
-        let _ = reply.send(check.and_then(|()| propose_entry(replicas, class, shard_id, entry)));
+        match admit_entry(replicas, class, shard_id) {
+            Ok(replica) if append.term.is_none() || append.term == replica.get_leader_term() => {
+                replica.propose(entry, reply)
+            }
+            result => drop(reply.send(Err(result.err().unwrap_or(ReplicaError::NotLeader)))),
+        }
     });
-    PendingAppend::Queued(proposal)
+    PendingAppend::Queued(output)
 }
 
 #[async_trait]
