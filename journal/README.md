@@ -15,6 +15,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Authentication and authorization](decisions/authentication.md)
 - [Bounding request decoding](decisions/request-decoding.md)
 - [Branches, quotas and the audit log](decisions/branches-and-quotas.md)
+- [Broker aliases for librdkafka](decisions/broker-aliases.md)
 - [Changing a group's members](decisions/membership-change.md)
 - [Clients' problems in the status](decisions/client-problems.md)
 - [Confirming reads](decisions/read-confirmation.md)
@@ -25,6 +26,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Deleting objects](decisions/object-deletion.md)
 - [Descriptor leases](decisions/descriptor-leases.md)
 - [Erasing dropped data](decisions/erasing-dropped-data.md)
+- [Fewer fetch responses](decisions/fetch-coalescing.md)
 - [Figures that showed 0 for an unknown value](decisions/unknown-figures.md)
 - [Final answers from an old cluster map](decisions/map-confirmation.md)
 - [Follower reads](decisions/follower-reads.md)

@@ -10,6 +10,8 @@ use forklog_logs::Target;
 use forklog_operations::Operations;
 use tokio::time::Instant;
 
+use crate::broker_aliases::AliasClients;
+use crate::fetch::FetchCoalescer;
 use crate::group_backend::Coordinators;
 use crate::metrics::BrokerMetrics;
 use crate::replicas::{GroupStorage, LocalReplicas};
@@ -23,6 +25,8 @@ pub struct Broker {
     pub(crate) listing_disconnects: [parking_lot::Mutex<BTreeMap<u64, Instant>>; 2],
     /// Rotates the replicas that consumers are sent to.
     pub(crate) redirect_count: AtomicUsize,
+    pub(crate) coalescer: FetchCoalescer,
+    pub(crate) alias_clients: AliasClients,
     /// Only a replay node records it.
     read_load: parking_lot::Mutex<ReadLoad>,
 }
@@ -34,6 +38,8 @@ impl Broker {
             coordinators: Coordinators::new(&operations.access, &storage),
             listing_disconnects: Default::default(),
             redirect_count: AtomicUsize::new(0),
+            coalescer: FetchCoalescer::new(),
+            alias_clients: AliasClients::default(),
             read_load: Default::default(),
             operations,
             replicas: storage,

@@ -31,6 +31,8 @@ pub(crate) struct Client {
     pub remote_address: String,
     pub has_production_traffic: bool,
     pub has_fork_traffic: bool,
+    /// It has carried a batch of a producer that can use broker aliases.
+    pub can_use_aliases: bool,
     pub profile: ClientProfile,
     pub discovery: DiscoveryState,
     pub accept_time: Instant,
@@ -52,6 +54,7 @@ impl Client {
             remote_address,
             has_production_traffic: false,
             has_fork_traffic: false,
+            can_use_aliases: false,
             profile: ClientProfile::default(),
             accept_time: Instant::now(),
             discovery: DiscoveryState::new(&access.cluster),

@@ -13,6 +13,8 @@ const MIN_FORKLOG_METADATA_VERSION: i16 = 12;
 const MIN_FORKLOG_FETCH_VERSION: i16 = 16;
 const MIN_FORKLOG_LIST_OFFSETS_VERSION: i16 = 6;
 const MIN_EPOCH_STARTING_PRODUCE_VERSION: i16 = 9;
+/// Earlier releases merge the brokers that have one address, or have bugs in their removal.
+const MIN_ALIAS_LIBRDKAFKA_VERSION: (u32, u32) = (2, 11);
 
 /// The libraries whose handling of sequences needs rules of its own.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -49,10 +51,17 @@ impl ClientLibrary {
     }
 }
 
+/// Returns the major and minor version. A binding can prefix its own, as in `2.16.2-rdkafka-2.16.0`.
+fn parse_librdkafka_version(software_version: &str) -> Option<(u32, u32)> {
+    let mut numbers = software_version.rsplit("rdkafka-").next()?.split('.').map(str::parse);
+    numbers.next()?.ok().zip(numbers.next()?.ok())
+}
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ClientProfile {
     library: ClientLibrary,
     is_kafka_python: bool,
+    accepts_broker_aliases: bool,
     /// Both `forklog-client` and aiokafka begin with ApiVersions 0.
     has_api_versions_0: bool,
     is_forklog_client: bool,
@@ -63,6 +72,8 @@ impl ClientProfile {
     /// Call it with the fields of the handshake's ApiVersions request.
     pub fn record_software(&mut self, name: &str, version: &str, client_id: &str) {
         self.library = ClientLibrary::identify(name, version, client_id);
+        self.accepts_broker_aliases = self.library == ClientLibrary::Librdkafka
+            && parse_librdkafka_version(version) >= Some(MIN_ALIAS_LIBRDKAFKA_VERSION);
         self.is_kafka_python = name == "kafka-python";
         if name == PYTHON_PACKAGE_NAME {
             self.bound_fork_id = version.strip_prefix("fork-").and_then(|text| text.parse().ok());
@@ -118,6 +129,11 @@ impl ClientProfile {
             || self.is_aiokafka(metadata_version)
     }
 
+    /// Whether the client sends one partition in a Produce request, and identifies brokers only by ID.
+    pub fn accepts_broker_aliases(&self) -> bool {
+        self.accepts_broker_aliases
+    }
+
     /// Whether a consumer without `client.rack` moves to the replica that a Fetch response prefers.
     pub fn follows_redirects(&self) -> bool {
         matches!(self.library, ClientLibrary::Java | ClientLibrary::Librdkafka)
@@ -150,6 +166,21 @@ mod tests {
             assert!(profile.get_library() == library, "{name}");
             assert_eq!(profile.get_bound_fork_id(), fork_id, "{name}");
             assert_eq!(profile.forgets_partitions_after_error(12), forgets_partitions, "{name}");
+        }
+    }
+
+    #[test]
+    fn only_recent_librdkafka_accepts_broker_aliases() {
+        for (name, version, expected) in [
+            ("librdkafka", "2.11.0", true),
+            ("librdkafka", "2.8.0", false),
+            ("confluent-kafka-python", "2.16.2-rdkafka-2.16.0", true),
+            ("confluent-kafka-python", "2.16.2-rdkafka-2.3.0", false),
+            ("apache-kafka-java", "4.3.1", false),
+        ] {
+            let mut profile = ClientProfile::default();
+            profile.record_software(name, version, "");
+            assert_eq!(profile.accepts_broker_aliases(), expected, "{name} {version}");
         }
     }
 

@@ -7,6 +7,7 @@ use forklog_access::OriginTracker;
 use forklog_groups::{ConnectionFlag, ConnectionFlags};
 use forklog_kafka::protocol::messages::ApiKey;
 
+use crate::broker_aliases::check_group_listing;
 use crate::client::Client;
 use crate::client_profile::ClientLibrary;
 use crate::group_caller::GroupCaller;
@@ -23,6 +24,7 @@ pub(crate) fn prepare_group_request(
         connection_flags.set_flag(ConnectionFlag::RetriesRefusals);
     }
     if key == ApiKey::ListGroups {
+        check_group_listing(client)?;
         check_broker_list(client)?;
     }
     Ok(())

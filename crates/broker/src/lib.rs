@@ -4,6 +4,7 @@ mod abandoned_requests;
 mod admin_requests;
 mod authorized_operations;
 mod broker;
+mod broker_aliases;
 mod call_memory;
 mod client;
 mod client_profile;

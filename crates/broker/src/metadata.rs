@@ -22,6 +22,7 @@ use forklog_kafka::wire::OutputBuffer;
 use forklog_logs::Target;
 
 use crate::authorized_operations::{get_cluster_operations, get_topic_operations};
+use crate::broker_aliases::{get_alias_count, get_alias_id, select_alias};
 use crate::client::Client;
 use crate::deadlines::finish_fork_work;
 use crate::responses::describe_brokers;
@@ -57,7 +58,11 @@ impl PartitionSource {
         }
     }
 
-    fn list_partitions(&self, routes: &ClientRoutes) -> Vec<MetadataResponsePartition> {
+    fn list_partitions(
+        &self,
+        routes: &ClientRoutes,
+        alias_count: i32,
+    ) -> Vec<MetadataResponsePartition> {
         let describe_leaderless = |partition: u32| {
             MetadataResponsePartition::default()
                 .with_partition_index(partition as i32)
@@ -65,7 +70,18 @@ impl PartitionSource {
                 .with_leader_id(BrokerId(-1))
         };
         match self {
-            Self::Resolved(target) => describe_partitions(target, routes),
+            Self::Resolved(target) => {
+                let mut partitions = describe_partitions(target, routes);
+                for partition in
+                    partitions.iter_mut().filter(|_| alias_count > 1 && !target.is_fork())
+                {
+                    apply_alias(
+                        partition,
+                        select_alias(target.get_id(), partition.partition_index, alias_count),
+                    );
+                }
+                partitions
+            }
             Self::LastKnown { partition_count } => {
                 (0..*partition_count).map(describe_leaderless).collect()
             }
@@ -100,6 +116,15 @@ fn describe_partitions(target: &Target, routes: &ClientRoutes) -> Vec<MetadataRe
             ))
     };
     (0..placement.partition_count).map(describe).collect()
+}
+
+fn apply_alias(partition: &mut MetadataResponsePartition, alias_index: i32) {
+    let MetadataResponsePartition { leader_id, replica_nodes, isr_nodes, offline_replicas, .. } =
+        partition;
+    let replicas = [replica_nodes, isr_nodes, offline_replicas].into_iter().flatten();
+    for BrokerId(id) in replicas.chain([leader_id]).filter(|id| id.0 >= 0) {
+        *id = get_alias_id(*id, alias_index);
+    }
 }
 
 /// Every node accepts the requests that clients send to the controller. All nodes name the same one to a
@@ -207,6 +232,13 @@ pub(crate) async fn describe_metadata(
         .with_cluster_id(Some(client.access.cluster.config.cluster_id.clone().into()))
         .with_controller_id(select_controller(&routes, client))
         .with_topics(topics);
+    let (alias_count, node_count) = (get_alias_count(client), response.brokers.len());
+    for alias_index in 1..alias_count {
+        response.brokers.extend_from_within(..node_count);
+        for broker in response.brokers.iter_mut().rev().take(node_count) {
+            broker.node_id.0 = get_alias_id(broker.node_id.0, alias_index);
+        }
+    }
     if request.include_cluster_authorized_operations {
         response.cluster_authorized_operations = get_cluster_operations(&client.principal);
     }
@@ -216,7 +248,7 @@ pub(crate) async fn describe_metadata(
         let mut sources = sources.iter().peekable();
         encode_metadata(correlation_id, version, response, |topic_index| {
             let source = sources.next_if(|(index, _)| *index == topic_index);
-            source.map_or(Vec::new(), |(_, source)| source.list_partitions(&routes))
+            source.map_or(Vec::new(), |(_, source)| source.list_partitions(&routes, alias_count))
         })
     };
     if client.get_class() == TrafficClass::Fork {

@@ -14,6 +14,7 @@ use forklog_kafka::protocol::messages::{
 };
 use forklog_kafka::wire::encode_response;
 
+use crate::broker_aliases::is_broker_id_of;
 use crate::client::Client;
 use crate::decoding::decode_supported;
 use crate::discovery::check_discovery;
@@ -91,7 +92,7 @@ fn check_destination(cluster: &Cluster, request: &ApiVersionsRequest) -> Result<
         (None, -1) => Ok(()),
         (None, _) | (_, -1) => Err(ResponseError::InvalidRequest),
         (Some(cluster_id), broker_id)
-            if cluster_id == config.cluster_id && broker_id == config.node_id as i32 =>
+            if cluster_id == config.cluster_id && is_broker_id_of(config.node_id, broker_id) =>
         {
             Ok(())
         }

@@ -60,6 +60,9 @@ pub enum SlotState {
         is_stopped: bool,
     },
     Readable(ReadPlan),
+    /// The plan reaches the end of a topic, from which the log is watched as for [`Self::AtEnd`]. A
+    /// consumer of a busy partition never arrives exactly at the end.
+    ReadableToEnd(ReadPlan, Arc<dyn ReadLease>),
     /// It has records, but the response is full.
     Deferred,
 }

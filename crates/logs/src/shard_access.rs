@@ -57,6 +57,16 @@ impl ShardAccess<'_> {
         Ok(())
     }
 
+    fn watch_slot(&mut self, context: &FetchContext, read: &SlotRead) -> Option<ChangeFlags> {
+        let watcher = Watcher {
+            token: read.watch_token.clone()?,
+            subscriber: context.subscriber.clone(),
+            slot_index: read.slot_index,
+            is_sent_batches: read.address.class == TrafficClass::Production,
+        };
+        self.add_watcher(&read.address.source, watcher)
+    }
+
     pub fn read_slot(
         &mut self,
         context: &mut FetchContext,
@@ -67,11 +77,7 @@ impl ShardAccess<'_> {
         let offsets = self.shard.get_offsets(source, *catalog_index)?;
         let fetch_offset = source.find_read_offset(read.fetch_offset, offsets.start);
         if fetch_offset == offsets.end {
-            let flags = read.watch_token.clone().and_then(|token| {
-                let (subscriber, slot_index) = (context.subscriber.clone(), read.slot_index);
-                let is_sent_batches = *class == TrafficClass::Production;
-                self.add_watcher(source, Watcher { subscriber, slot_index, token, is_sent_batches })
-            });
+            let flags = self.watch_slot(context, read);
             let is_stopped = self.shard.find_stop_offset(source).is_some();
             return Ok((offsets, SlotState::AtEnd { lease: lease.clone(), flags, is_stopped }));
         }
@@ -83,8 +89,15 @@ impl ShardAccess<'_> {
         }
         let max_bytes = read.max_bytes.min(context.remaining_bytes);
         let plan = ReadPlan::new(self.shard, source, fetch_offset..offsets.end, max_bytes)?;
-        let has_capacity = context.reserve_bytes(plan.byte_count);
-        Ok((offsets, if has_capacity { SlotState::Readable(plan) } else { SlotState::Deferred }))
+        if !context.reserve_bytes(plan.byte_count) {
+            return Ok((offsets, SlotState::Deferred));
+        }
+        let is_pushed = *class == TrafficClass::Production && context.ticket.is_none();
+        if is_pushed && read.is_continuation && !plan.is_full {
+            self.watch_slot(context, read);
+            return Ok((offsets, SlotState::ReadableToEnd(plan, lease.clone())));
+        }
+        Ok((offsets, SlotState::Readable(plan)))
     }
 
     /// Lists spans from the start of `offsets`, up to the first that is examined in memory.

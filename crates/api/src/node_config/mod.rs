@@ -81,6 +81,8 @@ pub struct NodeConfig {
     pub local_retention_ms: i64,
     pub production_threads: usize,
     pub fork_threads: usize,
+    /// For a librdkafka producer that fills its request window.
+    pub max_broker_ids_per_node: usize,
     /// How much fork work may add to the mean latency of production appends.
     pub max_fork_delay_us: u64,
     /// See [`NodeConfig::get_initial_shard_count`].
@@ -160,6 +162,7 @@ impl Default for NodeConfig {
             local_retention_ms: HOUR_MS as i64,
             production_threads: 1,
             fork_threads: 2,
+            max_broker_ids_per_node: 8,
             initial_shard_count: None,
             segment_size_kb: None,
             wal_file_size_kb: None,

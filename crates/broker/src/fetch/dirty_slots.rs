@@ -145,18 +145,20 @@ fn accept_result(
     slot.fetch_offset = read.address.source.find_read_offset(read.fetch_offset, offsets.start);
     (slot.offsets, slot.continuation_offset) = (offsets, Some(slot.fetch_offset));
     let was_end_reported = session.stopped_slots.remove(&read.slot_index) == Some(true);
+    if let SlotState::AtEnd { lease, .. } | SlotState::ReadableToEnd(_, lease) = &state {
+        (slot.is_watched, slot.tail) = (true, Some(Default::default()));
+        // An earlier term's lease stays listed until its slots are read again.
+        session.leases.entry(read.address.shard_id).or_insert_with(|| lease.clone());
+    }
     match state {
-        SlotState::AtEnd { lease, flags, is_stopped } => {
+        SlotState::AtEnd { flags, is_stopped, .. } => {
             if is_stopped {
                 session.stopped_slots.insert(read.slot_index, was_end_reported);
             }
             session.change_flags.extend(flags.map(|flags| (read.slot_index, flags)));
-            (slot.is_watched, slot.tail) = (true, Some(Default::default()));
             pass.add_clean_slot(read.slot_index, slot);
-            // An earlier term's lease stays listed until its slots are read again.
-            session.leases.entry(read.address.shard_id).or_insert(lease);
         }
-        SlotState::Readable(mut plan) => {
+        SlotState::Readable(mut plan) | SlotState::ReadableToEnd(mut plan, _) => {
             slot.is_end_unconfirmed = plan.is_end_unconfirmed;
             pass.byte_count += plan.byte_count;
             pass.has_failure_or_surplus |= plan.is_full;

@@ -1,6 +1,7 @@
 //! Fetch.
 
 mod admission;
+mod coalescing;
 mod confirmation;
 mod delayed_reads;
 mod dirty_slots;
@@ -16,4 +17,5 @@ mod session;
 mod sources;
 mod workers;
 
+pub(crate) use self::coalescing::FetchCoalescer;
 pub(crate) use self::request::Fetcher;

@@ -40,6 +40,14 @@ pub(super) struct Pass {
 }
 
 impl Pass {
+    pub fn count_batches(&self) -> usize {
+        let counts = self.contents.iter().map(|(_, content)| match content {
+            Content::Batches(batches) => batches.len(),
+            _ => 0,
+        });
+        counts.sum()
+    }
+
     pub fn add_clean_slot(&mut self, slot_index: u32, slot: &mut Slot) {
         slot.is_dirty = false;
         slot.continuation_offset = Some(slot.fetch_offset);

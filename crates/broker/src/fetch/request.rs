@@ -43,6 +43,8 @@ pub(crate) struct Fetcher {
     max_read_batch_bytes: Option<usize>,
     /// Dropping it cancels the task.
     read_ahead: Option<RemoteHandle<()>>,
+    /// From `FetchCoalescer::record_response`.
+    next_response_time: Option<Instant>,
 }
 
 impl Fetcher {
@@ -53,6 +55,7 @@ impl Fetcher {
             replay: ReplayProgress::default(),
             max_read_batch_bytes: None,
             read_ahead: None,
+            next_response_time: None,
         }
     }
 
@@ -116,6 +119,12 @@ impl Fetcher {
 
         if !session.follower_tokens.is_empty() {
             Box::pin(renew_follower_tokens(client, session)).await;
+        }
+        // Batches that are pushed meanwhile wake no task.
+        if let Some(time) = self.next_response_time.take().map(|time| time.min(deadline))
+            && time > start_time
+        {
+            sleep_until(time).await;
         }
         session.check_leases(environment);
         session.check_change_flags();
@@ -190,6 +199,13 @@ impl Fetcher {
         }
         client.check_principal().await?;
         session.sent_bytes += pass.byte_count;
+        if pool_class == TrafficClass::Production
+            && pass.byte_count > 0
+            && !pass.has_failure_or_surplus
+        {
+            self.next_response_time =
+                client.broker.coalescer.record_response(pass.count_batches(), Instant::now());
+        }
         requeue_slots(session, &pass.contents);
         report_stopped_forks(client, session, &mut pass);
         let (replay, buffer) = (&mut self.replay, &mut output.buffer);

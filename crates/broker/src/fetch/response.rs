@@ -160,10 +160,11 @@ pub(super) fn encode_fetch(
     } else {
         contents.sort_by_key(|(slot_index, _)| session.slots[*slot_index as usize].topic_index);
     }
-    let partitions: Vec<_> = contents
-        .into_iter()
-        .map(|(slot_index, content)| describe_slot(client, session, replay, slot_index, content))
-        .collect();
+    // `collect` would shrink the allocation of `contents`, which takes longer.
+    let mut partitions = Vec::with_capacity(contents.len());
+    for (slot_index, content) in contents {
+        partitions.push(describe_slot(client, session, replay, slot_index, content));
+    }
     let mut endpoints = Vec::new();
     if partitions.iter().any(|partition| partition.current_leader.is_some()) {
         endpoints = describe_brokers!(client.create_routes(), NodeEndpoint, with_node_id);

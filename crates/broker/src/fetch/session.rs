@@ -22,7 +22,7 @@ use uuid::Uuid;
 use super::delayed_reads::DelayedReads;
 use super::redirects::Redirects;
 
-const MAX_TAIL_BATCHES: usize = 256;
+const MAX_TAIL_BATCHES: usize = 2048;
 const INITIAL_EPOCH: i32 = 0;
 /// The client requests no session.
 const FINAL_EPOCH: i32 = -1;

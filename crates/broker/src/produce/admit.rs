@@ -2,10 +2,13 @@
 //! records. A fork's entries are admitted by their size when they are proposed.
 
 use forklog_cluster::{RequestError, Result};
+use forklog_core::TopicId;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::ProduceRequest;
 use forklog_kafka::records::BatchHeader;
 
+use super::outcome::ResolvedTopic;
+use crate::broker_aliases::WindowTracker;
 use crate::client::Client;
 use crate::discovery::{check_metadata_age, check_route};
 
@@ -17,7 +20,14 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn new(client: &mut Client, request: &ProduceRequest) -> Self {
+    pub fn new(
+        client: &mut Client,
+        request: &ProduceRequest,
+        topics: &[ResolvedTopic],
+        window: &mut WindowTracker,
+    ) -> Self {
+        let window_check =
+            window.record_request(client, find_idempotent_partition(request, topics));
         let request_check = check_request(request.acks, request.transactional_id.is_some());
         // Without a response, a refusal would lose the records.
         if request.acks == 0 {
@@ -25,7 +35,7 @@ impl Admission {
         }
         Self {
             request_check: request_check.and(check_route(client)),
-            refresh_error: check_metadata_age(client).err(),
+            refresh_error: check_metadata_age(client).and(window_check).err(),
         }
     }
 
@@ -35,6 +45,17 @@ impl Admission {
         let is_idempotent = header.is_some_and(|header| header.producer_id >= 0);
         self.refresh_error.take_if(|_| is_idempotent).map_or(Ok(()), Err)
     }
+}
+
+/// The destination of the request's first batch, if that is a topic and the batch has a producer ID.
+fn find_idempotent_partition(
+    request: &ProduceRequest,
+    topics: &[ResolvedTopic],
+) -> Option<(TopicId, i32)> {
+    let target = topics.first()?.1.as_ref().ok().filter(|target| !target.is_fork())?;
+    let data = request.topic_data.first()?.partition_data.first()?;
+    let header = BatchHeader::parse(data.records.as_ref()?).ok()?;
+    (header.producer_id >= 0).then(|| (target.get_id(), data.index))
 }
 
 fn check_request(acks: i16, is_transactional: bool) -> Result<()> {

@@ -19,6 +19,7 @@ use super::respond::ResponseBuilder;
 use super::retries::{RetryHistory, RetryTracker};
 use super::sources::ResolvedSources;
 use super::validate::{BatchContext, prepare_batch};
+use crate::broker_aliases::WindowTracker;
 use crate::client::Client;
 use crate::transport::{Output, RequestReader, Shutdown};
 
@@ -26,6 +27,7 @@ use crate::transport::{Output, RequestReader, Shutdown};
 pub(crate) struct ProduceSession {
     resolver: TargetResolver,
     retries: RetryTracker,
+    window: WindowTracker,
     /// `None` after a response that leaves the outcome of a batch unknown.
     session_id: Option<SessionId>,
 }
@@ -52,7 +54,7 @@ impl ProduceSession {
         if !client.has_production_traffic {
             reader.release_production_memory();
         }
-        let admission = Admission::new(client, &request);
+        let admission = Admission::new(client, &request, &topics, &mut self.window);
         let deadline =
             start_time + Duration::from_millis(request.timeout_ms.clamp(1000, 60_000) as u64);
         let fork_deadline = client.get_fork_deadline();
@@ -123,6 +125,7 @@ impl ProduceSession {
         output: &mut Output,
         shutdown: &mut Shutdown,
     ) -> io::Result<()> {
+        self.window.record_response();
         let partitions = std::mem::take(&mut outcome.partitions);
         let mut builder = ResponseBuilder::new(client, &outcome);
         for mut append in partitions {

@@ -20,6 +20,9 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::client::Client;
 
 const SLICE_SIZE: usize = MIN_PROGRESS_BYTES;
+/// A yield waits for all ready tasks, so on a busy thread this size limits a consumer's throughput. It
+/// exceeds the clients' default limit for one partition.
+const UNPACED_SLICE_SIZE: usize = 1280 << 10;
 /// A fork reader that takes no slice for this long loses its connection, and so returns its share of
 /// the response memory.
 pub(crate) const FORK_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -110,8 +113,9 @@ impl Output {
         }
         self.replay_turn = None;
         drop(permit);
-        while self.buffer.len() > SLICE_SIZE {
-            self.buffer.write_until(writer, self.buffer.len() - SLICE_SIZE).await?;
+        let slice_size = if class == TrafficClass::Fork { SLICE_SIZE } else { UNPACED_SLICE_SIZE };
+        while self.buffer.len() > slice_size {
+            self.buffer.write_until(writer, self.buffer.len() - slice_size).await?;
             tokio::task::yield_now().await;
         }
         self.buffer.write_to(writer).await

@@ -1,0 +1,35 @@
+# Broker aliases for librdkafka
+
+On twelve machines at 10 MB/s a node, release 0.3 had a p99 of 90-96 ms with librdkafka, and 33-56 with its own client.
+
+## What limits the client
+
+From the source of librdkafka 2.16:
+
+| Limit | With idempotence | Without |
+| --- | --- | --- |
+| Partitions in a request | 1 | 1 |
+| Requests in flight to a broker | 5 | 1,000,000 |
+| Requests built ahead of those | 1 | 1 |
+| A partition starts a request | While it has under 5 *records* in flight | Always |
+
+With P busy partitions on a node, each therefore gets a turn after P / 5 commit latencies. No server can lift the last limit, which costs a busy partition up to one more commit latency.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Acknowledge before the commit | It breaks the first guarantee. |
+| Answer out of order, since librdkafka matches correlation IDs | It is outside the protocol, and leaves the window at five. Not measured. |
+| A port for each alias | The node could tell aliases apart, but every firewall and container mapping would need the ports. Not built. |
+| Aliases at one address, for all clients | Every librdkafka consumer gets a thread for each alias, and its fetches are split. ListGroups repeats each group, since the client asks every broker. Not built. |
+| Aliases for Metadata requests that allow topic creation, as a producer's do | An admin client sends the same request for `list_topics(topic)`. Not built. |
+| A leader hint (KIP-951) in a successful response | The client takes it only with a higher epoch, and then ignores metadata with the true one. Not built. |
+| **Chosen:** aliases on connections that have produced, for a client that has filled its window | It costs other clients nothing. The client refreshes its metadata only after an error, so one batch waits for `retry.backoff.ms`. |
+
+Before 2.10, librdkafka merges brokers with one address. Since then it removes the brokers that a Metadata response lacks, so a response without aliases, as from a restarted node,
+moves the producer back until it fills a window again. Idempotence keeps its order through such moves, which is why only idempotent producers get aliases.
+
+## On twelve machines
+
+One host has neither the machines' round trip nor, in its kernel, `netem`. So the question for machines was: do aliases bring librdkafka's p99 to that of the built-in client, and what do they cost in CPU time?
