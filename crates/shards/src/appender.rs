@@ -146,7 +146,7 @@ fn queue_append(
     let entry = encode_with_batches(&command, &append.batches);
     let (reply, output) = oneshot::channel();
     let end_leases = (class == TrafficClass::Fork).then(|| service.end_leases.clone());
-    service.router.host_for(shard_id).run(class.get_priority(), move |replicas| {
+    service.router.host_for(shard_id).run_before_round(class.get_priority(), move |replicas| {
         if let Some(end_leases) = end_leases
             && let Some(lease) =
                 replicas.get_mut(shard_id).ok().and_then(|replica| replica.get_lease())

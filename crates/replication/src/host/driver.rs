@@ -12,7 +12,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::assignment::CheckpointerHandle;
-use super::{Call, Host};
+use super::rounds::RoundPacer;
+use super::{Call, Host, Priority};
 use crate::checkpointer::{Job, RestoredMachine};
 use crate::identity::{DiskIdentity, DiskPosition};
 use crate::replica::recovery::RecoveryCause;
@@ -76,6 +77,7 @@ pub struct Replicas<M: StateMachine> {
     /// The last time at which a sync completed or no write was pending.
     disk_progress_time: Instant,
     is_shutting_down: bool,
+    round_pacer: RoundPacer,
 }
 
 impl<M: StateMachine> Replicas<M> {
@@ -121,6 +123,7 @@ impl<M: StateMachine> Replicas<M> {
             inbound_links: BTreeMap::new(),
             disk_progress_time: now,
             is_shutting_down: false,
+            round_pacer: RoundPacer::new(now),
         }
     }
 
@@ -193,16 +196,28 @@ impl<M: StateMachine> Replicas<M> {
             self.replica_options.election_timeout / TICKS_PER_ELECTION_TIMEOUT,
         );
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let host = self.host.clone();
+        let mut round_timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             self.poll_replicas();
-            let (mut link_event, mut call, mut is_tick_due) = (None, None, false);
+            let (now, is_committing) = (Instant::now(), self.is_committing());
+            let is_paused = self.round_pacer.is_paused(now, is_committing);
+            let deadline = self.round_pacer.get_deadline(now, is_committing);
+            if let Some(deadline) = deadline.filter(|&time| time != round_timer.deadline()) {
+                round_timer.as_mut().reset(deadline);
+            }
+            let is_round_due = deadline == Some(now);
+            let (mut link_event, mut low_priority_call, mut is_tick_due) = (None, None, false);
             tokio::select! {
                 biased;
                 _ = ticker.tick() => is_tick_due = true,
                 sequence = self.context.wal.wait_for_sync() => self.handle_wal_sync(sequence),
                 event = queues.links.recv() => link_event = event,
-                received = queues.high_priority.recv() => call = received,
-                received = queues.low_priority.recv() => call = received,
+                _ = host.0.call_event.notified() => {}
+                _ = host.0.proposal_event.notified(), if !is_paused => {}
+                received = queues.low_priority.recv() => low_priority_call = received,
+                _ = tokio::task::yield_now(), if is_round_due => {}
+                _ = &mut round_timer, if deadline.is_some() => {}
             }
             let link_events =
                 std::iter::from_fn(|| queues.links.try_recv().ok()).take(MAX_EVENTS_PER_ITERATION);
@@ -215,16 +230,16 @@ impl<M: StateMachine> Replicas<M> {
                 }
             }
             self.context.now = Instant::now();
-            let high = std::iter::from_fn(|| queues.high_priority.try_recv().ok())
-                .take(MAX_EVENTS_PER_ITERATION);
-            for call in call.into_iter().chain(high) {
-                call(&mut self);
+            let high = std::iter::from_fn(|| queues.high_priority.try_recv().ok());
+            let call_count = high.take(MAX_EVENTS_PER_ITERATION).map(|call| call(&mut self)).count();
+            if call_count == MAX_EVENTS_PER_ITERATION {
+                host.0.call_event.notify_one();
             }
+            self.record_proposals(Priority::High);
             let mut slice_end = None;
             // `try_recv` would block this thread while a sender of idle priority is preempted.
-            for call in std::iter::from_fn(|| queues.low_priority.recv().now_or_never().flatten())
-                .take(MAX_LOW_PRIORITY_CALLS_PER_ITERATION)
-            {
+            let low = std::iter::from_fn(|| queues.low_priority.recv().now_or_never().flatten());
+            for call in low_priority_call.into_iter().chain(low).take(MAX_LOW_PRIORITY_CALLS_PER_ITERATION) {
                 let slice_end =
                     *slice_end.get_or_insert_with(|| Instant::now() + MAX_LOW_PRIORITY_SLICE);
                 call(&mut self);
@@ -243,9 +258,31 @@ impl<M: StateMachine> Replicas<M> {
         }
     }
 
-    fn poll_replicas(&mut self) {
+    fn is_committing(&self) -> bool {
+        self.replicas.values().any(Replica::has_uncommitted_proposals)
+    }
+
+    /// Gives `priority` to the proposals that were staged since the last call.
+    fn record_proposals(&mut self, priority: Priority) {
+        for replica in self.replicas.values_mut() {
+            if std::mem::take(&mut replica.has_new_proposals) {
+                self.round_pacer.record_proposal(priority);
+            }
+        }
+    }
+
+    fn poll_changed_replicas(&mut self) {
         for replica in self.replicas.values_mut().filter(|replica| replica.is_poll_required) {
             replica.poll(&mut self.context);
+        }
+    }
+
+    fn poll_replicas(&mut self) {
+        self.poll_changed_replicas();
+        self.record_proposals(Priority::Low);
+        if self.round_pacer.try_start_round(Instant::now(), self.is_committing()) {
+            self.replicas.values_mut().for_each(Replica::submit_proposals);
+            self.poll_changed_replicas();
         }
         // Records of peer positions count too. They keep an idle disk's position rising, so that any peer
         // can recognize a copy of it that is a few seconds old.

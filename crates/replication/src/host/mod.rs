@@ -3,6 +3,7 @@
 mod assignment;
 mod driver;
 mod reclamation;
+mod rounds;
 mod startup;
 
 use std::collections::BTreeMap;
@@ -104,13 +105,17 @@ struct Shared<M: StateMachine> {
     group_files: Arc<dyn GroupFiles<M>>,
     high_priority_calls: mpsc::UnboundedSender<Call<M>>,
     low_priority_calls: mpsc::UnboundedSender<Call<M>>,
+    /// Wakes the host for `high_priority_calls`.
+    call_event: Notify,
+    /// The same, unless the host is between two rounds.
+    proposal_event: Notify,
     link_events: mpsc::Sender<LinkEvent>,
     status: ArcSwap<StatusTable>,
     statistics: HostStatistics,
     large_write_permits: Semaphore,
 }
 
-/// The call queues take no lock, so that a low-priority thread cannot block the host. Callers bound
+/// The low-priority queue takes no lock, so that a low-priority thread cannot block the host. Callers bound
 /// their own outstanding calls.
 pub struct Host<M: StateMachine>(Arc<Shared<M>>);
 
@@ -128,6 +133,18 @@ impl<M: StateMachine> Host<M> {
             Priority::Low => &self.0.low_priority_calls,
         };
         let _ = queue.send(Box::new(call));
+        if priority == Priority::High {
+            self.0.call_event.notify_one();
+        }
+    }
+
+    /// Like [`Self::run`], for a call that only proposes. A busy host is not woken before its next round.
+    pub fn run_before_round(&self, priority: Priority, call: impl FnOnce(&mut Replicas<M>) + Send + 'static) {
+        if priority == Priority::Low {
+            return self.run(priority, call);
+        }
+        let _ = self.0.high_priority_calls.send(Box::new(call));
+        self.0.proposal_event.notify_one();
     }
 
     /// Like [`Self::run`], and returns the result.

@@ -69,6 +69,8 @@ impl<M: StateMachine> Host<M> {
             group_files,
             high_priority_calls,
             low_priority_calls,
+            call_event: Default::default(),
+            proposal_event: Default::default(),
             link_events,
             status: Default::default(),
             statistics: Default::default(),

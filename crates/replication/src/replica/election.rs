@@ -141,6 +141,7 @@ impl<M: StateMachine> Replica<M> {
         context.has_status_changed = true;
         if self.leadership.take().is_some() {
             tracing::debug!(group_id = self.group_id, "lost leadership");
+            self.refuse_staged_proposals();
             self.machine.handle_leadership_loss();
             self.schedule_election(context, context.now);
         }

@@ -176,6 +176,8 @@ pub struct Replica<M: StateMachine> {
     divergence: divergence::DivergenceState,
     checkpoints: persistence::CheckpointProgress,
     pub(crate) is_poll_required: bool,
+    /// The host has not yet scheduled a round for the last of `staged_proposals`.
+    pub(crate) has_new_proposals: bool,
 }
 
 /// The result has no members until [`Replica::install_configuration`].
@@ -274,6 +276,7 @@ impl<M: StateMachine> Replica<M> {
             divergence: divergence::DivergenceState::new(restored.term_starts),
             checkpoints: persistence::CheckpointProgress::new(restored.position, context.now),
             is_poll_required: true,
+            has_new_proposals: false,
         };
         replica.install_configuration(context);
         replica.schedule_election(context, replica.last_leader_contact);
@@ -318,11 +321,11 @@ impl<M: StateMachine> Replica<M> {
         reply: oneshot::Sender<Result<M::Output, ReplicaError>>,
     ) {
         assert!(!command.is_empty(), "an empty entry is a leader's first");
-        if !self.is_formation_recorded {
+        if !self.is_formation_recorded || self.leadership.is_none() {
             return drop(reply.send(Err(ReplicaError::NotLeader)));
         }
         self.staged_proposals.push((Entry { data: command, ..Entry::default() }, Some(reply)));
-        self.is_poll_required = true;
+        self.has_new_proposals = true;
     }
 
     /// Calls `read` with the state and the term once a quorum round that begins after this call has
@@ -381,37 +384,38 @@ impl<M: StateMachine> Replica<M> {
         self.known_commit_index.max(self.raft.raft.raft_log.committed)
     }
 
-    /// Does all work that is due: proposals, WAL records, messages, apply and confirmed reads.
+    /// Does all work that is due: WAL records, messages, apply and confirmed reads.
     pub(crate) fn poll(&mut self, context: &mut Context) {
         self.is_poll_required = false;
         self.finish_installation(context);
         self.finish_recovery(context);
         context.has_participated |= self.recovery.is_none();
         self.update_leadership(context);
-        loop {
-            self.submit_proposals();
-            self.run_confirmed_reads();
-            self.handle_ready(context);
-            self.apply_committed_entries(context);
-            if self.staged_proposals.is_empty() {
-                break;
-            }
+        self.run_confirmed_reads();
+        self.handle_ready(context);
+        self.apply_committed_entries(context);
+    }
+
+    pub(crate) fn has_uncommitted_proposals(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| !leadership.proposals.is_empty())
+    }
+
+    fn refuse_staged_proposals(&mut self) {
+        for reply in self.staged_proposals.drain(..).filter_map(|(_, reply)| reply) {
+            let _ = reply.send(Err(ReplicaError::NotLeader));
         }
     }
 
-    fn submit_proposals(&mut self) {
+    /// Appends the staged proposals to the log. The host calls it in each round.
+    pub(crate) fn submit_proposals(&mut self) {
         if self.staged_proposals.is_empty() {
             return;
         }
         let raft = &mut self.raft.raft;
         let first_index = raft.raft_log.last_index() + 1;
         let leadership = self.leadership.as_mut().filter(|_| raft.lead_transferee.is_none());
-        let Some(leadership) = leadership else {
-            for reply in self.staged_proposals.drain(..).filter_map(|(_, reply)| reply) {
-                let _ = reply.send(Err(ReplicaError::NotLeader));
-            }
-            return;
-        };
+        let Some(leadership) = leadership else { return self.refuse_staged_proposals() };
+        self.is_poll_required = true;
         let mut entries = Vec::with_capacity(self.staged_proposals.len());
         for ((entry, reply), index) in self.staged_proposals.drain(..).zip(first_index..) {
             match reply {

@@ -264,7 +264,7 @@ impl<M: StateMachine> Replica<M> {
             && self.staged_proposals.iter().all(|(_, reply)| reply.is_some())
         {
             self.staged_proposals.push((create_checkpoint_entry(), None));
-            self.is_poll_required = true;
+            self.has_new_proposals = true;
         }
     }
 
