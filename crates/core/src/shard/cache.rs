@@ -23,6 +23,8 @@ pub type SealedChunks = Arc<Vec<Vec<CachedBatch>>>;
 pub(super) struct OpenChunk {
     pub batches: Vec<CachedBatch>,
     pub byte_count: u32,
+    /// That of the last batch, whose header has left the CPU's cache by the next append.
+    pub end_offset: i64,
     max_append_time_ms: Option<i64>,
     /// Reserved at the first push, so that a busy log does not copy a long list to grow it.
     expected_batch_count: usize,
@@ -32,6 +34,7 @@ impl OpenChunk {
     pub fn push(&mut self, batch: StoredBatch, append_time_ms: i64) {
         let previous_max = self.batches.last().map_or(i64::MIN, |last| last.running_max_timestamp);
         let running_max_timestamp = previous_max.max(batch.get_max_timestamp());
+        self.end_offset = batch.get_end_offset();
         self.byte_count += batch.bytes.len() as u32;
         self.max_append_time_ms = self.max_append_time_ms.max(Some(append_time_ms));
         self.batches.reserve(std::mem::take(&mut self.expected_batch_count));

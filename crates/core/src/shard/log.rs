@@ -248,8 +248,8 @@ impl Log {
             let (base_offset, is_unverified) = (original.base_offset, original.digest.is_none());
             return Ok(Appended { base_offset, is_retry: true, is_unverified, ..appended });
         }
-        if let Some(last) = state.open_chunk.batches.last() {
-            assert_eq!(last.batch.get_end_offset(), base_offset, "a log's batches are contiguous");
+        if !state.open_chunk.batches.is_empty() {
+            assert_eq!(state.open_chunk.end_offset, base_offset, "a log's batches are contiguous");
         }
         batch.base_offset = base_offset;
         let has_postdated_record = is_postdated(batch.get_max_timestamp(), append_time_ms);

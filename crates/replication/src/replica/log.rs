@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// Memory that an entry takes beside its data, with the state machine's index of it.
 const ENTRY_OVERHEAD_BYTES: u64 = 192;
+/// Bounds the memory that one cached entry keeps alive. It is jemalloc's largest small size class.
+const MAX_SHARED_DATA_BYTES: usize = 14 << 10;
 
 /// Orders logs by how up to date they are, as a Raft election does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,23 +81,37 @@ impl EntryHeader {
         Self { term: entry.term, kind: EntryKind::from_entry(entry), data_length: entry.data.len() }
     }
 
+    /// Returns the data length of the leading entries of `headers` that share an allocation.
+    fn get_shared_length(headers: &[Self]) -> usize {
+        let totals = headers.iter().scan(0_usize, |total, header| {
+            *total = total.saturating_add(header.data_length);
+            Some(*total)
+        });
+        totals.take_while(|&total| total <= MAX_SHARED_DATA_BYTES).last().unwrap_or(headers[0].data_length)
+    }
+
     /// Takes each entry's data from the front of `data`. It is copied, so that a cached entry does
-    /// not keep a larger read buffer alive.
+    /// not keep those of other groups alive. Consecutive entries leave memory together, and so can
+    /// share an allocation.
     pub fn decode_entries(
         headers: Vec<Self>,
         previous_index: u64,
         data: &mut &[u8],
     ) -> io::Result<Vec<Entry>> {
-        let decode_entry = |(header, offset): (Self, u64)| {
-            let entry_data =
-                data.split_off(..header.data_length).ok_or(io::ErrorKind::InvalidData)?;
+        let mut shared_data = Bytes::new();
+        let decode_entry = |(position, header): (usize, &Self)| {
+            if shared_data.len() < header.data_length {
+                let length = Self::get_shared_length(&headers[position..]);
+                shared_data = Bytes::copy_from_slice(data.split_off(..length).ok_or(io::ErrorKind::InvalidData)?);
+            }
+            let offset = position as u64 + 1;
             Ok(Entry {
                 term: header.term,
                 index: previous_index.checked_add(offset).ok_or(io::ErrorKind::InvalidData)?,
-                ..header.kind.create_entry(Bytes::copy_from_slice(entry_data))
+                ..header.kind.create_entry(shared_data.split_to(header.data_length))
             })
         };
-        headers.into_iter().zip(1..).map(decode_entry).collect()
+        headers.iter().enumerate().map(decode_entry).collect()
     }
 }
 

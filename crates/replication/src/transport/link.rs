@@ -28,6 +28,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+const MAX_RESERVED_BYTES: usize = 32 << 10;
 /// A larger frame can take longer than an election timeout on a slow link.
 const MAX_UNMONITORED_FRAME_SIZE: usize = 32 << 10;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -66,6 +67,8 @@ struct OutboundLink {
     frames: mpsc::UnboundedSender<OutputBuffer>,
     queued_bytes: Arc<AtomicUsize>,
     messages: OutputBuffer,
+    /// The initial capacity of `messages`, which would otherwise be copied several times as it grows.
+    expected_copied_size: usize,
     last_frame_time: Instant,
     /// The host has compared its disk with what the peer remembers.
     is_verified: bool,
@@ -125,6 +128,7 @@ impl Outbox {
                 frames,
                 queued_bytes,
                 messages,
+                expected_copied_size: 0,
                 last_frame_time: Instant::now(),
                 is_verified: false,
             }
@@ -145,6 +149,9 @@ impl Outbox {
 
     fn encode_for(&mut self, peer: NodeId, encode: impl FnOnce(&mut OutputBuffer)) {
         if let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_verified) {
+            if link.messages.is_empty() {
+                link.messages.get_tail_mut().reserve(link.expected_copied_size);
+            }
             encode(&mut link.messages);
         }
     }
@@ -191,6 +198,8 @@ impl Outbox {
                 continue;
             }
             link.last_frame_time = now;
+            link.expected_copied_size =
+                link.messages.get_tail_mut().len().max(link.expected_copied_size * 15 / 16).min(MAX_RESERVED_BYTES);
             let mut frame = OutputBuffer::default();
             encode_raft_frame(&mut frame, position, std::mem::take(&mut link.messages));
             if link.queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_BYTES {

@@ -30,6 +30,8 @@ pub(in crate::shard) struct ProducedBatch<'a> {
 pub(in crate::shard) struct ProducerTable {
     /// Sorted by ID.
     producers: Vec<Producer>,
+    /// The IDs of `producers`. A search of those would miss the cache at each step.
+    ids: SmallVec<[i64; 2]>,
     pub archive: ProducerArchive,
     dirty_ids: SmallVec<[i64; 2]>,
     /// The state of a producer with a higher ID cannot have expired.
@@ -62,8 +64,10 @@ impl ProducerTable {
     /// `producers` is sorted by ID.
     pub fn new(producers: Vec<Producer>, max_expired_id: i64) -> Self {
         let min_append_time_ms = find_min_append_time_ms(&producers);
+        let ids = producers.iter().map(|producer| producer.id).collect();
         Self {
             producers,
+            ids,
             archive: ProducerArchive::default(),
             dirty_ids: SmallVec::new(),
             max_expired_id,
@@ -76,7 +80,7 @@ impl ProducerTable {
     }
 
     fn find_index(&self, id: i64) -> Result<usize, usize> {
-        self.producers.binary_search_by_key(&id, |producer| producer.id)
+        self.ids.binary_search(&id)
     }
 
     fn get_producer(&self, id: i64) -> Option<Cow<'_, Producer>> {
@@ -92,6 +96,7 @@ impl ProducerTable {
             let mut producer = self.archive.find_producer(id).ok_or(index)?;
             producer.mark_dirty(&mut self.dirty_ids);
             self.min_append_time_ms = self.min_append_time_ms.min(producer.last_append_time_ms);
+            self.ids.insert(index, id);
             self.producers.insert(index, producer);
             Ok(index)
         })
@@ -203,6 +208,7 @@ impl ProducerTable {
             }
             Err(index) => {
                 self.check_first_batch(produced)?;
+                self.ids.insert(index, id);
                 self.producers.insert_mut(index, Producer { id, ..Producer::default() })
             }
         };
@@ -260,6 +266,7 @@ impl ProducerTable {
             }
         }
         self.producers.shrink_to(2 * self.producers.len());
+        self.ids = self.producers.iter().map(|producer| producer.id).collect();
         self.min_append_time_ms = find_min_append_time_ms(&self.producers);
         taken
     }
