@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use forklog_core::NodeId;
 use forklog_core::membership::TopologyError;
 use forklog_env::Stream;
-use forklog_replication::{Channel, PeerConnection, ProcessIdentity, accept_peer};
+use forklog_replication::{PeerConnection, ProcessIdentity, accept_peer};
 
 use crate::cluster::Cluster;
 
@@ -44,7 +44,7 @@ impl Cluster {
         }
         let is_same_cluster =
             own_identity.cluster_uid != 0 && identity.cluster_uid == own_identity.cluster_uid;
-        let is_rpc = !matches!(connection.channel, Channel::ShardRaft | Channel::ControllerRaft);
+        let is_rpc = !connection.channel.is_raft();
         let may_be_unregistered = is_same_cluster && is_rpc;
         // A replay node registers each new address through the controller, over such a connection.
         if may_be_unregistered && self.map.load().replay.nodes.contains_key(&peer) {

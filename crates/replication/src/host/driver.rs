@@ -18,7 +18,7 @@ use crate::checkpointer::{Job, RestoredMachine};
 use crate::identity::{DiskIdentity, DiskPosition};
 use crate::replica::recovery::RecoveryCause;
 use crate::replica::{Context, ReplicaOptions, TICKS_PER_ELECTION_TIMEOUT, TICKS_PER_HEARTBEAT};
-use crate::transport::{GroupMessage, LinkEvent, Outbox, RaftFrame};
+use crate::transport::{GroupMessage, Lane, LinkEvent, Outbox, RaftFrame};
 use crate::wal_record::{StoredGroup, WalContents, encode_peer_positions};
 use crate::{GroupId, NodeId, Replica, ReplicaError, StateMachine};
 
@@ -55,6 +55,14 @@ impl PeerPositions {
     }
 }
 
+/// A peer's current inbound connections.
+#[derive(Default)]
+struct InboundLink {
+    generation: u64,
+    /// By [`Lane`]. Dropping a sender closes its connection.
+    close_senders: [Option<oneshot::Sender<()>>; 2],
+}
+
 /// All replicas of a host. Only the host's task has them; it lends them to each call.
 pub struct Replicas<M: StateMachine> {
     pub(super) host: Host<M>,
@@ -72,8 +80,7 @@ pub struct Replicas<M: StateMachine> {
     pub(super) blocked_bytes: u64,
     identity: DiskIdentity,
     replica_options: ReplicaOptions,
-    /// The generation of each peer's current inbound connection, which dropping the sender closes.
-    inbound_links: BTreeMap<NodeId, (u64, oneshot::Sender<()>)>,
+    inbound_links: BTreeMap<NodeId, InboundLink>,
     /// The last time at which a sync completed or no write was pending.
     disk_progress_time: Instant,
     is_shutting_down: bool,
@@ -348,8 +355,8 @@ impl<M: StateMachine> Replicas<M> {
     /// Returns an incarnation to exceed, if the event shows that this disk has forgotten something.
     fn handle_link_event(&mut self, event: LinkEvent) -> Option<u64> {
         match event {
-            LinkEvent::Connected { peer, remembered } => {
-                self.context.outbox.mark_verified(peer);
+            LinkEvent::Connected { peer, remembered, version } => {
+                self.context.outbox.mark_verified(peer, version);
                 let position = remembered.filter(|position| !self.identity.includes(*position))?;
                 tracing::warn!(
                     peer,
@@ -357,11 +364,14 @@ impl<M: StateMachine> Replicas<M> {
                 );
                 return Some(position.incarnation);
             }
-            LinkEvent::Accepted { peer, reply, close } => {
+            LinkEvent::Accepted { peer, lane, reply, close } => {
                 self.context.outbox.add_peer(peer);
-                let generation =
-                    self.inbound_links.get(&peer).map_or(0, |(generation, _)| generation + 1);
-                self.inbound_links.insert(peer, (generation, close));
+                let link = self.inbound_links.entry(peer).or_default();
+                if lane == Lane::Main {
+                    *link = InboundLink { generation: link.generation + 1, ..Default::default() };
+                }
+                link.close_senders[lane as usize] = Some(close);
+                let generation = link.generation;
                 let _ = reply.send((generation, self.peer_positions.positions.get(&peer).copied()));
             }
             LinkEvent::Closed { peer } => {
@@ -374,7 +384,7 @@ impl<M: StateMachine> Replicas<M> {
             }
             LinkEvent::Frame { peer, generation, frame } => {
                 // A frame of the peer's previous boot may acknowledge entries that it has lost.
-                if self.inbound_links.get(&peer).is_some_and(|(current, _)| *current == generation)
+                if self.inbound_links.get(&peer).is_some_and(|link| link.generation == generation)
                 {
                     self.handle_frame(peer, frame);
                 }

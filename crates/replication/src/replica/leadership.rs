@@ -26,6 +26,8 @@ pub(super) struct Follower {
     pub echoed_stamp: u64,
     /// The latest heartbeat stamp when entries were last sent to it.
     pub stamp_before_entries: u64,
+    /// The index of the last large entry that was sent to it.
+    pub large_entry_index: u64,
     /// It is not recovering, and its disk makes progress.
     pub is_healthy: bool,
     /// Its [`super::Impairment`]s.

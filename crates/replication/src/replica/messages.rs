@@ -9,12 +9,15 @@ use raft::eraftpb::{Message, MessageType};
 use super::configurations::list_configurations;
 use super::log::LogPosition;
 use super::{Context, Replica};
-use crate::transport::GroupMessage;
+use crate::transport::{GroupMessage, Lane};
 use crate::{NodeId, StateMachine};
 
 /// A batch of 16 MiB takes this long at 2.2 Mbit/s. The limit lets a group replace a leader that has
 /// stepped down, while its node keeps sending slow frames for other groups.
 const MAX_ELECTION_POSTPONEMENT: Duration = Duration::from_secs(60);
+/// A larger entry takes the bulk lane. Stock clients send none by default, so their appends are never
+/// reordered by a change of lane.
+const MAX_MAIN_LANE_ENTRY_BYTES: usize = (1 << 20) + (4 << 10);
 
 impl<M: StateMachine> Replica<M> {
     /// Heartbeats or their responses are queued behind a slow frame to or from `peer`. That postpones
@@ -133,6 +136,20 @@ impl<M: StateMachine> Replica<M> {
         self.update_leadership(context);
     }
 
+    /// All messages to a follower stay behind a large entry until it has acknowledged that. An append
+    /// or a heartbeat that overtook the entry would make Raft send it again.
+    fn select_lane(&mut self, message: &Message) -> Lane {
+        let followers = self.leadership.as_mut().map(|leadership| &mut leadership.followers);
+        let Some(follower) = followers.and_then(|all| all.get_mut(&(message.to as NodeId))) else {
+            return Lane::Main;
+        };
+        if let Some(entry) = message.entries.iter().rfind(|entry| entry.data.len() > MAX_MAIN_LANE_ENTRY_BYTES) {
+            follower.large_entry_index = follower.large_entry_index.max(entry.index);
+        }
+        let matched_index = self.raft.raft.prs().get(message.to).map_or(0, |progress| progress.matched);
+        if matched_index < follower.large_entry_index { Lane::Bulk } else { Lane::Main }
+    }
+
     pub(super) fn send_raft_messages(&mut self, context: &mut Context, messages: Vec<Message>) {
         let mut stamp = None;
         context.has_participated |= !messages.is_empty();
@@ -169,7 +186,8 @@ impl<M: StateMachine> Replica<M> {
                 }
                 _ => {}
             }
-            context.outbox.send_raft_message(self.group_id, &message);
+            let lane = self.select_lane(&message);
+            context.outbox.send_raft_message(self.group_id, &message, lane);
         }
     }
 }

@@ -65,7 +65,7 @@ async fn create_context(environment: Environment) -> Context {
     outbox.set_addresses([2, 3].map(|peer| (peer, format!("node-{peer}:9094"))).into());
     for peer in [2, 3] {
         outbox.add_peer(peer);
-        outbox.mark_verified(peer);
+        outbox.mark_verified(peer, 1);
     }
     Context { checkpoint_bytes: 1 << 30, ..Context::new(environment, wal, outbox, INCARNATION) }
 }

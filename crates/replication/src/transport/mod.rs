@@ -3,6 +3,7 @@
 //! byte is its kind.
 
 mod link;
+mod outbox;
 mod process;
 mod raft_frame;
 mod rpc;
@@ -19,7 +20,8 @@ use forklog_kafka::wire::{FrameReader, OutputBuffer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use link::{LinkEvent, Outbox, serve_inbound_link};
+pub(crate) use link::{Lane, LinkEvent, serve_inbound_link};
+pub(crate) use outbox::Outbox;
 pub use process::{LocalProcess, ProcessIdentity};
 pub(crate) use raft_frame::{GroupMessage, RaftFrame};
 pub use rpc::{RequestPermit, RpcClient, RpcError, RpcHandler, serve_rpc};
@@ -52,6 +54,15 @@ pub enum Channel {
     GroupRpc,
     /// The cache misses of a replay node, which would delay its other calls.
     ChunkRpc,
+    /// The Raft messages of shards that are sending a large entry, which would delay those of other
+    /// shards. Since protocol version 6.
+    BulkRaft,
+}
+
+impl Channel {
+    pub fn is_raft(self) -> bool {
+        matches!(self, Self::ShardRaft | Self::ControllerRaft | Self::BulkRaft)
+    }
 }
 
 /// The first frame of a connection. Its encoding is the same in every protocol version, and a later
@@ -118,6 +129,15 @@ pub struct Dialer {
     pub tls: Option<forklog_security::NodeTls>,
 }
 
+/// An outbound connection that the peer has accepted.
+struct Handshake<T> {
+    stream: Box<dyn Stream>,
+    greeting: T,
+    identity: ProcessIdentity,
+    /// The highest protocol version that both nodes speak.
+    version: u32,
+}
+
 impl Dialer {
     /// A TLS handshake runs on the background pool, since the caller can be the replication thread.
     async fn open_stream(&self, address: &str) -> io::Result<Box<dyn Stream>> {
@@ -132,12 +152,12 @@ impl Dialer {
             .move_to_current_pool()
     }
 
-    async fn exchange_handshake<T: DeserializeOwned>(
+    async fn connect<T: DeserializeOwned>(
         &self,
         to: NodeId,
         address: &str,
         channel: Channel,
-    ) -> io::Result<(Box<dyn Stream>, T, ProcessIdentity)> {
+    ) -> io::Result<Handshake<T>> {
         let cluster_id = self.cluster_id.clone();
         let hello = Hello { versions: self.versions, cluster_id, from: self.node_id, to, channel };
         let handshake = async {
@@ -153,25 +173,14 @@ impl Dialer {
                 self.process.record_member(identity);
                 stream = self.process.guard_stream(stream, own_identity);
             }
-            Ok((stream, greeting, identity))
+            Ok(Handshake { stream, greeting, identity, version })
         };
         tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
-    /// Returns the stream and the greeting with which the peer accepted it.
-    async fn connect<T: DeserializeOwned>(
-        &self,
-        to: NodeId,
-        address: &str,
-        channel: Channel,
-    ) -> io::Result<(Box<dyn Stream>, T)> {
-        let (stream, greeting, _) = self.exchange_handshake(to, address, channel).await?;
-        Ok((stream, greeting))
-    }
-
     /// Returns the identity of the process that listens on `address`.
     pub async fn probe_address(&self, address: &str) -> io::Result<ProcessIdentity> {
-        Ok(self.exchange_handshake::<()>(ANY_NODE, address, Channel::RepairRpc).await?.2)
+        Ok(self.connect::<()>(ANY_NODE, address, Channel::RepairRpc).await?.identity)
     }
 }
 

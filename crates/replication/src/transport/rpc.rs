@@ -74,7 +74,7 @@ impl RpcClient {
         dialer.environment.clone().spawn(pool, async move {
             while let Some(call) = receiver.recv().await {
                 match dialer.connect::<()>(peer, &address, channel).await {
-                    Ok((stream, ())) => {
+                    Ok(super::Handshake { stream, .. }) => {
                         has_failed.store(false, Ordering::Relaxed);
                         if let Err(error) =
                             exchange_calls(stream, call, &mut receiver, &transfer_count).await

@@ -33,3 +33,36 @@ fn a_large_batch_on_a_slow_link_deposes_no_leader_and_extends_no_lease() {
         Ok(())
     });
 }
+
+#[test]
+fn a_large_batch_on_a_slow_link_delays_no_other_shard() {
+    run_scenario_with(&crate::membership::create_settings(3, 0, 6), async |scenario| {
+        // Each is on another shard, and one of those has the leader of `TOPIC`.
+        let topics = Vec::from_iter((1..6).map(|index| format!("topic-{index}")));
+        for topic in &topics {
+            scenario.client.create_topic(topic, 1, &[]).await?;
+        }
+        let ((leader, _), partition) = (scenario.get_roles().await?, get_partition(TOPIC));
+        let (writer, producer) = (scenario.connect(leader).await?, scenario.client.init_producer_id().await?);
+        // It takes about 5 s.
+        let batch = scenario.prepare_batch(0..6000).await?;
+        let profile = NetworkProfile { bytes_per_second: Some(250_000), ..Default::default() };
+        scenario.cluster.get_network().set_profile(profile);
+        let start_time = Instant::now();
+        let append_to_others = async {
+            sleep(Duration::from_secs(1)).await;
+            for topic in &topics {
+                scenario.append_batch(&get_partition(topic), &create_batch(producer, 0, 0..1)).await?;
+                scenario.check_records(topic, 0..1).await?;
+            }
+            anyhow::Ok(start_time.elapsed())
+        };
+        let (offset, elapsed) = join(writer.produce(&partition, batch), append_to_others).await;
+        let elapsed = elapsed?;
+        assert!(elapsed < Duration::from_secs(3), "the small appends ended after {elapsed:?}");
+        assert_eq!(offset?, 0);
+        scenario.append_records(TOPIC, 6000..6010).await?;
+        leader.host.cut_power();
+        scenario.check_records(TOPIC, 0..6010).await
+    });
+}
