@@ -11,6 +11,8 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [A Python handle never forgets a lost record](decisions/python-delivery-failures.md)
 - [A resend that cannot be compared is refused](decisions/unchecked-resends.md)
 - [A router in front of the Raft host](decisions/shard-router.md)
+- [A second connection for large entries](decisions/bulk-lane.md)
+- [Replication in rounds](decisions/replication-rounds.md)
 - [Abandoned member IDs](decisions/abandoned-member-ids.md)
 - [Authentication and authorization](decisions/authentication.md)
 - [Bounding request decoding](decisions/request-decoding.md)
@@ -115,6 +117,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Measuring replay nodes on separate machines](measurements/replay-measurements.md)
 - [Metadata at full scale](measurements/metadata-scale.md)
 - [One node's load at full scale](measurements/node-load.md)
+- [What each of the relay's three ideas gains alone](measurements/relay-ideas.md)
 - [Release 0.3.0 against its rooflines](measurements/release-0.3-rooflines.md)
 - [Retention at scale](measurements/retention-at-scale.md)
 - [Round trips in the creation of a fork](measurements/fork-creation-latency.md)

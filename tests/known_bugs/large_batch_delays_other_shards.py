@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Each connection between nodes carries 40 Mbit/s. While a batch of 15 MB is replicated, small
-appends to the other shards of its leader wait for it.
+appends to the other shards of its leader wait for it, if they follow one to its own shard on a
+Kafka connection.
 
 --control: the same bytes are sent as 30 records of 500 kB, one at a time.
 """

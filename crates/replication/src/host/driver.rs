@@ -238,7 +238,8 @@ impl<M: StateMachine> Replicas<M> {
             }
             self.context.now = Instant::now();
             let high = std::iter::from_fn(|| queues.high_priority.try_recv().ok());
-            let call_count = high.take(MAX_EVENTS_PER_ITERATION).map(|call| call(&mut self)).count();
+            let call_count =
+                high.take(MAX_EVENTS_PER_ITERATION).map(|call| call(&mut self)).count();
             if call_count == MAX_EVENTS_PER_ITERATION {
                 host.0.call_event.notify_one();
             }
@@ -246,7 +247,9 @@ impl<M: StateMachine> Replicas<M> {
             let mut slice_end = None;
             // `try_recv` would block this thread while a sender of idle priority is preempted.
             let low = std::iter::from_fn(|| queues.low_priority.recv().now_or_never().flatten());
-            for call in low_priority_call.into_iter().chain(low).take(MAX_LOW_PRIORITY_CALLS_PER_ITERATION) {
+            for call in
+                low_priority_call.into_iter().chain(low).take(MAX_LOW_PRIORITY_CALLS_PER_ITERATION)
+            {
                 let slice_end =
                     *slice_end.get_or_insert_with(|| Instant::now() + MAX_LOW_PRIORITY_SLICE);
                 call(&mut self);
@@ -384,8 +387,7 @@ impl<M: StateMachine> Replicas<M> {
             }
             LinkEvent::Frame { peer, generation, frame } => {
                 // A frame of the peer's previous boot may acknowledge entries that it has lost.
-                if self.inbound_links.get(&peer).is_some_and(|link| link.generation == generation)
-                {
+                if self.inbound_links.get(&peer).is_some_and(|link| link.generation == generation) {
                     self.handle_frame(peer, frame);
                 }
             }

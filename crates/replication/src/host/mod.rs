@@ -139,7 +139,11 @@ impl<M: StateMachine> Host<M> {
     }
 
     /// Like [`Self::run`], for a call that only proposes. A busy host is not woken before its next round.
-    pub fn run_before_round(&self, priority: Priority, call: impl FnOnce(&mut Replicas<M>) + Send + 'static) {
+    pub fn run_before_round(
+        &self,
+        priority: Priority,
+        call: impl FnOnce(&mut Replicas<M>) + Send + 'static,
+    ) {
         if priority == Priority::Low {
             return self.run(priority, call);
         }

@@ -87,7 +87,10 @@ impl EntryHeader {
             *total = total.saturating_add(header.data_length);
             Some(*total)
         });
-        totals.take_while(|&total| total <= MAX_SHARED_DATA_BYTES).last().unwrap_or(headers[0].data_length)
+        totals
+            .take_while(|&total| total <= MAX_SHARED_DATA_BYTES)
+            .last()
+            .unwrap_or(headers[0].data_length)
     }
 
     /// Takes each entry's data from the front of `data`. It is copied, so that a cached entry does
@@ -102,7 +105,9 @@ impl EntryHeader {
         let decode_entry = |(position, header): (usize, &Self)| {
             if shared_data.len() < header.data_length {
                 let length = Self::get_shared_length(&headers[position..]);
-                shared_data = Bytes::copy_from_slice(data.split_off(..length).ok_or(io::ErrorKind::InvalidData)?);
+                shared_data = Bytes::copy_from_slice(
+                    data.split_off(..length).ok_or(io::ErrorKind::InvalidData)?,
+                );
             }
             let offset = position as u64 + 1;
             Ok(Entry {

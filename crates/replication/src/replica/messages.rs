@@ -143,10 +143,13 @@ impl<M: StateMachine> Replica<M> {
         let Some(follower) = followers.and_then(|all| all.get_mut(&(message.to as NodeId))) else {
             return Lane::Main;
         };
-        if let Some(entry) = message.entries.iter().rfind(|entry| entry.data.len() > MAX_MAIN_LANE_ENTRY_BYTES) {
+        if let Some(entry) =
+            message.entries.iter().rfind(|entry| entry.data.len() > MAX_MAIN_LANE_ENTRY_BYTES)
+        {
             follower.large_entry_index = follower.large_entry_index.max(entry.index);
         }
-        let matched_index = self.raft.raft.prs().get(message.to).map_or(0, |progress| progress.matched);
+        let matched_index =
+            self.raft.raft.prs().get(message.to).map_or(0, |progress| progress.matched);
         if matched_index < follower.large_entry_index { Lane::Bulk } else { Lane::Main }
     }
 

@@ -14,10 +14,11 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    Channel, Dialer, Handshake, MAX_FRAME_SIZE, PeerConnection, RaftFrame, decode_frame, encode_frame,
+    Channel, Dialer, Handshake, MAX_FRAME_SIZE, PeerConnection, RaftFrame, decode_frame,
+    encode_frame,
 };
-use crate::identity::DiskPosition;
 use crate::NodeId;
+use crate::identity::DiskPosition;
 
 pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// TCP's own retransmission would take far longer to notice a dead peer or a healed partition.
@@ -100,7 +101,8 @@ impl LinkSender {
             }
             if let Ok(Handshake { stream, greeting: remembered, version, .. }) = connection {
                 if lane == Lane::Main {
-                    let _ = self.events.send(LinkEvent::Connected { peer, remembered, version }).await;
+                    let _ =
+                        self.events.send(LinkEvent::Connected { peer, remembered, version }).await;
                 }
                 let Err(error) = self.send_frames(stream).await else { return };
                 tracing::info!(peer, channel = ?self.channel, %error, "lost the connection to a peer");

@@ -81,7 +81,12 @@ impl LaneFactory {
             queued_bytes: queued_bytes.clone(),
         };
         self.dialer.environment.spawn(self.pool, sender.run());
-        OutboundLane { frames, queued_bytes, messages: OutputBuffer::default(), expected_copied_size: 0 }
+        OutboundLane {
+            frames,
+            queued_bytes,
+            messages: OutputBuffer::default(),
+            expected_copied_size: 0,
+        }
     }
 }
 
@@ -139,7 +144,8 @@ impl Outbox {
     pub fn mark_verified(&mut self, peer: NodeId, version: u32) {
         if let Some(link) = self.links.get_mut(&peer) {
             link.is_verified = true;
-            link.supports_bulk_lane = self.channel == Channel::ShardRaft && version >= BULK_LANE_VERSION;
+            link.supports_bulk_lane =
+                self.channel == Channel::ShardRaft && version >= BULK_LANE_VERSION;
             // Its frames are as stale as those that the main lane has discarded.
             link.bulk_lane = None;
         }
@@ -193,7 +199,9 @@ impl Outbox {
     /// then, so that it too remembers a recent `position`.
     pub fn flush(&mut self, position: DiskPosition, now: Instant) {
         for link in self.links.values_mut().filter(|link| link.is_verified) {
-            if !link.main_lane.messages.is_empty() || now >= link.last_frame_time + KEEPALIVE_INTERVAL {
+            if !link.main_lane.messages.is_empty()
+                || now >= link.last_frame_time + KEEPALIVE_INTERVAL
+            {
                 link.last_frame_time = now;
                 link.main_lane.send_frame(position);
             }

@@ -26,7 +26,9 @@ pub(crate) fn serve_peer(services: &Arc<Services>, stream: Box<dyn Stream>) {
         let storage = services.get_storage();
         let controller = storage.and_then(|storage| storage.controller.get_replica());
         match (connection.channel, storage, controller) {
-            (Channel::ShardRaft | Channel::BulkRaft, Some(storage), _) => storage.shards.router.accept_link(connection),
+            (Channel::ShardRaft | Channel::BulkRaft, Some(storage), _) => {
+                storage.shards.router.accept_link(connection)
+            }
             (Channel::ControllerRaft, _, Some(replica)) => replica.host.accept_link(connection),
             (channel, ..) if channel.is_raft() => {
                 tracing::debug!(connection.peer, ?channel, "this node has no such replica")

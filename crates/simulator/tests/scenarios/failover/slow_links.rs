@@ -36,14 +36,18 @@ fn a_large_batch_on_a_slow_link_deposes_no_leader_and_extends_no_lease() {
 
 #[test]
 fn a_large_batch_on_a_slow_link_delays_no_other_shard() {
-    run_scenario_with(&crate::membership::create_settings(3, 0, 6), async |scenario| {
+    let mut settings = crate::membership::create_settings(3, 0, 6);
+    // The batch must not fill the write cache, which all shards share.
+    settings.node_config.segment_size_kb = None;
+    run_scenario_with(&settings, async |scenario| {
         // Each is on another shard, and one of those has the leader of `TOPIC`.
         let topics = Vec::from_iter((1..6).map(|index| format!("topic-{index}")));
         for topic in &topics {
             scenario.client.create_topic(topic, 1, &[]).await?;
         }
         let ((leader, _), partition) = (scenario.get_roles().await?, get_partition(TOPIC));
-        let (writer, producer) = (scenario.connect(leader).await?, scenario.client.init_producer_id().await?);
+        let (writer, producer) =
+            (scenario.connect(leader).await?, scenario.client.init_producer_id().await?);
         // It takes about 5 s.
         let batch = scenario.prepare_batch(0..6000).await?;
         let profile = NetworkProfile { bytes_per_second: Some(250_000), ..Default::default() };
@@ -52,7 +56,9 @@ fn a_large_batch_on_a_slow_link_delays_no_other_shard() {
         let append_to_others = async {
             sleep(Duration::from_secs(1)).await;
             for topic in &topics {
-                scenario.append_batch(&get_partition(topic), &create_batch(producer, 0, 0..1)).await?;
+                scenario
+                    .append_batch(&get_partition(topic), &create_batch(producer, 0, 0..1))
+                    .await?;
                 scenario.check_records(topic, 0..1).await?;
             }
             anyhow::Ok(start_time.elapsed())
