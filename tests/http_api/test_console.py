@@ -150,6 +150,7 @@ def test_creates_promotes_and_drops_a_fork(
     dialog.get_by_role("button", name="Promote").click()
     expect(dialog).to_have_count(0)
     assert api.read_values(name) == ["reviewed"]
+    expect(page.locator("main > div > .notice.good")).to_contain_text(name)
 
     details.get_by_role("button", name="Drop").click()
     dialog.get_by_role("button", name="Drop fork").click()
@@ -290,8 +291,56 @@ def test_follow_marks_skipped_records_and_outlasts_a_failed_request(
     page.unroute("**/records?*")
     api.append_values(topic, [f"value-{index}" for index in range(500)])
     expect(rows.first).to_contain_text("value-499")
-    expect(page.locator(".fork-point")).to_have_text(re.compile(r"^(399|400|401) records skipped$"))
+    expect(page.locator(".fork-point")).to_have_text(re.compile(r"^(399|400|401) offsets skipped$"))
     expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_follow_continues_after_retention_has_passed_it(
+    page: Page, confluent: ConfluentClient, api: HttpClient, topic: str
+) -> None:
+    api.append_values(topic, ["first"])
+    page.goto(f"/#/records?name={topic}&live=1")
+    expect(page.locator(".record").first).to_contain_text("first")
+    page.route("**/records?*", lambda route: route.abort())
+    expect(page.locator(".actions .dot.bad")).to_be_visible()
+    api.append_values(topic, ["deleted"] * 3 + ["last"])
+    confluent.delete_records(topic, 4)
+    page.unroute("**/records?*")
+    expect(page.locator(".record").first).to_contain_text("last")
+    expect(page.locator(".fork-point")).to_have_text("3 offsets skipped")
+
+
+def test_recovers_from_a_failed_start_and_closes_a_dialog_on_navigation(page: Page) -> None:
+    page.route("**/principal?*", lambda route: route.abort())
+    page.goto("/")
+    expect(page.get_by_role("alert")).to_be_visible()
+    page.unroute("**/principal?*")
+    expect(page.locator(".tile").first).to_be_visible()
+    page.get_by_role("link", name="Forks").click()
+    page.get_by_role("button", name="New fork").click()
+    page.go_back()
+    expect(page.get_by_role("dialog")).to_have_count(0)
+
+
+def test_lease_is_not_clipped_and_own_data_ranks_a_fork(
+    page: Page, api: HttpClient, topic: str, fork: str
+) -> None:
+    for suffix in "ab":
+        api.create_fork(f"{fork}-{suffix}", topic, lease_ms=14_400_000)
+    api.append_values(f"{fork}-b", ["x" * 100_000])
+    wait_until(lambda: api.fetch_json("GET", f"/v1/forks/{fork}-b")["exclusive_bytes"], "its size")
+    page.goto("/#/forks")
+    page.get_by_label("Filter").fill(fork)
+    page.get_by_label("Order").select_option("Most freed by a drop")
+    expect(page.locator(".rows .row").first).to_contain_text(f"{fork}-b")
+    lease = page.locator(".rows .row > span:has(.meter)").first
+    expect(lease).to_contain_text(re.compile(r"4 h \d\d min"))
+    measure_spare_width = """cell => {
+        const range = new Range();
+        range.selectNodeContents(cell);
+        return cell.clientWidth - range.getBoundingClientRect().width;
+    }"""
+    wait_until(lambda: lease.evaluate(measure_spare_width) > 0, "a lease that fits its cell")
 
 
 def test_shows_and_finds_unusual_records_exactly(

@@ -9,6 +9,10 @@ export class ApiError extends Error {
   }
 }
 
+export function isRetriable(error) {
+  return !(error instanceof ApiError) || ["unavailable", "throttled"].includes(error.code);
+}
+
 export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY);
 }

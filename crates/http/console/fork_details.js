@@ -92,7 +92,7 @@ function createDiff(diff) {
   ];
 }
 
-/** `actions` has the callbacks `close()`, `createChild(parentIdPromise)` and `reload(selectedName)`. */
+/** `actions` has the callbacks `close()`, `createChild(parentIdPromise)` and `reload(selectedName, message)`. */
 export function showForkDetails(container, name, signal, actions) {
   const [facts, diff] = [html("div.stack"), html("div.stack")];
   const description = callApi(["forks", name], { signal });
@@ -109,7 +109,7 @@ export function showForkDetails(container, name, signal, actions) {
     );
   const createChild = () => actions.createChild(description.then(({ id }) => id));
   const promoteFork = () =>
-    showPromotionDialog(name, callFork, shownDiff, () => actions.reload(name));
+    showPromotionDialog(name, callFork, shownDiff, (message) => actions.reload(name, message));
   const confirmDrop = () => {
     const text = html(
       "p",

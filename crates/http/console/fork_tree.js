@@ -4,6 +4,8 @@ export const SORT_ORDERS = {
   Name: null,
   Newest: (a, b) => b.id - a.id,
   "Most pinned": (a, b) => (b.usage?.pinned_bytes ?? 0) - (a.usage?.pinned_bytes ?? 0),
+  "Most freed by a drop": (a, b) =>
+    (b.usage?.exclusive_bytes ?? 0) - (a.usage?.exclusive_bytes ?? 0),
   "Expiring first": (a, b) =>
     (a.expires_at_ms ?? Number.MAX_VALUE) - (b.expires_at_ms ?? Number.MAX_VALUE),
 };

@@ -258,14 +258,15 @@ class ForkView {
       {
         close: () => this.selectFork(null),
         createChild: (parentId) => this.showCreationDialog(name, parentId),
-        reload: (selectedName) => this.reloadForks(selectedName),
+        reload: (selectedName, message) => this.reloadForks(selectedName, message),
       },
     );
   }
 
-  reloadForks(selectedName) {
+  reloadForks(selectedName, successMessage) {
     this.selectFork(selectedName);
     this.loadForks();
+    if (successMessage) setChildren(this.notice, html("div.notice.good", {}, successMessage));
   }
 
   /** `parentId` is a promise of the ID of the fork that is shown as `parent`. */

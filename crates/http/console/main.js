@@ -1,11 +1,12 @@
 // Signs in, and shows the view that the address names.
 
-import { callApi, getToken, setToken } from "./api.js";
+import { callApi, getToken, isRetriable, setToken } from "./api.js";
 import { createErrorNotice, createField, html, setChildren } from "./dom.js";
 import { showForks } from "./forks.js";
 import { showOverview } from "./overview.js";
 import { showRecords } from "./records.js";
 
+const RETRY_INTERVAL_MS = 1000;
 const VIEWS = new Map([
   ["overview", showOverview],
   ["forks", showForks],
@@ -16,8 +17,9 @@ const main = document.querySelector("main");
 const principalElement = document.querySelector("#principal");
 let viewController = new AbortController();
 
-/** Cancels the requests and timers of the previous view. */
+/** Cancels the dialog, the requests and the timers of the previous view. */
 function resetView() {
+  document.querySelector("dialog")?.close();
   viewController.abort();
   viewController = new AbortController();
   return viewController.signal;
@@ -68,13 +70,15 @@ function showSignIn() {
 }
 
 async function startSession() {
+  const signal = resetView();
   try {
-    const { name, role } = await callApi(["principal"], { signal: resetView() });
+    const { name, role } = await callApi(["principal"], { signal });
     const signOut = getToken() && html("button", { onclick: () => useToken(null) }, "Sign out");
     setChildren(principalElement, getToken() && name, html("span.badge", {}, role), signOut);
     showView();
   } catch (error) {
     if (error.code !== "unauthenticated") setChildren(main, createErrorNotice(error));
+    if (isRetriable(error)) setTimeout(() => signal.aborted || startSession(), RETRY_INTERVAL_MS);
   }
 }
 

@@ -47,7 +47,7 @@ export async function showPromotionDialog(name, callFork, shownDiff, reloadFork)
     const report = await promoteFork({ expected_record_count: reviewedCount });
     setChildren(content, createReport(report));
     if (report.status !== "promoted") return false;
-    reloadFork();
+    reloadFork(report.message);
   });
   try {
     const report = await promoteFork({ dry_run: true });

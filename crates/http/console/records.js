@@ -1,6 +1,6 @@
 // The record browser: pages of one partition, its live end, or the results of a search.
 
-import { ApiError, callApi } from "./api.js";
+import { ApiError, addTimeout, callApi, isRetriable } from "./api.js";
 import { createFullView, createPreview, parseHex } from "./blob.js";
 import { createErrorNotice, createField, createViewUrl, html, setChildren } from "./dom.js";
 import { formatBytes, formatCount, formatQuantity, formatTime } from "./format.js";
@@ -10,7 +10,10 @@ const MAX_VALUE_BYTES = 64_000;
 const MAX_LIVE_ROW_COUNT = 200;
 const LIVE_INTERVAL_MS = 250;
 const MAX_LISTED_TOPICS = 20;
-const RETRIABLE_CODES = ["unavailable", "throttled"];
+/** A negative offset counts from the end, and stops at the start. */
+const OLDEST_OFFSET = Number.MIN_SAFE_INTEGER;
+const LIVE_WAIT_MS = 3000;
+const LIVE_TIMEOUT_MS = 8000;
 /** The console's reads are fork work, whoever is signed in. */
 const READ_QUERY = {
   limit: PAGE_SIZE,
@@ -98,6 +101,7 @@ class RecordView {
   controls = html("div.actions");
   notice = html("div");
   list = html("div");
+  liveDot = html("i.dot.good");
 
   constructor(main, parameters, signal) {
     Object.assign(this, { parameters, signal });
@@ -181,16 +185,17 @@ class RecordView {
     else if (!this.list.childElementCount) this.showEmptyText("No record matches.");
   }
 
-  /** A response ends at its byte limit, but "Older" steps back by `PAGE_SIZE` records. */
+  /** A response ends at its byte limit, but "Older" steps back by `PAGE_SIZE` offsets. */
   async readWholePage(path, query) {
     let page = await this.call(path, { ...READ_QUERY, ...query });
+    const firstEndOffset = page.end_offset;
     while (page.records.length < PAGE_SIZE && page.next_offset < page.end_offset) {
       const { records, topic_id, next_offset: offset } = page;
       const limit = PAGE_SIZE - records.length;
       page = await this.call(path, { ...READ_QUERY, topic_id, offset, limit });
       page.records.unshift(...records);
     }
-    return page;
+    return { ...page, first_end_offset: firstEndOffset };
   }
 
   /** Without a partition it takes the largest, and without an offset its last page. */
@@ -233,7 +238,8 @@ class RecordView {
 
   showControls(partition, page) {
     const { name, live } = this.parameters;
-    const firstOffset = page.next_offset - page.records.length;
+    const offset = Number(this.parameters.offset ?? -PAGE_SIZE);
+    const firstOffset = Math.max(offset < 0 ? page.first_end_offset + offset : offset, page.start_offset);
     const [hasOlder, hasNewer] = [
       firstOffset > page.start_offset,
       page.next_offset < page.end_offset,
@@ -247,32 +253,35 @@ class RecordView {
       );
     setChildren(
       this.controls,
-      createLink("Oldest", hasOlder, { offset: Number.MIN_SAFE_INTEGER }),
+      createLink("Oldest", hasOlder, { offset: OLDEST_OFFSET }),
       createLink("Older", hasOlder, {
         offset: Math.max(firstOffset - PAGE_SIZE, page.start_offset),
       }),
       createLink("Newer", hasNewer, { offset: page.next_offset }),
       createLink("Newest", hasNewer, {}),
       live
-        ? createLink([html("i.dot.good"), "Stop"], true, {})
+        ? createLink([this.liveDot, "Stop"], true, {})
         : createLink("Follow", true, { live: 1 }),
     );
   }
 
-  /** Newest first. It skips ahead, with a mark, when records arrive faster than anyone could read. */
+  /** Newest first. It skips ahead, with a mark, past deleted records and more than a page of new ones. */
   async followPartition(path, page, showRange) {
-    const query = { ...READ_QUERY, topic_id: page.topic_id, wait_ms: 20_000 };
+    const query = { ...READ_QUERY, topic_id: page.topic_id, wait_ms: LIVE_WAIT_MS };
     for (;;) {
       this.list.prepend(...page.records.toReversed().map(createRecordRow));
       while (this.list.childElementCount > MAX_LIVE_ROW_COUNT) this.list.lastChild.remove();
       showRange(page);
       const shownEnd = page.next_offset;
       const offset = Math.max(shownEnd, page.end_offset - PAGE_SIZE);
-      page = await this.readUntilAnswered(path, { ...query, offset });
-      const skippedCount = page.next_offset - page.records.length - shownEnd;
+      page = await this.readUntilAnswered(path, { ...query, offset }).catch((error) => {
+        if (error.code !== "out_of_range") throw error;
+        return this.readUntilAnswered(path, { ...query, offset: OLDEST_OFFSET });
+      });
+      const skippedCount = Math.max(offset, page.start_offset) - shownEnd;
       if (skippedCount > 0)
         this.list.prepend(
-          html("div.fork-point", {}, `${formatQuantity(skippedCount, "record")} skipped`),
+          html("div.fork-point", {}, `${formatQuantity(skippedCount, "offset")} skipped`),
         );
     }
   }
@@ -282,13 +291,15 @@ class RecordView {
     for (;;) {
       await new Promise((resolve) => setTimeout(resolve, LIVE_INTERVAL_MS));
       try {
-        const page = await this.call(path, query);
+        const signal = addTimeout(this.signal, LIVE_TIMEOUT_MS);
+        const page = await callApi(path, { query, signal });
         setChildren(this.notice);
+        this.liveDot.className = "dot good";
         return page;
       } catch (error) {
-        const isFinal = error instanceof ApiError && !RETRIABLE_CODES.includes(error.code);
-        if (isFinal || this.signal.aborted) throw error;
+        if (!isRetriable(error) || this.signal.aborted) throw error;
         setChildren(this.notice, createErrorNotice(error));
+        this.liveDot.className = "dot bad";
       }
     }
   }
