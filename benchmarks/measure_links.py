@@ -67,7 +67,7 @@ def sum_cpu_times_s(process_ids: list[int]) -> float:
 
 
 def measure_first_copy(link: Link, process_count: int, record_count: int, size_mb: int) -> None:
-    api, start_time = link.target.open_http(1), time.monotonic()
+    api, start_time = link.target.open_failover_http(), time.monotonic()
     node_ids = [node.pid for node in link.target.nodes.values()]
     initial_cpu_s = sum_cpu_times_s(node_ids)
     process_ids = [link.start_process().pid for _ in range(process_count)]
@@ -104,7 +104,8 @@ def measure_latency(link: Link, arguments: argparse.Namespace) -> None:
     record_count = warmup_count + arguments.duration_s * arguments.rate
 
     def receive_records() -> list[float]:
-        messages = iter_messages(link.target, arguments.partitions, record_count)
+        cluster = link.source if arguments.read_source else link.target
+        messages = iter_messages(cluster, arguments.partitions, record_count)
         return [1000 * (time.monotonic() - float(message.key())) for message in messages]
 
     producer, start_time = open_producer(link.source, linger_ms=1), time.monotonic()
@@ -130,6 +131,7 @@ def main() -> None:
     parser.add_argument("--size-mb", type=int, default=700, help="for `rate`")
     parser.add_argument("--rate", type=int, default=5000, help="records a second, for `latency`")
     parser.add_argument("--duration-s", type=int, default=10, help="for `latency`")
+    parser.add_argument("--read-source", action="store_true", help="the control for `latency`")
     arguments = parser.parse_args()
     if arguments.mode == "rate":
         with run_source() as source:

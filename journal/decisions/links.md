@@ -33,3 +33,28 @@ These were decided by reasoning, and none of the alternatives was measured.
   record. The tests against Apache Kafka showed it.
 - Counting a partition's reports could not tell that one was fetched after a given moment, because two can be in flight. Each report now
   carries its age, and the state is read together with the leader's time.
+
+## Measurements
+
+[The manual](../../docs/measurements/performance.md#links) has the runs with Kafka as the source. The machine's load average was 50 to 90 throughout.
+
+The roofline on one host is the disk: `dd` with `oflag=direct,dsync` wrote 796 MB/s under that load, which is 265 MB/s for three replicas.
+So three processes are no faster than one. A process has one worker thread, and its 1.1 to 2.4 CPU seconds a GB limit it to 400 to 900 MB/s.
+It copies each batch twice, to clear its producer and into the request. That was left, since the disk binds first. The overlap of fetches
+and appends was not measured by itself.
+
+Single runs with one forklog node as the source, on a build shortly before that commit:
+
+| Run | Result |
+| --- | --- |
+| One process, three, one | 245, 311 and 337 MB/s |
+| All data in tmpfs: one process, three | 555 and 431 MB/s |
+| Batches of one record, 100 MB | 132 MB/s, and 2.9 CPU seconds a GB |
+| Latency, 12 partitions | p50 2.3 ms, p99 8.8 ms |
+| Latency, 2,000 partitions | p50 7.4 ms, p99 161 ms |
+
+The latency at 2,000 partitions is open. Later runs had a p99 of 3.6 s from forklog and 15.3 s from Kafka, but a consumer of the source itself
+(`--read-source`) had 1.9 s and 14.5 s. One librdkafka producer and one broker do not carry that load on a busy machine.
+
+In the very first run a shard of the target lost its leader during the copy, and the script ended at that error. It did not recur in 12 later
+runs. A stall of the shared disk is the guess, and was not confirmed.
