@@ -48,6 +48,8 @@ define_features! {
     Restores since 6,
     /// Stalls and crashes delay the expiry of a fork by a bounded time.
     BoundedExpiryDelay since 6,
+    /// Objects can hold compressed blocks.
+    CompressedObjects since 6,
     /// The catalog records branch points.
     BranchPoints since 6,
     /// Forks with edits, reruns, and the request `AppendToShard`.

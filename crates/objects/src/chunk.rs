@@ -10,8 +10,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_cluster::Cluster;
 use forklog_cluster::protocol::ChunkAddress;
-use forklog_core::shard::{Chunk, ObjectRange};
-use forklog_core::{LogId, ShardId};
+use forklog_core::shard::{Chunk, ObjectId, ObjectRange};
+use forklog_core::{Feature, LogId, ShardId};
 use forklog_storage::{
     ChunkHeader, ChunkIndex, ChunkKey, ChunkSource, ReadClass, SegmentError, SharedIndex,
     StoredSummaries, VerifiedBlock,
@@ -20,11 +20,11 @@ use parking_lot::Mutex;
 
 use crate::client::StoreClient;
 use crate::range_buffer::{ObjectKey, take_bytes};
-use crate::read_ahead::ChunkLocator;
+use crate::read_ahead::{ChunkLocator, get_extent};
 use crate::reader::ObjectReader;
 
 /// The request for the header of such a chunk also fetches its blocks, which saves a round trip.
-const MAX_SHORT_CHUNK_BYTES: u32 = 256 << 10;
+const MAX_SHORT_CHUNK_BYTES: u64 = 256 << 10;
 /// One fetch reads many tiny chunks at once, which are usually adjacent.
 const MIN_REQUEST_BYTES: u64 = 64 << 10;
 
@@ -61,44 +61,66 @@ pub fn check_index(chunk: &Chunk, index: &ChunkIndex) -> Result<(), SegmentError
 }
 
 /// An object is a sequence of chunks, each a header and then its blocks.
-#[derive(Default)]
 pub struct ObjectBuilder {
+    compresses_blocks: bool,
     parts: Vec<Bytes>,
-    /// Each with its position and the length of its header.
-    chunks: Vec<(LogId, Chunk, u32, NonZeroU32)>,
+    /// The ranges lack their object's ID.
+    chunks: Vec<(LogId, Chunk, ObjectRange)>,
     length: u64,
 }
 
 impl ObjectBuilder {
-    pub fn add_chunk(
+    pub fn new(cluster: &Cluster) -> Self {
+        let compresses_blocks = cluster.supports(Feature::CompressedObjects);
+        Self { compresses_blocks, parts: Vec::new(), chunks: Vec::new(), length: 0 }
+    }
+
+    /// Yields after each block that it compresses.
+    pub async fn add_chunk(
         &mut self,
         (log_id, chunk): (LogId, Chunk),
         (index, blocks): &(ChunkIndex, Vec<VerifiedBlock>),
         summaries: &StoredSummaries,
     ) -> Result<(), SegmentError> {
         check_index(&chunk, index)?;
-        let header = Header::encode(&(log_id, chunk.get_identity()), index, summaries);
-        let header_length = NonZeroU32::new(header.len() as u32).expect("it has an envelope");
-        let position = self.length.try_into().map_err(io::Error::other)?;
-        self.chunks.push((log_id, chunk, position, header_length));
-        self.length += header.len() as u64 + u64::from(chunk.byte_count);
+        let mut stored_blocks = Vec::with_capacity(blocks.len());
+        for (entry, block) in index.blocks.iter().zip(blocks) {
+            if self.compresses_blocks {
+                stored_blocks.push(entry.compress_block(block));
+                tokio::task::yield_now().await;
+            } else {
+                stored_blocks.push(block.clone().into_bytes());
+            }
+        }
+        let lengths = Vec::from_iter(stored_blocks.iter().map(|block| block.len() as u32));
+        let stored_length: u32 = lengths.iter().sum();
+        let compressed_length =
+            NonZeroU32::new(stored_length).filter(|_| stored_length < chunk.byte_count);
+        let lengths = if compressed_length.is_some() { &lengths[..] } else { &[] };
+        let header = Header::encode(&(log_id, chunk.get_identity()), index, summaries, lengths);
+        let range = ObjectRange {
+            object_id: ObjectId::new(0, 0),
+            position: self.length.try_into().map_err(io::Error::other)?,
+            header_length: NonZeroU32::new(header.len() as u32).expect("it has an envelope"),
+            compressed_length,
+        };
+        self.chunks.push((log_id, chunk, range));
+        self.length += header.len() as u64 + u64::from(stored_length);
         self.parts.push(header);
-        self.parts.extend(blocks.iter().cloned().map(VerifiedBlock::into_bytes));
+        self.parts.append(&mut stored_blocks);
         Ok(())
     }
 
     /// Returns what the shard must commit.
     pub async fn upload_object(
-        self,
+        mut self,
         client: &StoreClient,
         shard_id: ShardId,
         epoch: u32,
     ) -> io::Result<Vec<(LogId, Chunk, ObjectRange)>> {
         let object_id = client.upload_object(shard_id, epoch, self.parts).await?;
-        let locate_chunk = |(log_id, chunk, position, header_length)| {
-            (log_id, chunk, ObjectRange { object_id, position, header_length })
-        };
-        Ok(self.chunks.into_iter().map(locate_chunk).collect())
+        self.chunks.iter_mut().for_each(|(.., range)| range.object_id = object_id);
+        Ok(self.chunks)
     }
 }
 
@@ -147,8 +169,8 @@ impl ObjectChunk {
 
     async fn read_header(&self) -> Result<Header, SegmentError> {
         let (ChunkAddress { log_id, chunk, .. }, range) = (self.address, self.get_header_range());
-        if chunk.byte_count <= MAX_SHORT_CHUNK_BYTES {
-            let end = range.end + u64::from(chunk.byte_count);
+        let end = get_extent(&chunk).expect("the chunk is uploaded").1.end;
+        if end - range.end <= MAX_SHORT_CHUNK_BYTES {
             let max_end = end.max(range.start + MIN_REQUEST_BYTES);
             self.reader.buffer.request_range(self.get_object_key(), range.start..end, max_end);
         }
@@ -162,6 +184,26 @@ impl ObjectChunk {
         };
         self.read_range(range, decode).await
     }
+
+    fn get_layout_key(&self) -> (ObjectKey, u32) {
+        (self.get_object_key(), self.range.position)
+    }
+
+    /// Returns the length of each block in the object. `index` can come from another source, so that
+    /// can take a read of the header.
+    async fn read_stored_lengths(&self, index: &ChunkIndex) -> Result<Arc<[u32]>, SegmentError> {
+        if self.range.compressed_length.is_none() {
+            return Ok(index.blocks.iter().map(|block| block.get_length() as u32).collect());
+        }
+        let read = async { self.read_header().await.map(|header| header.stored_lengths.into()) };
+        let lengths = self.reader.layouts.get_or_insert_async(&self.get_layout_key(), read).await?;
+        if lengths.len() != index.blocks.len() {
+            let message =
+                format!("the object has {} of {} blocks", lengths.len(), index.blocks.len());
+            return Err(SegmentError::Corrupt(message));
+        }
+        Ok(lengths)
+    }
 }
 
 #[async_trait]
@@ -173,6 +215,9 @@ impl ChunkSource for ObjectChunk {
     async fn read_index(&self) -> Result<SharedIndex, SegmentError> {
         let header = self.read_header().await?;
         *self.summaries.lock() = Some(header.summaries);
+        if !header.stored_lengths.is_empty() {
+            self.reader.layouts.insert(self.get_layout_key(), header.stored_lengths.into());
+        }
         Ok(header.index.into())
     }
 
@@ -181,16 +226,16 @@ impl ChunkSource for ObjectChunk {
         index: &SharedIndex,
         block_range: Range<usize>,
     ) -> Result<Vec<VerifiedBlock>, SegmentError> {
-        let start = self.get_header_range().end + index.count_bytes(0..block_range.start) as u64;
-        let range = start..start + index.count_bytes(block_range.clone()) as u64;
-        let offsets = index.blocks[block_range.start].base_offset
-            ..index.blocks[block_range.end - 1].end_offset;
-        self.reader.read_ahead(&self.locator, self.class, self.address, offsets, &range);
+        let lengths = self.read_stored_lengths(index).await?;
+        let sum_lengths =
+            |range: Range<usize>| lengths[range].iter().copied().map(u64::from).sum::<u64>();
+        let start = self.get_header_range().end + sum_lengths(0..block_range.start);
+        let range = start..start + sum_lengths(block_range.clone());
+        let (blocks, lengths) = (&index.blocks[block_range.clone()], &lengths[block_range]);
+        self.reader.read_ahead(&self.locator, self.class, self.address, blocks, &range);
         let decode = |mut parts| {
-            let blocks = index.blocks[block_range.clone()].iter();
-            blocks
-                .map(|block| block.verify_content(take_bytes(&mut parts, block.get_length())))
-                .collect()
+            let stored = lengths.iter().map(|&length| take_bytes(&mut parts, length as usize));
+            blocks.iter().zip(stored).map(|(block, stored)| block.restore_block(stored)).collect()
         };
         self.read_range(range, decode).await
     }

@@ -20,7 +20,7 @@ impl StoreClient {
         let content = ObjectFormat::Manifest.encode_value(&(log_id, chunks));
         let header_length = NonZeroU32::new(content.len() as u32).expect("it has an envelope");
         let object_id = self.upload_object(shard_id, epoch, vec![content]).await?;
-        Ok(ObjectRange { object_id, position: 0, header_length })
+        Ok(ObjectRange { object_id, position: 0, header_length, compressed_length: None })
     }
 
     /// Returns the log and the chunks of a manifest.

@@ -10,7 +10,7 @@ use forklog_cluster::Result;
 use forklog_cluster::protocol::ChunkAddress;
 use forklog_core::shard::{Chunk, ObjectId};
 use forklog_core::{LogId, ShardId};
-use forklog_storage::{MAX_BLOCK_LENGTH, ReadClass};
+use forklog_storage::{BlockIndex, MAX_BLOCK_LENGTH, ReadClass};
 use tokio::time::Instant;
 
 use crate::range_buffer::MIN_RANGE_WEIGHT;
@@ -39,7 +39,8 @@ pub trait ChunkLocator: Send + Sync {
 /// The object that holds an uploaded chunk, and the range of its header and blocks.
 pub fn get_extent(chunk: &Chunk) -> Option<(ObjectId, Range<u64>)> {
     let object = chunk.object?;
-    let length = u64::from(object.header_length.get()) + u64::from(chunk.byte_count);
+    let block_bytes = object.compressed_length.map_or(chunk.byte_count, u32::from);
+    let length = u64::from(object.header_length.get()) + u64::from(block_bytes);
     Some((object.object_id, object.position.into()..u64::from(object.position) + length))
 }
 
@@ -58,22 +59,24 @@ fn join_extents<'a>(chunks: impl Iterator<Item = &'a Chunk>) -> Vec<(ObjectId, R
 }
 
 impl ObjectReader {
-    /// A reader is about to read `offsets`, which are at `range` in the object of `address`.
+    /// A reader is about to read `blocks`, which are at `range` in the object of `address`.
     pub(crate) fn read_ahead(
         self: &Arc<Self>,
         locator: &Arc<dyn ChunkLocator>,
         class: ReadClass,
         ChunkAddress { shard_id, log_id, chunk }: ChunkAddress,
-        offsets: Range<i64>,
+        blocks: &[BlockIndex],
         range: &Range<u64>,
     ) {
         let key = (log_id, if let ReadClass::Fork { fork_id, .. } = class { fork_id } else { 0 });
+        let offsets = blocks[0].base_offset..blocks[blocks.len() - 1].end_offset;
         let mut streams = self.streams.lock();
         let (stream, mut window) =
             streams.record_read(key, range.end - range.start, self.buffer.capacity);
         // A search or a time lookup reads single blocks that are far apart.
         let is_sequential = std::mem::replace(&mut stream.end_offset, offsets.end) == offsets.start
-            || range.end - range.start > MAX_BLOCK_LENGTH as u64
+            || blocks.len() > 1
+            || blocks[0].get_length() > MAX_BLOCK_LENGTH
             || offsets.end == chunk.end_offset;
         if !is_sequential || window < MIN_RANGE_WEIGHT {
             return;

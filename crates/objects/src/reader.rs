@@ -21,6 +21,8 @@ const MAX_BUFFER_BYTES: u64 = 1 << 30;
 /// The cache of manifests has this fraction of the buffer's capacity, in addition to it.
 const MANIFEST_CACHE_DIVISOR: u64 = 4;
 /// The minimum time between two log lines about failed reads.
+const LAYOUT_CACHE_DIVISOR: u64 = 64;
+const LAYOUT_OVERHEAD_BYTES: usize = 128;
 const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Use it only on the pool of its class.
@@ -31,6 +33,8 @@ pub struct ObjectReader {
     pub(crate) buffer: RangeBuffer,
     pub(crate) streams: Mutex<Streams>,
     manifests: WeightedCache<ObjectKey, Arc<[Chunk]>>,
+    /// The stored lengths of the blocks of compressed chunks, by each chunk's object and position.
+    pub(crate) layouts: WeightedCache<(ObjectKey, u32), Arc<[u32]>>,
     next_log_time: Mutex<Option<Instant>>,
 }
 
@@ -43,9 +47,11 @@ impl ObjectReader {
         );
         let get_weight = |chunks: &Arc<[Chunk]>| size_of_val(&**chunks);
         let manifests = create_cache(buffer.capacity / MANIFEST_CACHE_DIVISOR, 8 << 10, get_weight);
+        let get_weight = |lengths: &Arc<[u32]>| LAYOUT_OVERHEAD_BYTES + size_of_val(&**lengths);
+        let layouts = create_cache(buffer.capacity / LAYOUT_CACHE_DIVISOR, 512, get_weight);
         let (streams, next_log_time) = (Mutex::new(Streams::new()), Mutex::default());
         let peers = PeerReader::new(client.cluster.clone());
-        Arc::new(Self { client, peers, pool, buffer, streams, manifests, next_log_time })
+        Arc::new(Self { client, peers, pool, buffer, streams, manifests, layouts, next_log_time })
     }
 
     /// A store's errors name its endpoint, its bucket and its access key, so the client gets only

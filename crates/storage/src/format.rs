@@ -60,7 +60,9 @@ impl Format {
     pub const SUMMARY: Self = Self { name: "summary file", magic: b"FLOGSUMM", version: 1 };
     pub const CHUNK_INDEX: Self = Self { name: "chunk index", magic: b"FLOGCIDX", version: 1 };
     pub const CACHE_TABLE: Self = Self { name: "cache table", magic: b"FLOGCTBL", version: 2 };
-    pub const CHUNK_HEADER: Self = Self { name: "chunk header", magic: b"FLOGCHNK", version: 1 };
+    pub const CHUNK_HEADER: Self = Self { name: "chunk header", magic: b"FLOGCHNK", version: 2 };
+    /// That of a chunk without a compressed block.
+    pub const CHUNK_HEADER_V1: Self = Self { version: 1, ..Self::CHUNK_HEADER };
     pub const MANIFEST: Self = Self { name: "manifest", magic: b"FLOGMNFT", version: 1 };
     pub const MARKER: Self = Self { name: "owner object", magic: b"FLOGOWNR", version: 1 };
     /// A snapshot is only sent, and never stored. A summary file of a newer version is ignored.

@@ -144,6 +144,7 @@ impl Replica {
             object_id,
             position: 8 << 20,
             header_length: NonZeroU32::MIN.saturating_add(20_000),
+            compressed_length: NonZeroU32::new(1_000_000),
         }
     }
 

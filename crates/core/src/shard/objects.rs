@@ -40,11 +40,15 @@ impl ObjectId {
 }
 
 /// Where an object holds a chunk: its header at `position`, and then its blocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ObjectRange {
     pub object_id: ObjectId,
     pub position: u32,
     pub header_length: NonZeroU32,
+    /// The stored length of all its blocks, if any of them is compressed.
+    #[tag(140)]
+    pub compressed_length: Option<NonZeroU32>,
 }
 
 #[wire_format]

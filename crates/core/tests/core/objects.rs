@@ -48,7 +48,12 @@ impl Model {
         let epoch = self.replica.shard.get_objects().get_fence().epoch;
         let object_id = ObjectId::new(epoch, self.random.random());
         self.store.insert(object_id, listed_chunks);
-        ObjectRange { object_id, position: 0, header_length: NonZeroU32::MIN }
+        ObjectRange {
+            object_id,
+            position: 0,
+            header_length: NonZeroU32::MIN,
+            compressed_length: NonZeroU32::new(object_id.nonce[7].into()),
+        }
     }
 
     fn append_chunks(&mut self) {

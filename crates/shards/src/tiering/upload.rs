@@ -81,7 +81,8 @@ async fn build_object(
     chunks: Vec<(LogId, Chunk)>,
 ) -> Result<ObjectBuilder> {
     let contents = read_chunks(service, shard_id, &chunks).await?;
-    let (mut builder, deadline) = (ObjectBuilder::default(), Instant::now() + SUMMARY_TIMEOUT);
+    let (mut builder, deadline) =
+        (ObjectBuilder::new(&service.cluster), Instant::now() + SUMMARY_TIMEOUT);
     for (log_id, chunk) in chunks {
         let (content, mut summaries) =
             (&contents[&(chunk.seal_index, chunk.ordinal)], StoredSummaries::default());
@@ -92,7 +93,7 @@ async fn build_object(
             summaries = timeout_at(deadline, build).await.unwrap_or_default();
         }
         let segment_id = SegmentId { shard_id, seal_index: chunk.seal_index };
-        if let Err(error) = builder.add_chunk((log_id, chunk), content, &summaries) {
+        if let Err(error) = builder.add_chunk((log_id, chunk), content, &summaries).await {
             return Err(report_export_error(service, segment_id, error).await);
         }
     }

@@ -15,21 +15,40 @@ pub struct ChunkHeader<L> {
     pub label: L,
     pub index: ChunkIndex,
     pub summaries: StoredSummaries,
+    /// The length of each block in the object. It is empty if no block is compressed.
+    pub stored_lengths: Vec<u32>,
 }
 
-fn decode_value<T: DeserializeOwned>(format: &Format, bytes: &Bytes) -> Result<T, SegmentError> {
-    let payload = format.decode_envelope(bytes);
-    forklog_encoding::decode(&payload.map_err(|error| SegmentError::Corrupt(error.to_string()))?)
+fn decode_envelope(format: &Format, bytes: &Bytes) -> Result<Bytes, SegmentError> {
+    format.decode_envelope(bytes).map_err(|error| SegmentError::Corrupt(error.to_string()))
+}
+
+fn decode_payload<T: DeserializeOwned>(format: &Format, payload: &[u8]) -> Result<T, SegmentError> {
+    forklog_encoding::decode(payload)
         .map_err(|error| SegmentError::Corrupt(format!("malformed {}: {error}", format.name)))
 }
 
 impl<L: Serialize + DeserializeOwned> ChunkHeader<L> {
-    pub fn encode(label: &L, index: &ChunkIndex, summaries: &StoredSummaries) -> Bytes {
-        Format::CHUNK_HEADER.encode_envelope(&serialize_value(&(label, index, summaries)))
+    /// Without `stored_lengths` it writes version 1, which lacks that field.
+    pub fn encode(
+        label: &L,
+        index: &ChunkIndex,
+        summaries: &StoredSummaries,
+        stored_lengths: &[u32],
+    ) -> Bytes {
+        let fields = (label, index, summaries);
+        match stored_lengths {
+            [] => Format::CHUNK_HEADER_V1.encode_envelope(&serialize_value(&fields)),
+            _ => Format::CHUNK_HEADER.encode_envelope(&serialize_value(&(fields, stored_lengths))),
+        }
     }
 
     pub fn decode(bytes: &Bytes) -> Result<Self, SegmentError> {
-        decode_value(&Format::CHUNK_HEADER, bytes)
+        let mut payload = decode_envelope(&Format::CHUNK_HEADER, bytes)?;
+        if bytes.starts_with(&Format::CHUNK_HEADER_V1.encode_header()) {
+            payload = [&payload[..], &[0]].concat().into();
+        }
+        decode_payload(&Format::CHUNK_HEADER, &payload)
     }
 }
 
@@ -53,7 +72,7 @@ impl ObjectFormat {
     }
 
     pub fn decode_value<T: DeserializeOwned>(self, bytes: &Bytes) -> Result<T, SegmentError> {
-        decode_value(&self.get_format(), bytes)
+        decode_payload(&self.get_format(), &decode_envelope(&self.get_format(), bytes)?)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Segments: immutable files of committed batches, logically identical on each replica.
 
 mod blob_map;
+mod block_compression;
 mod builder;
 mod cache;
 mod chunk_reader;
