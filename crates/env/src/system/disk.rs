@@ -1,7 +1,8 @@
-//! Files on Linux. Operations run on the calling pool's blocking threads, which have its priority.
+//! Files on Linux. Direct reads and durable writes use io_uring. Other operations run on the calling
+//! pool's blocking threads, which have its priority.
 
 use std::any::Any;
-use std::os::fd::AsRawFd;
+use std::io::IoSliceMut;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -13,8 +14,13 @@ use bytes::Bytes;
 use rustix::fs::FallocateFlags;
 
 use super::durable_write::{IS_IO_URING_AVAILABLE, Ring, write_blocking};
+use super::read_buffers::{ReadBuffer, allocate_read_buffers};
+use super::ring_reads::read_through_ring;
 use super::runtime::IS_DEDICATED_THREAD;
 use crate::{ChangeTime, DESCRIPTOR_SHORTAGE, Disk, DiskSpace, File, OpenMode, allocate_aligned};
+
+/// A shorter read would waste much of a pooled buffer for as long as its caller keeps the result.
+const MIN_UNCOPIED_READ_LENGTH: usize = 32 << 10;
 
 async fn run_blocking<T: Send + 'static>(
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -96,7 +102,12 @@ fn has_other_links(file: &fs::File, path: &Path) -> io::Result<bool> {
 async fn open_for_reading(path: &Path, flags: i32) -> io::Result<Arc<dyn File>> {
     let open = move |path: &Path| fs::OpenOptions::new().read(true).custom_flags(flags).open(path);
     let file = Arc::new(run_on_path(path, open).await?);
-    Ok(Arc::new(SystemFile { file, path: path.into(), idle_ring: Mutex::default() }))
+    Ok(Arc::new(SystemFile {
+        file,
+        path: path.into(),
+        is_direct: flags & libc::O_DIRECT != 0,
+        idle_ring: Mutex::default(),
+    }))
 }
 
 pub(super) struct SystemDisk;
@@ -114,7 +125,12 @@ impl Disk for SystemDisk {
             options.open(path)
         };
         let file = Arc::new(run_on_path(path, open).await?);
-        Ok(Arc::new(SystemFile { file, path: path.into(), idle_ring: Mutex::default() }))
+        Ok(Arc::new(SystemFile {
+            file,
+            path: path.into(),
+            is_direct: mode.direct,
+            idle_ring: Mutex::default(),
+        }))
     }
 
     async fn open_read_only(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -206,6 +222,7 @@ impl Disk for SystemDisk {
 struct SystemFile {
     file: Arc<fs::File>,
     path: PathBuf,
+    is_direct: bool,
     idle_ring: Mutex<Option<Ring>>,
 }
 
@@ -216,6 +233,26 @@ impl SystemFile {
     ) -> io::Result<T> {
         let file = self.file.clone();
         run_blocking(move || operation(&file)).await
+    }
+
+    /// Reads consecutive ranges into huge pages, with one request. If it returns `None`, an ordinary
+    /// read finds the error or the end of the file.
+    async fn read_pooled(&self, position: u64, lengths: &[usize]) -> Option<Vec<Bytes>> {
+        let buffers = self.is_direct.then(|| allocate_read_buffers(lengths))??;
+        let buffers = if *IS_IO_URING_AVAILABLE && !IS_DEDICATED_THREAD.get() {
+            read_through_ring(&self.file, position, buffers).await?
+        } else {
+            self.run(move |file| Ok(fill_buffers(file, position, buffers))).await.ok()??
+        };
+        let freeze_buffer = |buffer: ReadBuffer| match buffer.as_ref().len() {
+            ..MIN_UNCOPIED_READ_LENGTH => {
+                let mut copy = allocate_aligned(buffer.as_ref().len());
+                copy.extend_from_slice(buffer.as_ref());
+                copy.freeze()
+            }
+            _ => Bytes::from_owner(buffer),
+        };
+        Some(buffers.into_iter().map(freeze_buffer).collect())
     }
 }
 
@@ -235,38 +272,39 @@ fn read_aligned(file: &fs::File, position: u64, length: usize) -> io::Result<Byt
     Ok(buffer.freeze())
 }
 
-fn read_vectored(file: &fs::File, mut position: u64, lengths: &[usize]) -> io::Result<Vec<Bytes>> {
-    let mut buffers = Vec::from_iter(lengths.iter().map(|&length| allocate_aligned(length)));
-    let vectors = Vec::from_iter(buffers.iter_mut().zip(lengths).map(|(buffer, &iov_len)| {
-        libc::iovec { iov_base: buffer.spare_capacity_mut().as_mut_ptr().cast(), iov_len }
-    }));
-    let vector_count = vectors.len().min(libc::UIO_MAXIOV as usize) as i32;
-    // SAFETY: each vector lies in the spare capacity of a buffer that outlives the call.
-    let result =
-        unsafe { libc::preadv(file.as_raw_fd(), vectors.as_ptr(), vector_count, position as i64) };
-    let mut read_length = usize::try_from(result).map_err(|_| io::Error::last_os_error())?;
-    let mut pieces = Vec::with_capacity(lengths.len());
-    for (mut buffer, &length) in buffers.into_iter().zip(lengths) {
-        if length <= read_length {
-            // SAFETY: `preadv` filled this buffer's first `length` bytes.
-            unsafe { buffer.set_len(length) };
-            pieces.push(buffer.freeze());
-        } else {
-            pieces.push(read_aligned(file, position, length)?);
-        }
-        (read_length, position) = (read_length.saturating_sub(length), position + length as u64);
-    }
-    Ok(pieces)
+fn fill_buffers(
+    file: &fs::File,
+    position: u64,
+    mut buffers: Vec<ReadBuffer>,
+) -> Option<Vec<ReadBuffer>> {
+    let mut slices =
+        Vec::from_iter(buffers.iter_mut().map(|buffer| IoSliceMut::new(buffer.as_mut())));
+    let length = slices.iter().map(|slice| slice.len()).sum();
+    (rustix::io::preadv(file, &mut slices, position) == Ok(length)).then_some(buffers)
 }
 
 #[async_trait]
 impl File for SystemFile {
     async fn read_at(&self, position: u64, length: usize) -> io::Result<Bytes> {
-        self.run(move |file| read_aligned(file, position, length)).await
+        Ok(self.read_vectored_at(position, vec![length]).await?.remove(0))
     }
 
-    async fn read_vectored_at(&self, position: u64, lengths: Vec<usize>) -> io::Result<Vec<Bytes>> {
-        self.run(move |file| read_vectored(file, position, &lengths)).await
+    async fn read_vectored_at(
+        &self,
+        mut position: u64,
+        lengths: Vec<usize>,
+    ) -> io::Result<Vec<Bytes>> {
+        if let Some(pieces) = self.read_pooled(position, &lengths).await {
+            return Ok(pieces);
+        }
+        let read_pieces = move |file: &fs::File| {
+            let read_piece = |length| {
+                position += length as u64;
+                read_aligned(file, position - length as u64, length)
+            };
+            lengths.into_iter().map(read_piece).collect()
+        };
+        self.run(read_pieces).await
     }
 
     async fn write_at(&self, position: u64, data: Bytes) -> io::Result<()> {

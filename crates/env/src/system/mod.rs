@@ -7,6 +7,8 @@ mod durable_write;
 mod idle_priority;
 mod network;
 mod object_store;
+mod read_buffers;
+mod ring_reads;
 mod runtime;
 mod staged_files;
 

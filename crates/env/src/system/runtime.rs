@@ -9,6 +9,7 @@ use tokio::runtime::{Builder, Handle};
 
 use super::AllocatorControl;
 use super::idle_priority::IdleThreads;
+use super::read_buffers::{count_releasable_bytes, release_free_memory};
 use crate::{MemoryUsage, Pool, Runtime};
 
 #[derive(Clone, Copy, Debug)]
@@ -139,10 +140,12 @@ impl Runtime for SystemRuntime {
     }
 
     fn read_memory_usage(&self) -> Option<MemoryUsage> {
-        (self.allocator.read_memory_usage)()
+        let usage = (self.allocator.read_memory_usage)()?;
+        Some(MemoryUsage { freed_bytes: usage.freed_bytes + count_releasable_bytes(), ..usage })
     }
 
     fn release_freed_pages(&self) {
+        release_free_memory();
         (self.allocator.release_freed_pages)()
     }
 }
