@@ -59,7 +59,12 @@ impl LogAccess {
     }
 
     pub fn open_partition(&self, address: PartitionAddress) -> PartitionReader<'_> {
-        PartitionReader { logs: &*self.reader, admission: &self.admission, address }
+        PartitionReader {
+            logs: &*self.reader,
+            admission: &self.admission,
+            address,
+            needs_original_batches: false,
+        }
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {

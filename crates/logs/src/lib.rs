@@ -10,6 +10,7 @@ mod directory;
 mod fetch;
 mod fork_uses;
 mod manifests;
+mod merged_batches;
 mod partition_reader;
 mod read_plan;
 mod reader;

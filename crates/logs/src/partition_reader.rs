@@ -23,6 +23,8 @@ pub struct PartitionReader<'a> {
     pub logs: &'a dyn LogReader,
     pub admission: &'a Admission,
     pub address: PartitionAddress,
+    /// It reads no merged batch, and so bypasses a replay node's cache on disk.
+    pub needs_original_batches: bool,
 }
 
 /// Returns the first contiguous batches of `results`: at least one, and within `max_bytes` beyond that.
@@ -101,7 +103,10 @@ impl PartitionReader<'_> {
             Location::Cached(batches) => batches,
             Location::Sealed { chunk, shift, log_id } => {
                 let chunk = self.address.locate_chunk(log_id, chunk, shift);
-                let (reader, source) = self.logs.open_chunk(self.get_read_class(), chunk);
+                let (reader, source) = match self.needs_original_batches {
+                    true => self.logs.open_original_chunk(self.get_read_class(), chunk),
+                    false => self.logs.open_chunk(self.get_read_class(), chunk),
+                };
                 let offsets = piece.offset - shift..piece.end_offset - shift;
                 let batches = reader.read_batches(&*source, offsets, piece.max_bytes).await;
                 let mut batches = self.check_chunk_read(chunk, batches).await?;
@@ -133,7 +138,7 @@ impl PartitionReader<'_> {
             let work = ForkWork::Computation { duration: start_time.elapsed() };
             self.admission.pacer.charge_work(self.address.principal_key, work);
         }
-        Ok(batches)
+        self.cut_merged_start(batches, piece.offset)
     }
 
     /// Returns contiguous batches: at least one, and within the plan's limit beyond that.

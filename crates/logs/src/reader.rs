@@ -76,12 +76,21 @@ pub trait LogReader: Send + Sync {
     /// Returns the chunks that the manifest at `address` stands for.
     async fn read_manifest(&self, class: ReadClass, address: ChunkAddress) -> Result<Arc<[Chunk]>>;
 
-    /// `address` is not that of a manifest.
+    /// `address` is not that of a manifest. On a replay node, its batches can be merged.
     fn open_chunk(
         &self,
         class: ReadClass,
         address: ChunkAddress,
     ) -> (&ChunkReader, Box<dyn ChunkSource + '_>);
+
+    /// Like [`Self::open_chunk`], with the batches that the producers sent.
+    fn open_original_chunk(
+        &self,
+        class: ReadClass,
+        address: ChunkAddress,
+    ) -> (&ChunkReader, Box<dyn ChunkSource + '_>) {
+        self.open_chunk(class, address)
+    }
 
     fn report_chunk_error(&self, address: ChunkAddress, error: SegmentError) -> RequestError;
 

@@ -11,6 +11,7 @@ use forklog_cluster::protocol::{ChunkAddress, HistoryId};
 use forklog_core::shard::{Chunk, ChunkChanges};
 use forklog_core::{LogId, ShardId};
 use forklog_env::{HashMap, Pool};
+use forklog_kafka::records::Compression;
 use forklog_objects::{ObjectService, PeerChunk, PeerReader};
 use forklog_storage::{
     BlockIndex, CachedChunk, ChunkBatch, ChunkCache, ChunkKey, ChunkReader, ChunkSource, Lifetime,
@@ -26,6 +27,12 @@ const CONCURRENT_REBUILD_COUNT: usize = 4;
 pub(crate) const PREFETCH_CLASS: ReadClass = ReadClass::Fork { principal: 0, fork_id: 0 };
 /// A read that was planned before a provisional chunk was superseded would fetch it again.
 const REMOVAL_DELAY: Duration = Duration::from_secs(3);
+
+/// The codec that the `compression.type` of the log's topic names. A fork's own records keep theirs.
+pub(crate) fn get_merge_codec(cluster: &Cluster, log_id: LogId) -> Option<Compression> {
+    let codec = cluster.map.load().get_topic_by_id(log_id.owner_id)?.config.get_compression();
+    codec.filter(|&codec| codec != Compression::None)
+}
 
 /// A log as one leader has it.
 #[derive(Clone, Copy)]
@@ -98,19 +105,28 @@ impl ChunkStore {
     }
 
     pub fn open_real_chunk(&self, class: ReadClass, address: ChunkAddress) -> CachedChunk {
+        let (origin, log_id) = (self.open_origin(class, address).into(), address.log_id);
+        self.cache.open_merged_chunk(
+            origin,
+            log_id.owner_id,
+            get_merge_codec(&self.cluster, log_id),
+        )
+    }
+
+    /// Returns a real chunk with the batches that its producers sent, which the disk does not cache.
+    pub fn open_origin(&self, class: ReadClass, address: ChunkAddress) -> Box<dyn ChunkSource> {
         let peer = self.open_peer_chunk(address);
         let key = peer.get_key();
-        let origin: Arc<dyn ChunkSource> = match self.superseded.lock().get(&key).cloned() {
-            Some(superseded) => Arc::new(RebuiltChunk { store: self.clone(), peer, superseded }),
+        match self.superseded.lock().get(&key).cloned() {
+            Some(superseded) => Box::new(RebuiltChunk { store: self.clone(), peer, superseded }),
             None => match &self.objects {
                 Some(objects) => {
                     let object = Box::new(objects.open_chunk(class, address));
-                    Arc::new(self.peers.open_chunk(address, Some(object)))
+                    Box::new(self.peers.open_chunk(address, Some(object)))
                 }
-                None => Arc::new(peer),
+                None => Box::new(peer),
             },
-        };
-        self.cache.open_chunk(origin, address.log_id.owner_id, Lifetime::Persistent)
+        }
     }
 
     pub fn open_provisional_chunk(

@@ -16,6 +16,8 @@ use forklog_storage::{
 };
 use tokio::sync::OnceCell;
 
+use crate::chunks::get_merge_codec;
+
 const CACHED_LOCATION_COUNT: u64 = 65_536;
 
 pub(crate) struct ObjectOrigin {
@@ -62,7 +64,11 @@ impl ChunkLocator for ObjectOrigin {
         offset: i64,
     ) -> Result<Vec<Chunk>> {
         let chunks = self.fetch_locations(shard_id, log_id, offset).await?.into_iter();
-        Ok(chunks.take_while(|(key, _)| !self.cache.has_chunk(*key)).map(|entry| entry.1).collect())
+        let codec = get_merge_codec(&self.cluster, log_id);
+        Ok(chunks
+            .take_while(|(key, _)| !self.cache.has_merged_chunk(*key, codec))
+            .map(|entry| entry.1)
+            .collect())
     }
 
     async fn is_deleted(&self, ChunkAddress { shard_id, log_id, chunk }: ChunkAddress) -> bool {

@@ -319,6 +319,17 @@ impl LogReader for RemoteReader {
         (&self.chunks.reader, Box::new(source))
     }
 
+    fn open_original_chunk(
+        &self,
+        class: ReadClass,
+        address: ChunkAddress,
+    ) -> (&ChunkReader, Box<dyn ChunkSource + '_>) {
+        match address.chunk.get_provisional_offsets() {
+            None => (&self.chunks.reader, self.chunks.open_origin(class, address)),
+            Some(_) => self.open_chunk(class, address),
+        }
+    }
+
     /// Clients retry this error without telling the application.
     fn report_chunk_error(&self, _: ChunkAddress, error: SegmentError) -> RequestError {
         RequestError::not_leader(format!("the replay node cannot fetch a chunk: {error}"))

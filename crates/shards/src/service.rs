@@ -73,7 +73,12 @@ impl ShardService {
     }
 
     pub(crate) fn open_partition(&self, address: PartitionAddress) -> PartitionReader<'_> {
-        PartitionReader { logs: self, admission: &self.admission, address }
+        PartitionReader {
+            logs: self,
+            admission: &self.admission,
+            address,
+            needs_original_batches: false,
+        }
     }
 
     /// Has the segment checked and repaired if the error suggests damage.

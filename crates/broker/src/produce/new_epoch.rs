@@ -141,7 +141,7 @@ async fn compare_batches(
     let timestamp = if is_stamped { 0 } else { header.base_timestamp };
     let candidates = select_candidates(reader, earlier_batches, timestamp).await?;
     for EarlierBatch { offsets, digest, .. } in candidates {
-        let stored = reader.read_offsets(offsets.end - 1..offsets.end, 0).await?.pop();
+        let stored = reader.read_original_batch(offsets.end - 1).await?;
         let stored = stored
             .filter(|stored| stored.base_offset <= offsets.start)
             .ok_or_else(create_unchecked_error)?;

@@ -15,7 +15,7 @@ use super::outcome::PartitionAppend;
 use crate::deadlines::finish_fork_work;
 
 async fn read_digest(reader: PartitionReader<'_>, offset: i64) -> Result<Option<BatchDigest>> {
-    let Some(batch) = reader.read_offsets(offset..offset + 1, 0).await?.pop() else {
+    let Some(batch) = reader.read_original_batch(offset).await? else {
         return Ok(None);
     };
     let (.., content) = validate_produced_batch(batch.bytes).map_err(convert_batch_error)?;

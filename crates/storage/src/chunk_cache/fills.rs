@@ -17,9 +17,10 @@ use tokio::time::timeout;
 use super::Lifetime;
 use super::entries::count_bytes;
 use super::format::{Head, MAX_PART_LENGTH, get_entry_key};
+use super::merged::{BatchForm, MergedEntry};
 use super::store::EntryStore;
 use crate::{
-    ChunkSource, STORE_READ_TIMEOUT, SegmentError, SharedIndex, VerifiedBlock,
+    ChunkKey, ChunkSource, STORE_READ_TIMEOUT, SegmentError, SharedIndex, VerifiedBlock,
     release_permit_if_delayed,
 };
 
@@ -37,6 +38,9 @@ pub(super) enum FillCause {
 #[derive(Clone)]
 pub(super) struct Fill {
     pub origin: Arc<dyn ChunkSource>,
+    pub form: BatchForm,
+    /// That of the chunk in `form`.
+    pub chunk_key: ChunkKey,
     pub owner_id: u64,
     pub lifetime: Lifetime,
     /// `None` for the head.
@@ -46,24 +50,43 @@ pub(super) struct Fill {
 
 impl Fill {
     pub fn get_entry_key(&self) -> u64 {
-        get_entry_key(self.origin.get_key(), self.part.as_ref().map(|(_, part)| part.start))
+        get_entry_key(self.chunk_key, self.part.as_ref().map(|(_, part)| part.start))
     }
 
-    async fn fetch_pieces(&self) -> Result<Arc<[Bytes]>, SegmentError> {
-        let Some((index, part)) = &self.part else {
-            let index = self.origin.read_index().await?;
-            let block = match Head::has_block(&index) {
-                true => self.origin.read_blocks(&index, 0..1).await?.pop(),
-                false => None,
-            };
-            return Ok([Head { index, block }.encode(self.origin.get_key())].into());
-        };
+    /// A prefetch adds the bytes that the origin has sent to `prefetched_bytes`.
+    async fn fetch_blocks(
+        &self,
+        index: &SharedIndex,
+        part: Range<usize>,
+        prefetched_bytes: &AtomicU64,
+    ) -> Result<Vec<VerifiedBlock>, SegmentError> {
         let mut blocks = Vec::with_capacity(part.len());
         while blocks.len() < part.len() {
             blocks
                 .extend(self.origin.read_blocks(index, part.start + blocks.len()..part.end).await?);
         }
-        Ok(blocks.into_iter().map(VerifiedBlock::into_bytes).collect())
+        if self.cause == FillCause::Prefetch {
+            prefetched_bytes.fetch_add(index.count_bytes(part) as u64, Relaxed);
+        }
+        self.form.convert_blocks(&mut blocks).await;
+        Ok(blocks)
+    }
+
+    async fn fetch_pieces(
+        &self,
+        prefetched_bytes: &AtomicU64,
+    ) -> Result<Arc<[Bytes]>, SegmentError> {
+        let Some((index, part)) = &self.part else {
+            let index = self.origin.read_index().await?;
+            let part = 0..usize::from(Head::has_block(&index));
+            let block = self.fetch_blocks(&index, part, prefetched_bytes).await?.pop();
+            return Ok([Head { index, block }.encode(self.chunk_key, self.form)].into());
+        };
+        let blocks = self.fetch_blocks(index, part.clone(), prefetched_bytes).await?;
+        Ok(match self.form {
+            BatchForm::Original => blocks.into_iter().map(VerifiedBlock::into_bytes).collect(),
+            BatchForm::Merged(_) => MergedEntry::new(self.chunk_key, part).encode_pieces(&blocks),
+        })
     }
 }
 
@@ -142,18 +165,20 @@ impl Fills {
     async fn run_fill(self: Arc<Self>, fill: Fill) -> FillResult {
         let permit = self.permits[fill.lifetime as usize].acquire().await;
         let (key, may_need_store) = (fill.get_entry_key(), fill.origin.may_need_store());
-        let (permit, result) =
-            release_permit_if_delayed(may_need_store, permit, fill.fetch_pieces()).await;
+        let (permit, result) = release_permit_if_delayed(
+            may_need_store,
+            permit,
+            fill.fetch_pieces(&self.prefetched_bytes),
+        )
+        .await;
         if let Ok(pieces) = &result {
-            let is_prefetch = fill.cause == FillCause::Prefetch;
-            let counter = if is_prefetch { &self.prefetched_bytes } else { &self.missed_bytes };
-            counter.fetch_add(count_bytes(pieces) as u64, Relaxed);
             // Without a permit nothing bounds the waiting entries, so a full queue drops this one.
             if permit.is_some() {
                 self.store.wait_for_write_queue().await;
             }
             self.store.insert_entry(key, fill.owner_id, pieces.clone(), fill.lifetime);
-            if !is_prefetch {
+            if fill.cause != FillCause::Prefetch {
+                self.missed_bytes.fetch_add(count_bytes(pieces) as u64, Relaxed);
                 self.store.record_miss(count_bytes(pieces), fill.lifetime);
             }
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::merged::{BatchForm, MergedEntry};
 use crate::format::{Format, PAGE_SIZE};
 use crate::{ChunkIndex, ChunkKey, MAX_BLOCK_LENGTH, SegmentError, SharedIndex, VerifiedBlock};
 
@@ -17,6 +18,10 @@ fn get_digest(chunk_key: ChunkKey) -> u128 {
         ChunkKey::Content(digest) => digest,
         ChunkKey::Local(id) => panic!("{id:?} does not identify its content"),
     }
+}
+
+pub(super) fn get_digest_seed(chunk_key: ChunkKey) -> u64 {
+    (get_digest(chunk_key) >> 64) as u64
 }
 
 /// Returns the key of the part that starts with `first_block`, or of the head. A collision is
@@ -48,23 +53,38 @@ impl Head {
         matches!(&index.blocks[..], [block] if block.get_length() <= MAX_BLOCK_LENGTH)
     }
 
-    pub fn encode(&self, chunk_key: ChunkKey) -> Bytes {
-        let (index, block) = (self.index.encode(), self.block.as_ref());
-        let block = block.map_or(&[][..], |block| &block.0);
-        let digest = xxh3_64_with_seed(&index, (get_digest(chunk_key) >> 64) as u64);
-        [&digest.to_le_bytes()[..], &(index.len() as u32).to_le_bytes(), &index, block]
+    pub fn encode(self, chunk_key: ChunkKey, form: BatchForm) -> Bytes {
+        let encode_block = |block: VerifiedBlock| match form {
+            BatchForm::Original => block.0,
+            BatchForm::Merged(_) => {
+                MergedEntry::new(chunk_key, &(0..1)).encode_pieces(&[block])[0].clone()
+            }
+        };
+        let (index, block) =
+            (self.index.encode(), self.block.map(encode_block).unwrap_or_default());
+        let digest = xxh3_64_with_seed(&index, get_digest_seed(chunk_key));
+        [&digest.to_le_bytes()[..], &(index.len() as u32).to_le_bytes(), &index, &block]
             .concat()
             .into()
     }
 
-    pub fn decode(chunk_key: ChunkKey, mut bytes: Bytes) -> Result<Self, SegmentError> {
+    pub fn decode(
+        chunk_key: ChunkKey,
+        form: BatchForm,
+        mut bytes: Bytes,
+    ) -> Result<Self, SegmentError> {
         let (digest, index_length) = (bytes.try_get_u64_le(), bytes.try_get_u32_le());
         let index = bytes.split_to((index_length.unwrap_or(0) as usize).min(bytes.len()));
-        if digest != Ok(xxh3_64_with_seed(&index, (get_digest(chunk_key) >> 64) as u64)) {
+        if digest != Ok(xxh3_64_with_seed(&index, get_digest_seed(chunk_key))) {
             return Err(SegmentError::Corrupt("a cached index has an invalid digest".into()));
         }
         let index = ChunkIndex::decode(&index)?;
-        let block = Self::has_block(&index).then(|| index.blocks[0].verify_content(bytes));
+        let block = Self::has_block(&index).then(|| match form {
+            BatchForm::Original => index.blocks[0].verify_content(bytes),
+            BatchForm::Merged(_) => {
+                Ok(MergedEntry::new(chunk_key, &(0..1)).unpack_blocks(&bytes, 0)?.remove(0))
+            }
+        });
         Ok(Self { block: block.transpose()?, index: index.into() })
     }
 }
@@ -111,10 +131,12 @@ pub(super) fn decode_table(table: &[u8], data_length: u64) -> impl Iterator<Item
 pub fn decode_cache_files(bytes: &[u8]) {
     let chunk_key = ChunkKey::Content(0);
     assert!(decode_table(bytes, 1 << 20).all(|record| record.length <= 1 << 20));
-    let _ = Head::decode(chunk_key, Bytes::copy_from_slice(bytes));
+    let (form, input) = (BatchForm::Original, Bytes::copy_from_slice(bytes));
+    let _ = MergedEntry::new(chunk_key, &(0..2)).unpack_blocks(&input, 1);
+    let _ = Head::decode(chunk_key, form, input);
     let Ok(index) = ChunkIndex::decode(&Format::CHUNK_INDEX.encode_envelope(bytes)) else { return };
     let (has_block, block_count) = (Head::has_block(&index), index.blocks.len());
     assert!(iter_parts(&index).flatten().eq(usize::from(has_block)..block_count));
-    let head = Head { index: index.into(), block: None }.encode(chunk_key);
-    assert!(Head::decode(chunk_key, head).is_ok() || has_block);
+    let head = Head { index: index.into(), block: None }.encode(chunk_key, form);
+    assert!(Head::decode(chunk_key, form, head).is_ok() || has_block);
 }

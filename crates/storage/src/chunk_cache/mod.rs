@@ -7,6 +7,7 @@ mod erasure;
 mod eviction;
 mod fills;
 mod format;
+mod merged;
 mod store;
 mod writer;
 
@@ -18,12 +19,14 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_env::Environment;
+use forklog_kafka::records::Compression;
 
 pub use self::entries::Lifetime;
 use self::fills::{Fill, FillCause, Fills};
 #[cfg(fuzzing)]
 pub use self::format::decode_cache_files;
 use self::format::{Head, get_entry_key, iter_parts};
+use self::merged::{BatchForm, MergedEntry};
 use self::store::EntryStore;
 use crate::{
     ChunkIndex, ChunkKey, ChunkSource, SegmentError, SharedIndex, StoredSummaries, VerifiedBlock,
@@ -77,7 +80,31 @@ impl ChunkCache {
         owner_id: u64,
         lifetime: Lifetime,
     ) -> CachedChunk {
-        CachedChunk { cache: self.clone(), origin, owner_id, lifetime, head_block: OnceLock::new() }
+        let (cache, key, form) = (self.clone(), origin.get_key(), BatchForm::Original);
+        CachedChunk { cache, origin, form, key, owner_id, lifetime, head_block: OnceLock::new() }
+    }
+
+    /// Like [`Self::open_chunk`] for a persistent chunk, but its blocks are the results of
+    /// [`merge_batches`](forklog_kafka::records::merge_batches) with `codec`. A chunk that an earlier
+    /// release has cached stays as it is.
+    pub fn open_merged_chunk(
+        &self,
+        origin: Arc<dyn ChunkSource>,
+        owner_id: u64,
+        codec: Option<Compression>,
+    ) -> CachedChunk {
+        let mut chunk = self.open_chunk(origin, owner_id, Lifetime::Persistent);
+        if !self.has_chunk(chunk.key) {
+            chunk.form = BatchForm::Merged(codec);
+            chunk.key = chunk.form.derive_key(chunk.key);
+        }
+        chunk
+    }
+
+    /// Like [`Self::has_chunk`], for the result of [`Self::open_merged_chunk`].
+    pub fn has_merged_chunk(&self, origin_key: ChunkKey, codec: Option<Compression>) -> bool {
+        self.has_chunk(BatchForm::Merged(codec).derive_key(origin_key))
+            || self.has_chunk(origin_key)
     }
 
     /// Adds a chunk that the caller has built, unless the write queue is full.
@@ -98,7 +125,7 @@ impl ChunkCache {
             );
         }
         let block = Head::has_block(&index).then(|| blocks[0].clone());
-        let head = Head { index: index.into(), block }.encode(chunk_key);
+        let head = Head { index: index.into(), block }.encode(chunk_key, BatchForm::Original);
         self.store.insert_entry(get_entry_key(chunk_key, None), owner_id, [head].into(), lifetime);
     }
 
@@ -137,6 +164,8 @@ impl ChunkCache {
 pub struct CachedChunk {
     cache: ChunkCache,
     origin: Arc<dyn ChunkSource>,
+    form: BatchForm,
+    key: ChunkKey,
     owner_id: u64,
     lifetime: Lifetime,
     /// The only block of a short chunk, once its index has been read.
@@ -147,6 +176,8 @@ impl CachedChunk {
     fn create_fill(&self, part: Option<(SharedIndex, Range<usize>)>, cause: FillCause) -> Fill {
         Fill {
             origin: self.origin.clone(),
+            form: self.form,
+            chunk_key: self.key,
             owner_id: self.owner_id,
             lifetime: self.lifetime,
             part,
@@ -190,9 +221,11 @@ impl CachedChunk {
 
     async fn read_head(&self, cause: FillCause) -> Result<Head, SegmentError> {
         let (store, chunk_key) = (&self.cache.store, self.get_key());
-        let read_stored =
-            |key| async move { Some(Head::decode(chunk_key, store.read_entry(key).await?)) };
-        let convert_fetched = |pieces: &[Bytes]| Head::decode(chunk_key, pieces[0].clone());
+        let read_stored = |key| async move {
+            Some(Head::decode(chunk_key, self.form, store.read_entry(key).await?))
+        };
+        let convert_fetched =
+            |pieces: &[Bytes]| Head::decode(chunk_key, self.form, pieces[0].clone());
         self.read_or_fetch(self.create_fill(None, cause), read_stored, convert_fetched).await
     }
 
@@ -220,7 +253,7 @@ impl CachedChunk {
 #[async_trait]
 impl ChunkSource for CachedChunk {
     fn get_key(&self) -> ChunkKey {
-        self.origin.get_key()
+        self.key
     }
 
     async fn read_index(&self) -> Result<SharedIndex, SegmentError> {
@@ -248,6 +281,13 @@ impl ChunkSource for CachedChunk {
             if block_range.len() > 1 { FillCause::SequentialRead } else { FillCause::PointRead };
         let blocks = &index.blocks[part.start..block_range.end.min(part.end)];
         let skipped_count = block_range.start - part.start;
+        let fill = self.create_fill(Some((index.clone(), part.clone())), cause);
+        if self.form != BatchForm::Original {
+            let (entry, range) = (MergedEntry::new(self.key, &part), skipped_count..blocks.len());
+            let read_stored = |key| entry.read_blocks(&self.cache.store, key, range.clone());
+            let convert_fetched = |pieces: &[Bytes]| entry.select_blocks(pieces, range.clone());
+            return self.read_or_fetch(fill, read_stored, convert_fetched).await;
+        }
         let read_stored = |key| async move {
             let lengths = Vec::from_iter(blocks.iter().map(|block| block.get_length()));
             let pieces = self.cache.store.read_pieces(key, &lengths, skipped_count).await?;
@@ -257,7 +297,6 @@ impl ChunkSource for CachedChunk {
         let convert_fetched = |pieces: &[Bytes]| {
             Ok(pieces[skipped_count..blocks.len()].iter().cloned().map(VerifiedBlock).collect())
         };
-        let fill = self.create_fill(Some((index.clone(), part)), cause);
         self.read_or_fetch(fill, read_stored, convert_fetched).await
     }
 

@@ -127,6 +127,13 @@ impl EntryStore {
         entries.locations.contains_key(&key) || entries.unwritten.contains_key(&key)
     }
 
+    pub fn get_entry_length(&self, key: u64) -> Option<usize> {
+        Some(match self.find_entry(key, Some(0))? {
+            Found::Unwritten(pieces) => count_bytes(&pieces),
+            Found::Written(location) => location.length as usize,
+        })
+    }
+
     pub fn is_write_queue_long(&self) -> bool {
         self.entries.lock().unwritten_bytes >= self.max_unwritten_bytes / 2
     }

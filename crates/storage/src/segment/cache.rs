@@ -26,7 +26,7 @@ const MIN_CACHE_SHARD_BYTES: u64 = 32 << 20;
 const HOT_SHARE: f64 = 0.6;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// A shorter block is copied out of its read buffer, which is mostly alignment.
-pub(super) const MIN_UNCOPIED_BLOCK_LENGTH: usize = 32 << 10;
+pub(crate) const MIN_UNCOPIED_BLOCK_LENGTH: usize = 32 << 10;
 
 pub struct EntryWeighter<V>(fn(&V) -> usize);
 

@@ -27,6 +27,20 @@ fn detach_short_block(VerifiedBlock(block): VerifiedBlock) -> Bytes {
     if block.len() < MIN_UNCOPIED_BLOCK_LENGTH { Bytes::copy_from_slice(&block) } else { block }
 }
 
+/// Returns the first blocks of `block_range` for a read that has `byte_count` of `max_bytes`. Only its
+/// first block may pass that limit. A merged block is shorter than `index` says, and leaves room for more.
+fn plan_next_blocks(
+    index: &SharedIndex,
+    block_range: &Range<usize>,
+    byte_count: usize,
+    max_bytes: usize,
+) -> Option<Range<usize>> {
+    let remaining_bytes = max_bytes.saturating_sub(byte_count);
+    let run = (!block_range.is_empty())
+        .then(|| index.limit_block_range(block_range.clone(), remaining_bytes));
+    run.filter(|run| byte_count == 0 || index.count_bytes(run.clone()) <= remaining_bytes)
+}
+
 impl ChunkReader {
     /// `cache_bytes` covers blocks and indexes. The cache is maintained on `pool`.
     pub fn new(environment: &Environment, pool: Pool, cache_bytes: u64) -> Self {
@@ -76,13 +90,14 @@ impl ChunkReader {
         };
         let end = (start + 1..end).find(|&next| cache.contains_key(&get_key(next))).unwrap_or(end);
         let blocks = source.read_blocks(index, start..end).await?;
-        let blocks = Vec::from_iter(blocks.into_iter().map(detach_short_block));
+        let mut blocks = Vec::from_iter(blocks.into_iter().map(detach_short_block));
         // Readers that wait for the first block then find the others.
-        for (block_index, block) in (start..end).zip(&blocks).skip(1) {
+        for (block_index, block) in (start..).zip(&blocks).skip(1) {
             cache.insert(get_key(block_index), block.clone());
         }
         // The insertion fails only if the placeholder was removed; the block is valid either way.
         let _ = placeholder.insert(blocks[0].clone());
+        blocks.truncate(end - start);
         Ok(blocks)
     }
 
@@ -95,11 +110,11 @@ impl ChunkReader {
     ) -> Result<(), SegmentError> {
         let index = self.read_index(source).await?;
         let mut block_range = index.find_block_range(&offsets);
-        if !block_range.is_empty() {
-            block_range = index.limit_block_range(block_range, max_bytes);
-        }
-        while !block_range.is_empty() {
-            block_range.start += self.read_blocks(source, &index, block_range.clone()).await?.len();
+        let mut byte_count = 0;
+        while let Some(run) = plan_next_blocks(&index, &block_range, byte_count, max_bytes) {
+            let blocks = self.read_blocks(source, &index, run).await?;
+            block_range.start += blocks.len();
+            byte_count += blocks.iter().map(Bytes::len).sum::<usize>();
         }
         Ok(())
     }
@@ -117,12 +132,8 @@ impl ChunkReader {
         let index = self.read_index(source).await?;
         let mut block_range = index.find_block_range(&offsets);
         let (mut batches, mut byte_count) = (Vec::new(), 0);
-        while !block_range.is_empty() {
-            let run = index.limit_block_range(block_range.clone(), max_bytes - byte_count);
+        while let Some(run) = plan_next_blocks(&index, &block_range, byte_count, max_bytes) {
             let run_bytes = index.count_bytes(run.clone());
-            if !batches.is_empty() && run_bytes > max_bytes - byte_count {
-                break;
-            }
             let blocks = match self.read_blocks(source, &index, run).await {
                 // The caller's next read starts at this block, and gets the error.
                 Err(_) if !batches.is_empty() => break,

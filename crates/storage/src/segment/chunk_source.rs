@@ -29,7 +29,7 @@ impl ChunkKey {
     }
 }
 
-/// A block that matches the checksum in its chunk's index.
+/// A block that matches the checksum in its chunk's index, or the merged form of such a block.
 #[derive(Clone)]
 pub struct VerifiedBlock(pub(crate) Bytes);
 
@@ -80,7 +80,7 @@ pub trait ChunkSource: Send + Sync {
     async fn read_index(&self) -> Result<SharedIndex, SegmentError>;
 
     /// Returns the first blocks of the non-empty `block_range` of `index.blocks`: at least one, and as
-    /// many as one read of the source yields.
+    /// many as one read of the source yields, which can pass the end of the range.
     async fn read_blocks(
         &self,
         index: &SharedIndex,

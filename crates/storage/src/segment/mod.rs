@@ -32,6 +32,7 @@ use forklog_kafka::records::{RecordPosition, StoredBatch};
 use parking_lot::Mutex;
 
 pub use self::builder::{MAX_BLOCK_LENGTH, encode_chunk};
+pub(crate) use self::cache::MIN_UNCOPIED_BLOCK_LENGTH;
 pub use self::cache::{WeightedCache, create_cache};
 pub use self::chunk_reader::ChunkReader;
 pub use self::chunk_source::{ChunkKey, ChunkSource, SharedIndex, StoredSummaries, VerifiedBlock};
