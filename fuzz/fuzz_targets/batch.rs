@@ -45,6 +45,10 @@ libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
         let _ = batch.decode().map(|decoded| decoded.iter().count());
     }
     let bytes = build_batch(codec, &values, &patches, payload);
+    let target = Compression::ALL.get(usize::from(kept_count) % 6).copied();
+    for input in [Bytes::copy_from_slice(payload), bytes.clone()] {
+        assert!(merge_batches(&input, target).len() <= input.len());
+    }
     check_copy(StoredBatch::from_encoded(bytes.clone()), kept_count.into());
     let Ok((header, bytes)) = validate_batch(bytes) else { return };
     let batch = StoredBatch { base_offset: 100, leader_epoch: 1, bytes };

@@ -257,3 +257,36 @@ async fn direct_reads_of_the_system_disk_return_what_was_cached() {
     assert_eq!(take_sent_bytes(&origins), 0);
     assert!(cache.cache.get_statistics().disk_read_bytes > byte_count / 2);
 }
+
+#[test]
+fn merged_chunks_survive_a_restart_and_leave_original_ones_in_use() {
+    run_test(6, async |simulation| {
+        let (host, origins) = (simulation.add_host("node"), create_mixed_origins());
+        let check_merged_chunks = async |TestCache { cache, reader }: &TestCache| {
+            for (origin_index, origin) in origins.iter().enumerate() {
+                let source = cache.open_merged_chunk(origin.clone(), 1, None);
+                let index = reader.read_index(&source).await.unwrap();
+                let convert_block = |block: &VerifiedBlock| match block.clone().into_bytes() {
+                    block if origin_index == 5 => block,
+                    block => forklog_kafka::records::merge_batches(&block, None),
+                };
+                let expected = Vec::from_iter(origin.blocks.iter().map(convert_block));
+                for start in 0..expected.len() {
+                    let range = start..expected.len().min(start + 3);
+                    let blocks = reader.read_blocks(&source, &index, range).await.unwrap();
+                    assert!(expected[start..].starts_with(&blocks), "chunk {origin_index}");
+                }
+            }
+            assert_eq!(cache.get_statistics().disk_error_count, 0);
+        };
+        let cache = TestCache::open(&host.start_process(), 64 << 20).await;
+        cache.check_chunks(&origins[5..]).await;
+        check_merged_chunks(&cache).await;
+        assert_eq!(take_sent_bytes(&origins), count_bytes(&origins));
+        sleep_ms(500).await;
+
+        host.kill_process();
+        origins.iter().for_each(|origin| origin.is_down.store(true, Relaxed));
+        check_merged_chunks(&TestCache::open(&host.start_process(), 64 << 20).await).await;
+    });
+}
