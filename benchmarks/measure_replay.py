@@ -2,7 +2,7 @@
 
     PYTHONPATH=tests python benchmarks/measure_replay.py [--replay-nodes 1] [BINARY ...]
 
-With several binaries, the nodes are restarted with each of them in turn, and with an empty cache.
+The nodes are restarted with each binary in turn, and with an empty cache.
 """
 
 import argparse
@@ -28,7 +28,9 @@ import confluent_kafka
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, Node, get_binary, run_cluster
+from support.object_store import BUCKET, FaultProxy, find_minio, run_minio
 from support.raw import Connection, RawClient, build_batch, build_produce
+from support.usage import wait_until_evicted
 
 # The mean of a key and its value.
 VALUE_BYTES = 1000
@@ -254,6 +256,8 @@ def main() -> None:
     parser.add_argument("--topics", nargs="+", default=["one-1k", "many-1k"], choices=names)
     parser.add_argument("--content", default="shipment", choices=["shipment", "text"])
     parser.add_argument("--compression", help="the topics' compression.type")
+    parser.add_argument("--cache-mb", type=int, help="the replay node's disk_limit_mb")
+    parser.add_argument("--store-delay-ms", type=float, help="keeps the history only in MinIO")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--set", action="append", default=["memory_limit_mb=256"])
@@ -269,21 +273,30 @@ def main() -> None:
     roofline_topics = [topic for topic in ROOFLINE_TOPICS if topic.name in arguments.topics]
     topics = single_topics + roofline_topics
     results: dict[tuple[str, str], list[float]] = defaultdict(list)
-    with (
-        tempfile.TemporaryDirectory(prefix="measure-replay-") as directory,
-        run_cluster(
-            Path(directory), arguments.set, False, binaries[0], arguments.replay_nodes, arguments.nodes
-        ) as cluster,
-    ):
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="measure-replay-")))
+        proxy = None
+        if arguments.store_delay_ms is not None:
+            store = stack.enter_context(run_minio(find_minio() or "minio", directory))
+            proxy = stack.enter_context(FaultProxy(store))
+            os.environ.update(proxy.create_environment())
+            arguments.set += [f"object_store_url=s3://{BUCKET}/replay", "local_retention_ms=0"]
+        node_counts = arguments.replay_nodes, arguments.nodes
+        cluster = stack.enter_context(run_cluster(directory, arguments.set, False, binaries[0], *node_counts))
+        for node in cluster.replay_nodes.values() if arguments.cache_mb else []:
+            node.command.append(f"--set=disk_limit_mb={arguments.cache_mb}")
         values = generate_values(cluster, binaries[0], arguments.content)
         for topic in topics:
             fill_topic(cluster, topic, values, arguments.compression)
-        time.sleep(PACING_S)
+        if proxy:
+            wait_until_evicted(cluster)
+            proxy.delay_s = arguments.store_delay_ms / 1000
+            print("objects, MB:", sum(proxy.store.list_objects("replay").values()) / 1e6)
+            print("store:", cluster.get_status()["object_store"])
         if arguments.qdisc:
             subprocess.check_call(f"tc qdisc add dev lo root {arguments.qdisc}".split())
         for binary in binaries * arguments.rounds:
-            if len(binaries) > 1:
-                restart_with_binary(cluster, binary, topics[0])
+            restart_with_binary(cluster, binary, topics[0])
             figures = measure_single_readers(cluster, single_topics)
             figures |= measure_roofline(cluster, roofline_topics, arguments.seconds)
             for label, value in figures.items():

@@ -122,8 +122,9 @@ def test_clients_read_the_records_of_the_leader(
     storage.create_fork(severed, name, offsets="0:777,1:0,2:0")
     batch = wait_for_merged_batch(raw, name, 17)
     assert (batch.base_offset, batch.compression_type) == (17, CODECS.index(codec))
-    assert batch.last_offset_delta > 100
-    assert wait_for_merged_batch(raw, name, 776).last_offset_delta > 0
+    wait_for_merged_batch(raw, name, 1200)
+    batches = split_batches(raw.connect_leader(name).fetch_partition(name, 17).records)
+    assert len(batches) <= 3
 
     servers = cluster.bootstrap_servers
     for log_name, count in [(name, 1969), (severed, 760), (continuous, RECORD_COUNT - 1)]:
