@@ -79,7 +79,9 @@ def generate_values(cluster: Cluster, binary: Path, content: str) -> list[bytes]
 
 def fill_topic(cluster: Cluster, topic: Topic, values: list[bytes], codec: str | None) -> None:
     client = ConfluentClient(cluster.storage_bootstrap_servers)
-    client.create_topic(topic.name, topic.partition_count, {"compression.type": codec} if codec else {})
+    client.create_topic(
+        topic.name, topic.partition_count, {"compression.type": codec} if codec else {}
+    )
     batch_length, start_time_ms = topic.batch_record_count, int(time.time() * 1000) - 3_600_000
     with contextlib.closing(RawClient(cluster)) as raw:
         raw.find_leader(topic.name)
@@ -139,13 +141,18 @@ def measure_kcat(servers: str, name: str, record_count: int) -> float:
     return timed_count * VALUE_BYTES / duration / 1e6
 
 
-def discard_partition(address: str, topic: Topic, partition: int, seconds: float | None) -> tuple[int, int]:
+def discard_partition(
+    address: str, topic: Topic, partition: int, seconds: float | None
+) -> tuple[int, int]:
     """Reads a partition with Fetch v4, once or for `seconds`, and returns the bytes and records."""
     host, port = address.split(":")
     name, buffer = f"{topic.name}-fork".encode(), bytearray(2 * FETCH_BYTES)
     prefix = struct.pack(">hhihiiiibih", 1, 4, 0, -1, -1, 500, 1, FETCH_BYTES, 0, 1, len(name))
     records_start = 48 + len(name)
-    end_offset, deadline = topic.record_count // topic.partition_count, time.monotonic() + (seconds or 0)
+    end_offset, deadline = (
+        topic.record_count // topic.partition_count,
+        time.monotonic() + (seconds or 0),
+    )
     byte_count, record_count = 0, 0
     with socket.create_connection((host, int(port))) as connection:
         while time.monotonic() < deadline if seconds else record_count < end_offset:
@@ -282,7 +289,9 @@ def main() -> None:
             os.environ.update(proxy.create_environment())
             arguments.set += [f"object_store_url=s3://{BUCKET}/replay", "local_retention_ms=0"]
         node_counts = arguments.replay_nodes, arguments.nodes
-        cluster = stack.enter_context(run_cluster(directory, arguments.set, False, binaries[0], *node_counts))
+        cluster = stack.enter_context(
+            run_cluster(directory, arguments.set, False, binaries[0], *node_counts)
+        )
         for node in cluster.replay_nodes.values() if arguments.cache_mb else []:
             node.command.append(f"--set=disk_limit_mb={arguments.cache_mb}")
         values = generate_values(cluster, binaries[0], arguments.content)

@@ -50,7 +50,9 @@ def storage(cluster: Cluster) -> ConfluentClient:
 def produce_single_records(cluster: Cluster, names: list[str]) -> None:
     """Appends a batch of one record to partition 0 of each of `names`, in that order."""
     config = {"enable.idempotence": True, "batch.num.messages": 1, "linger.ms": 0}
-    producer = confluent_kafka.Producer(config | {"bootstrap.servers": cluster.storage_bootstrap_servers})
+    producer = confluent_kafka.Producer(
+        config | {"bootstrap.servers": cluster.storage_bootstrap_servers}
+    )
     generator, errors = random.Random(1), []
     for index, name in enumerate(names):
         if name != names[index - 1]:
@@ -112,12 +114,19 @@ def wait_for_merged_batch(raw: RawClient, name: str, offset: int) -> Any:
 
 @pytest.mark.parametrize("codec", CODECS)
 def test_clients_read_the_records_of_the_leader(
-    cluster: Cluster, storage: ConfluentClient, raw: RawClient, sarama_driver: str, name: str, codec: str
+    cluster: Cluster,
+    storage: ConfluentClient,
+    raw: RawClient,
+    sarama_driver: str,
+    name: str,
+    codec: str,
 ) -> None:
     storage.create_topic(name, 3, {} if codec == "none" else {"compression.type": codec})
     continuous, severed = f"{name}-continuous", f"{name}-severed"
     storage.create_fork(continuous, name, mode="continuous")
-    produce_single_records(cluster, [name if index % 150 else continuous for index in range(1, RECORD_COUNT)])
+    produce_single_records(
+        cluster, [name if index % 150 else continuous for index in range(1, RECORD_COUNT)]
+    )
     storage.delete_records(name, 17)
     storage.create_fork(severed, name, offsets="0:777,1:0,2:0")
     batch = wait_for_merged_batch(raw, name, 17)
@@ -139,7 +148,10 @@ def test_clients_read_the_records_of_the_leader(
     commands = [build_java_command("FollowLog"), [sarama_driver]]
     # These two need further packages for the other codecs.
     if codec in {"none", "gzip"}:
-        commands += [[sys.executable, "python/follow_log.py", "aiokafka"], ["node", "kafkajs/follow_log.mjs"]]
+        commands += [
+            [sys.executable, "python/follow_log.py", "aiokafka"],
+            ["node", "kafkajs/follow_log.mjs"],
+        ]
 
     def check_program(index: int) -> None:
         """Its fork ends inside a merged batch, and then has a record of its own."""
@@ -163,7 +175,11 @@ def test_node_that_is_killed_while_merging_serves_the_same_records(
     shutil.rmtree(Path(node.data_dir) / "chunk-cache")
 
     def has_started_merging() -> bool:
-        metrics = ["replay_cache_hit_bytes", "replay_cache_miss_bytes", "replay_cache_prefetched_bytes"]
+        metrics = [
+            "replay_cache_hit_bytes",
+            "replay_cache_miss_bytes",
+            "replay_cache_prefetched_bytes",
+        ]
         return any(sum_metric(cluster.replay_nodes, metric) for metric in metrics)
 
     with ThreadPoolExecutor(1) as executor:
@@ -183,9 +199,15 @@ def test_new_epoch_is_compared_with_the_batch_before_merging(
 ) -> None:
     storage.create_topic(name)
     producer_id, values = raw.allocate_producer_id(), [b"value %d" % index for index in range(9)]
-    stored = build_batch(values, producer_id, timestamps=range(FIRST_TIMESTAMP, FIRST_TIMESTAMP + 9))
-    assert retry_request(lambda: raw.connect_leader(name).produce_batch(name, stored)).base_offset == 0
+    stored = build_batch(
+        values, producer_id, timestamps=range(FIRST_TIMESTAMP, FIRST_TIMESTAMP + 9)
+    )
+    assert (
+        retry_request(lambda: raw.connect_leader(name).produce_batch(name, stored)).base_offset == 0
+    )
     produce_single_records(cluster, [name] * 500)
     wait_for_merged_batch(raw, name, 0)
     resent = build_batch(values[4:5], producer_id, epoch=1, timestamps=[FIRST_TIMESTAMP + 4])
-    assert raw.connect_leader(name).produce_batch(name, resent).error_code == ErrorCode.INVALID_RECORD
+    assert (
+        raw.connect_leader(name).produce_batch(name, resent).error_code == ErrorCode.INVALID_RECORD
+    )

@@ -12,13 +12,19 @@ const STAMP: ProducerStamp = ProducerStamp { producer_id: 7, producer_epoch: 0, 
 /// The offsets that it skips, its timestamp and its length.
 type RecordShape = (i32, i64, usize);
 
-fn build_batch(base_offset: i64, codec: Compression, flags: u8, records: &[RecordShape]) -> StoredBatch {
+fn build_batch(
+    base_offset: i64,
+    codec: Compression,
+    flags: u8,
+    records: &[RecordShape],
+) -> StoredBatch {
     let mut builder = BatchBuilder::new();
     for &(skipped_count, timestamp, length) in records {
         let (key, value) = (base_offset.to_string(), vec![b'v'; length]);
         let headers = [RecordHeader { key: b"trace", value: None }; 2];
         builder.skip_offsets(skipped_count);
-        let (key, value) = ((length % 2 == 0).then_some(key.as_bytes()), (length != 1).then_some(&value[..]));
+        let (key, value) =
+            ((length % 2 == 0).then_some(key.as_bytes()), (length != 1).then_some(&value[..]));
         builder.append_record(timestamp, key, value, &headers[..length % 3]);
     }
     let mut bytes = Vec::from(builder.finish(codec, STAMP));
@@ -36,7 +42,9 @@ fn merge_all(batches: &[StoredBatch], codec: Option<Compression>) -> Vec<StoredB
 
 fn describe_records(batches: &[StoredBatch]) -> Vec<String> {
     let describe_batch = |batch: &StoredBatch| {
-        Vec::from_iter(batch.decode().unwrap().iter().map(|record| format!("{:?}", record.unwrap())))
+        Vec::from_iter(
+            batch.decode().unwrap().iter().map(|record| format!("{:?}", record.unwrap())),
+        )
     };
     batches.iter().flat_map(describe_batch).collect()
 }
@@ -48,10 +56,12 @@ fn list_flagged_batches(batches: &[StoredBatch]) -> Vec<(i64, Bytes)> {
 }
 
 fn generate_batches() -> impl Strategy<Value = Vec<StoredBatch>> {
-    let timestamp = prop_oneof![30 => 1000..2000_i64, 1 => Just(-1), 1 => 0..1_i64 << 33, 1 => Just(i64::MAX)];
+    let timestamp =
+        prop_oneof![30 => 1000..2000_i64, 1 => Just(-1), 1 => 0..1_i64 << 33, 1 => Just(i64::MAX)];
     let skipped_count = prop_oneof![8 => Just(0), 1 => 1..5, 1 => Just(i32::MAX / 4)];
     let records = prop::collection::vec((skipped_count, timestamp, 0..40_usize), 1..4);
-    let codec = prop_oneof![3 => Just(Compression::None), 1 => prop::sample::select(&Compression::ALL)];
+    let codec =
+        prop_oneof![3 => Just(Compression::None), 1 => prop::sample::select(&Compression::ALL)];
     // `None` is a gap. The flags are those of a log append time, a transaction and a delete horizon.
     let flags = prop::sample::select(&[None, Some(0x08), Some(TRANSACTIONAL_FLAG), Some(0x40)]);
     let shape = (codec, prop_oneof![8 => Just(Some(0)), 1 => flags], records);
@@ -109,7 +119,9 @@ fn records_keep_their_codec_unless_one_is_given() {
 
 #[test]
 fn corrupt_batch_gets_no_new_crc() {
-    let mut batches = Vec::from_iter((0..5).map(|offset| build_batch(offset, Compression::None, 0, &[(0, 5, 99)])));
+    let mut batches = Vec::from_iter(
+        (0..5).map(|offset| build_batch(offset, Compression::None, 0, &[(0, 5, 99)])),
+    );
     let mut bytes = batches[2].bytes.to_vec();
     bytes[100] ^= 1;
     batches[2].bytes = bytes.into();

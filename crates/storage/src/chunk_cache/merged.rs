@@ -154,7 +154,12 @@ impl MergedEntry {
             return Some(self.unpack_blocks(&store.read_entry(key).await?, range.start));
         }
         let mut lengths = vec![self.get_table_length()];
-        let table = match self.decode_table(&store.read_pieces(key, &lengths, 0).await?[0]) {
+        let read_table = async {
+            let pieces = store.read_pieces(key, &lengths, 0).await;
+            pieces.map(|pieces| Bytes::copy_from_slice(&pieces[0])).ok_or(())
+        };
+        let table = store.block_tables.get_or_insert_async(&key, read_table).await.ok()?;
+        let table = match self.decode_table(&table) {
             Ok(table) => table,
             Err(error) => return Some(Err(error)),
         };

@@ -24,6 +24,7 @@ use crate::segment::{WeightedCache, create_cache};
 pub(super) const DATA_EXTENSION: &str = "data";
 pub(super) const TABLE_EXTENSION: &str = "table";
 const MAX_OPEN_FILE_COUNT: u64 = 256;
+const MAX_BLOCK_TABLE_COUNT: u64 = 4096;
 const MAX_CONCURRENT_READS: usize = 32;
 /// After an operation that takes this long, the disk is bypassed for as long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -47,6 +48,8 @@ pub(super) struct EntryStore {
     pub options: ChunkCacheOptions,
     pub entries: Mutex<Entries>,
     pub open_files: WeightedCache<u32, Arc<dyn File>>,
+    /// The first pieces of recently read merged entries. A sequential reader reads most entries twice.
+    pub block_tables: WeightedCache<u64, Bytes>,
     pub counters: Counters,
     pub work_added: Notify,
     pub write_finished: Notify,
@@ -68,6 +71,7 @@ impl EntryStore {
             options,
             entries: Mutex::default(),
             open_files: create_cache(MAX_OPEN_FILE_COUNT, 1, |_| 1),
+            block_tables: create_cache(MAX_BLOCK_TABLE_COUNT, 1, |table| table.len().div_ceil(128)),
             counters: Counters::default(),
             work_added: Notify::new(),
             write_finished: Notify::new(),
@@ -181,6 +185,7 @@ impl EntryStore {
     pub fn discard_entry(&self, key: u64, error: &dyn Display) {
         self.report_error(error);
         self.entries.lock().remove_location(key);
+        self.block_tables.remove(&key);
     }
 
     /// `read_length` is `None` for the whole entry.

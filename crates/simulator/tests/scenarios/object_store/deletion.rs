@@ -60,11 +60,16 @@ fn uploads_that_take_effect_after_their_timeout_are_swept() {
         });
         scenario.append_records(TOPIC, 0..500).await?;
         sleep(Duration::from_secs(10)).await;
-        assert!(scenario.get_store().get_counts().written_bytes > 10 * 500 * 200);
+        assert!(
+            scenario.get_store().get_counts().written_bytes > 10 * 500 * STORED_RECORD_BYTES.start
+        );
         assert!(scenario.cluster.nodes.iter().all(|node| node.get_segment_bytes() > 100_000));
         scenario.get_store().set_faults(Default::default());
         sleep(TIMEOUT + COLLECTION_TIMEOUT).await;
-        assert!(scenario.cluster.list_objects().values().sum::<usize>() < 500 * 230);
+        assert!(
+            scenario.cluster.list_objects().values().sum::<usize>()
+                < 500 * STORED_RECORD_BYTES.end as usize
+        );
         scenario.restart_cluster().await?;
         scenario.check_records(TOPIC, 0..500).await
     });

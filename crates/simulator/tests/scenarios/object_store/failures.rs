@@ -84,10 +84,10 @@ fn an_object_that_is_lost_before_the_eviction_is_uploaded_again() {
             scenario.wait_until_uploaded().await?;
         }
         let store = scenario.get_store();
-        for (index, url) in scenario.cluster.list_objects().into_keys().enumerate() {
+        for (index, (url, length)) in scenario.cluster.list_objects().into_iter().enumerate() {
             store.replace_object(
                 &url,
-                (index > 0).then(|| store.list_objects()[&url].slice(..9000)),
+                (index > 0).then(|| store.list_objects()[&url].slice(..length - 1)),
             );
         }
         scenario.set_topic_config(LOCAL_RETENTION_MS, 0).await?;
@@ -113,7 +113,13 @@ fn a_missing_corrupt_or_misplaced_object_is_an_error_until_it_is_restored() {
             Some(bytes.into())
         };
         let other = objects.into_values().find(|content| content.starts_with(b"FLOGCHNK"));
-        for content in [flip_bit(30), flip_bit(3000), Some(intact.slice(..500)), other, None] {
+        for content in [
+            flip_bit(30),
+            flip_bit(intact.len() - 20),
+            Some(intact.slice(..intact.len() - 1)),
+            other,
+            None,
+        ] {
             store.replace_object(&url, content);
             scenario.restart_cluster().await?;
             let leader = scenario.connect(scenario.get_roles().await?.0).await?;

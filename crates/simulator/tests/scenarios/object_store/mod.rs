@@ -20,6 +20,10 @@ use forklog_simulator::{ClusterSettings, Node, OBJECT_STORE_URL, wait_until};
 
 use crate::scenario::*;
 
+/// A record of [`Scenario::append_records`] takes this many bytes in an object, its share of the header
+/// included.
+const STORED_RECORD_BYTES: Range<u64> = 10..12;
+
 /// Copies are evicted at once, and objects are deleted after a second.
 fn create_settings(change_config: impl FnOnce(&mut NodeConfig)) -> ClusterSettings {
     let mut settings = ClusterSettings::default();

@@ -28,7 +28,8 @@ fn throttled_uploads_back_off_and_then_complete() {
 #[test]
 fn blocks_are_compressed_only_from_protocol_version_6() {
     for (protocol_version, header_version) in [(5, 1), (6, 2)] {
-        let settings = create_settings(|config| config.max_protocol_version = Some(protocol_version));
+        let settings =
+            create_settings(|config| config.max_protocol_version = Some(protocol_version));
         run_scenario_with(&settings, async |scenario| {
             scenario.append_evicted_records(0..300).await?;
             let mut objects = scenario.get_store().list_objects();

@@ -15,7 +15,10 @@ fn followers_write_each_byte_once() {
         let (leader, _) = scenario.get_roles().await?;
         scenario.append_evicted_records(0..2000).await?;
         let stored_bytes = scenario.cluster.list_objects().values().sum::<usize>() as u64;
-        assert!((400_000..450_000).contains(&stored_bytes), "{stored_bytes} bytes are stored");
+        assert!(
+            STORED_RECORD_BYTES.contains(&(stored_bytes / 2000)),
+            "{stored_bytes} bytes are stored"
+        );
         // The rest is the owner object.
         assert!(scenario.get_store().get_counts().written_bytes < stored_bytes + 2000);
         assert_eq!(leader.get_metric("object_written_bytes_total")?, 0);
