@@ -25,6 +25,10 @@ const WRITE_DELAY: Duration = Duration::from_millis(100);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const WRITE_FAILURE_DURATION: Duration = Duration::from_secs(30);
 const TARGET_REGION_COUNT: u64 = 256;
+/// Misses wait for the writer, which creates and removes two files for each region. So a small cache has
+/// fewer regions, until they have this size.
+const EFFICIENT_REGION_BYTES: u64 = 16 << 20;
+const MIN_REGION_COUNT: u64 = 32;
 const MIN_REGION_BYTES: u64 = 128 << 10;
 const MAX_REGION_BYTES: u64 = 256 << 20;
 /// Bounds the time for which an eviction holds the lock of the entries.
@@ -189,7 +193,9 @@ impl Writer {
     }
 
     fn get_region_bytes(&self) -> usize {
-        (self.limit_bytes / TARGET_REGION_COUNT).clamp(MIN_REGION_BYTES, MAX_REGION_BYTES) as usize
+        let efficient_bytes = EFFICIENT_REGION_BYTES.min(self.limit_bytes / MIN_REGION_COUNT);
+        let region_bytes = efficient_bytes.max(self.limit_bytes / TARGET_REGION_COUNT);
+        region_bytes.clamp(MIN_REGION_BYTES, MAX_REGION_BYTES) as usize
     }
 
     async fn create_region(&mut self, lifetime: Lifetime) -> io::Result<OpenRegion> {

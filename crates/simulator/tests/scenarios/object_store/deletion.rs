@@ -23,7 +23,10 @@ fn a_pin_holds_objects_and_no_disk_space() {
             scenario.client.delete_topic(TOPIC).await?;
             sleep(2 * TIMEOUT).await;
             let stored_bytes: usize = scenario.cluster.list_objects().values().sum();
-            assert!(stored_bytes < 1100 * 230, "{stored_bytes} bytes are stored");
+            assert!(
+                stored_bytes < 1100 * STORED_RECORD_BYTES.end as usize,
+                "{stored_bytes} bytes are stored"
+            );
             scenario.restart_cluster().await?;
             scenario.check_records(FORK, 0..700).await?;
             scenario.client.delete_topic(FORK).await?;
