@@ -133,7 +133,7 @@ def test_clients_read_the_records_of_the_leader(
     assert (batch.base_offset, batch.compression_type) == (17, CODECS.index(codec))
     wait_for_merged_batch(raw, name, 1200)
     batches = split_batches(raw.connect_leader(name).fetch_partition(name, 17).records)
-    assert len(batches) <= 3
+    assert max(batch.last_offset_delta for batch in batches) > 100
 
     servers = cluster.bootstrap_servers
     for log_name, count in [(name, 1969), (severed, 760), (continuous, RECORD_COUNT - 1)]:

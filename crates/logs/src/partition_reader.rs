@@ -118,9 +118,10 @@ impl PartitionReader<'_> {
                 batches
             }
         };
-        // An edit can have replaced the batch's earlier records.
+        // An edit can have replaced the batch's earlier records. Those of a merged batch can be deleted,
+        // or below a fork's start.
         if let Some(first) = batches.first().filter(|batch| batch.base_offset < piece.offset)
-            && self.address.source.prefix.has_merged_records()
+            && (first.is_merged() || self.address.source.prefix.has_merged_records())
         {
             let start_time = Instant::now();
             let slices = first.slice_offsets(piece.offset..piece.end_offset);
@@ -138,7 +139,7 @@ impl PartitionReader<'_> {
             let work = ForkWork::Computation { duration: start_time.elapsed() };
             self.admission.pacer.charge_work(self.address.principal_key, work);
         }
-        self.cut_merged_start(batches, piece.offset)
+        Ok(batches)
     }
 
     /// Returns contiguous batches: at least one, and within the plan's limit beyond that.
