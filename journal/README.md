@@ -20,6 +20,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Broker aliases for librdkafka](decisions/broker-aliases.md)
 - [Changing a group's members](decisions/membership-change.md)
 - [Clients' problems in the status](decisions/client-problems.md)
+- [Compact history](decisions/compact-history.md)
 - [Confirming reads](decisions/read-confirmation.md)
 - [Consumer groups: scopes and failover](decisions/consumer-groups.md)
 - [Continuous forks](decisions/continuous-forks.md)
@@ -79,6 +80,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Removing protocol versions 2 to 4](decisions/oldest-protocol-version.md)
 - [Retired names and continued offsets](decisions/retired-names.md)
 - [Revoked sources and fork trees](decisions/fork-trees.md)
+- [Replay from the disk](decisions/replay-read-path.md)
 - [Routing to replay nodes](decisions/replay-routing.md)
 - [Segment layout](decisions/segment-layout.md)
 - [The answer to a gap in a producer's sequence](decisions/sequence-gaps.md)
