@@ -51,11 +51,7 @@ impl SystemRuntime {
         };
         Ok(Self {
             production: start_pool("production", thread_counts.production, || ())?,
-            replication: start_pool(
-                "replication",
-                std::env::var("EXP_THREADS").map_or(1, |v| v.parse().unwrap()),
-                || (),
-            )?,
+            replication: start_pool("replication", 1, || ())?,
             background: start_pool("background", thread_counts.background, || ())?,
             fork: start_pool("fork", thread_counts.fork, prepare_fork_thread)?,
             allocator,
