@@ -42,9 +42,11 @@ pub type IndexMap<K, V> = indexmap::IndexMap<K, V, foldhash::fast::FixedState>;
 pub enum Pool {
     /// Production connections.
     Production,
-    /// One thread for the shards' Raft host and its peer connections. An append passes it several
+    /// One thread for the shards' Raft host. An append passes it several
     /// times, and must not wait behind a round of fetches each time.
     Replication,
+    /// One thread for the Raft connections of the shards.
+    Links,
     /// The controller, segment flushes, checkpoints, catch-up reads, repair and HTTP.
     Background,
     /// Fork and agent work, at the lowest scheduling priority.

@@ -12,7 +12,7 @@ use crate::target::Target;
 use crate::timeline::RunClock;
 
 /// The names of the threads that carry production. All other threads form the pool `other`.
-const POOL_NAMES: [&str; 3] = ["production", "replication", "background"];
+const POOL_NAMES: [&str; 4] = ["production", "replication", "links", "background"];
 
 #[derive(Default)]
 pub struct PoolUsage {

@@ -29,6 +29,7 @@ thread_local! {
 pub(super) struct SystemRuntime {
     production: Handle,
     replication: Handle,
+    links: Handle,
     background: Handle,
     fork: Handle,
     allocator: AllocatorControl,
@@ -52,6 +53,7 @@ impl SystemRuntime {
         Ok(Self {
             production: start_pool("production", thread_counts.production, || ())?,
             replication: start_pool("replication", 1, || ())?,
+            links: start_pool("links", 1, || ())?,
             background: start_pool("background", thread_counts.background, || ())?,
             fork: start_pool("fork", thread_counts.fork, prepare_fork_thread)?,
             allocator,
@@ -64,6 +66,7 @@ impl SystemRuntime {
         Self {
             production: handle.clone(),
             replication: handle.clone(),
+            links: handle.clone(),
             background: handle.clone(),
             fork: handle,
             allocator: AllocatorControl::NONE,
@@ -103,6 +106,7 @@ impl Runtime for SystemRuntime {
         match pool {
             Pool::Production => drop(self.production.spawn(task)),
             Pool::Replication => drop(self.replication.spawn(task)),
+            Pool::Links => drop(self.links.spawn(task)),
             Pool::Background => drop(self.background.spawn(task)),
             Pool::Fork => drop(self.fork.spawn(task)),
             Pool::Dedicated => spawn_dedicated_thread(task),

@@ -97,7 +97,8 @@ impl<M: StateMachine> Replicas<M> {
     ) -> Self {
         let (options, now) = (&host.0.options, Instant::now());
         let (dialer, link_events) = (&options.dialer, host.0.link_events.clone());
-        let outbox = Outbox::new(dialer.clone(), options.channel, options.pool, link_events);
+        let outbox =
+            Outbox::new(dialer.clone(), options.channel, options.get_link_pool(), link_events);
         let mut context = Context {
             blob_store: options.blob_store.clone(),
             last_appended_sequence: last_sequence,

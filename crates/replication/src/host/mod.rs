@@ -55,6 +55,13 @@ pub struct HostOptions {
     pub status_listener: Arc<Notify>,
 }
 
+impl HostOptions {
+    /// A host that has one thread leaves its connections to another.
+    fn get_link_pool(&self) -> Pool {
+        if self.pool == Pool::Replication { Pool::Links } else { self.pool }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     High,
@@ -310,7 +317,7 @@ impl<M: StateMachine> Host<M> {
     /// Serves an inbound connection of this host's channel.
     pub fn accept_link(&self, connection: PeerConnection) {
         let events = self.0.link_events.clone();
-        self.0.options.dialer.environment.spawn(self.0.options.pool, async move {
+        self.0.options.dialer.environment.spawn(self.0.options.get_link_pool(), async move {
             let peer = connection.peer;
             let result: io::Result<()> = serve_inbound_link(connection, events).await;
             tracing::debug!(peer, ?result, "an inbound Raft connection ended");
