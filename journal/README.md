@@ -106,6 +106,8 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [When a fork may expire](decisions/fork-leases.md)
 - [Where a branch at a past time starts its groups](decisions/branch-points.md)
 - [Where the edits of a fork are stored](decisions/edit-layers.md)
+- [How one append reaches many partitions once](decisions/keyed-appends.md)
+- [What an unfinished promotion stores, and how it skips conflicts](decisions/promotion-jobs.md)
 - [How a diff by content bounds its memory](decisions/content-diff.md)
 - [Whether catch-up needs a congestion controller](decisions/catch-up-limits.md)
 - [Which replica serves forks](decisions/fork-serving.md)

@@ -39,6 +39,7 @@ OPTIONAL_REPLAY_MODULES = {
     "test_forks",
     "test_http_records",
     "test_http_search",
+    "test_keyed_appends",
     "test_mcp",
     "test_produce",
     "test_producer_retries",

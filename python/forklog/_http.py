@@ -75,6 +75,7 @@ class HttpApi:
         *,
         expected_id: int | None = None,
         work_time_s: float = 0.0,
+        idempotency_key: str | None = None,
         **query: Any,
     ) -> Any:
         """Returns the response's JSON. Fields and parameters that are `None` are left out.
@@ -86,6 +87,8 @@ class HttpApi:
             path = f"{path}?{urlencode(parameters, doseq=True)}"
         content = None if body is None else json.dumps(_remove_absent(body)).encode()
         headers = {**self._headers, "Forklog-Request-Id": uuid.uuid4().hex}
+        if idempotency_key is not None:
+            headers["Idempotency-Key"] = idempotency_key
         if expected_id is not None:
             headers["Forklog-Expected-Id"] = str(expected_id)
         deadline = time.monotonic() + self._settings.timeout_s

@@ -68,6 +68,7 @@ class Fork(Topic):
         *,
         check: ConflictCheck = "keys",
         dry_run: bool = False,
+        skip_conflicts: bool = False,
         expected_record_count: int | None = None,
     ) -> PromotionReport:
         """Appends the fork's own records to its parent. A repeated call appends none twice.
@@ -76,6 +77,7 @@ class Fork(Topic):
             check: What the parent must not have received: a key that the fork wrote, any record,
                 or no check.
             dry_run: Only returns the report, also if the promotion would be refused.
+            skip_conflicts: Leaves out the records of each key in conflict, and reports the keys.
             expected_record_count: Refuses unless the fork has exactly this many own records.
 
         Raises:
@@ -86,6 +88,7 @@ class Fork(Topic):
         body: dict[str, Any] = {
             "check": check,
             "dry_run": dry_run,
+            "skip_conflicts": skip_conflicts or None,
             "expected_record_count": expected_record_count,
         }
         deadline = time.monotonic() + self._settings.timeout_s

@@ -123,3 +123,4 @@ class PromotionReport:
     pending_record_count: int
     conflict_count: int
     partitions: list[PartitionPromotion]
+    skipped_record_count: int = 0

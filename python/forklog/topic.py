@@ -1,6 +1,7 @@
 """The operations that topics and forks share."""
 
 import contextlib
+import uuid
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from typing import Any
@@ -16,6 +17,7 @@ from forklog._values import (
     Time,
     decode_record,
     encode_bytes,
+    encode_new_record,
     encode_partitions,
     encode_time,
 )
@@ -203,6 +205,26 @@ class Topic(Resource):
             partition=-1 if partition is None else partition,
             timestamp=timestamp_ms or 0,
         )
+
+    def append_records(
+        self,
+        records: Iterable[Mapping[str, Any]],
+        *,
+        partitioner: Partitioner | None = None,
+        idempotency_key: str | None = None,
+    ) -> None:
+        """Appends each record to the partition of its key, and returns once all are saved.
+
+        Args:
+            records: Each has a `key`, and can have a `value`, `headers` and a `timestamp_ms`.
+            idempotency_key: Another call with it and the same records appends none twice, also
+                from another process. The default is unique.
+        """
+        self.flush()
+        body = {"records": list(map(encode_new_record, records)), "partitioner": partitioner}
+        key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
+        path = build_path("topics", self.name, "/records")
+        self._api.send_request("POST", path, body, expected_id=self._id, idempotency_key=key)
 
     def flush(self) -> None:
         """Waits until every record that the client's handles have queued for this log is

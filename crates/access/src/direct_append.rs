@@ -101,7 +101,7 @@ pub async fn handle_direct_append(
 
 pub async fn handle_shard_append(
     access: &LogAccess,
-    AppendToShard { shard_id, class, principal_key, items }: AppendToShard,
+    AppendToShard { shard_id, class, principal_key, items, condition }: AppendToShard,
 ) -> Result<Vec<AppendResult>> {
     let deadline = Instant::now() + FORK_WORK_TIMEOUT;
     let sizes = Vec::from_iter(items.iter().map(|(_, batch)| batch.len()));
@@ -111,6 +111,7 @@ pub async fn handle_shard_append(
         batches,
         evidence: sizes.iter().map(|_| None).collect(),
         byte_count: sizes.iter().sum(),
+        condition,
         ..ShardAppend::default()
     };
     let pending =

@@ -96,7 +96,7 @@ impl ForkWork {
             | GetTraffic { .. }
             | ReadRecords(_)
             | WaitForRecords { .. }
-            | AppendRecords(_)
+            | AppendRecords(_) | AppendKeyedRecords(_)
             | DescribeBranch { .. }
             | ListUsers
             | DescribeUser { .. } => Self::Request,

@@ -20,7 +20,7 @@ const MAX_ADMIN_REQUEST_SIZE: usize = 1 << 20;
 
 fn parse_admin_request(body: &[u8]) -> Result<forklog_api::AdminRequest, AdminError> {
     let first_key = body.split(|&byte| byte == b'"').nth(1);
-    let max_size = if first_key == Some(b"append_records") {
+    let max_size = if matches!(first_key, Some(b"append_records" | b"append_keyed_records")) {
         MAX_APPEND_REQUEST_SIZE
     } else {
         MAX_ADMIN_REQUEST_SIZE

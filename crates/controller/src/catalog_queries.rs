@@ -7,7 +7,7 @@ use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode};
 use forklog_cluster::protocol::{
     CatalogQuery, CheckAdminLogin, CheckNameHistory, CheckNameNotReused, DescribeBranch,
     FindBranch, FindBranchPoint, FindDroppedBranches, GetCopiedOffsets, GetMapVersion,
-    GetQuotaUsage, GetStartOffsets, GetStartedPromotion, GetUserVersion, GroupOffsets,
+    GetPromotionJob, GetQuotaUsage, GetStartOffsets, GetStartedPromotion, GetUserVersion, GroupOffsets,
     HasOtherName, HasUnfinishedStop, ListAuditEvents, ListBranches, ListInexactSources,
     ListRevokedPromotions, ListStartedPromotions, respond_now,
 };
@@ -67,6 +67,9 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
             respond_now(request, |ListInexactSources { shard_id, after_id }| {
                 Ok(catalog.list_inexact_sources(shard_id, after_id))
             })
+        }
+        CatalogQuery::GetPromotionJob(request) => {
+            respond_now(request, |GetPromotionJob { job_id }| Ok(catalog.get_promotion_job(job_id).cloned()))
         }
         CatalogQuery::GetStartedPromotion(request) => {
             respond_now(request, |GetStartedPromotion { fork_id }| {

@@ -30,7 +30,7 @@ pub struct ShardAppend {
     /// One element for each item, unless the append has a `condition`.
     pub evidence: SmallVec<[Option<BatchEvidence>; 2]>,
     pub byte_count: usize,
-    /// The condition of an append of one batch.
+    /// See `ShardCommand::AppendAt` for one batch, and `ShardCommand::AppendOnce` for several.
     pub condition: Option<AppendCondition>,
     /// The client connection that sent the batches.
     pub connection_id: u64,

@@ -24,6 +24,17 @@ impl Target {
         }
     }
 
+    /// For the batches of several partitions that one shard appends atomically.
+    pub fn check_entry_size(&self, size: usize) -> Result<()> {
+        if self.is_fork() && size > MAX_FORK_BATCH_BYTES {
+            let message = format!(
+                "the records for one shard have {size} bytes, above a fork's limit of {MAX_FORK_BATCH_BYTES}; append fewer at a time"
+            );
+            return Err(RequestError::new(ResponseError::MessageTooLarge, message));
+        }
+        Ok(())
+    }
+
     pub fn check_batch_size(&self, batch: &[u8]) -> Result<()> {
         let (size, max_size) = (batch.len(), self.get_max_batch_size());
         if size > max_size {

@@ -139,6 +139,9 @@ fn queue_append(
             let (items, evidence) = (append.items, append.evidence);
             ShardCommand::ProduceKeepingFirstRecord { append_time_ms, items, evidence }
         }
+        Some(condition) if append.items.len() > 1 => {
+            ShardCommand::AppendOnce { append_time_ms, items: append.items, condition }
+        }
         Some(condition) => {
             ShardCommand::AppendAt { append_time_ms, item: append.items.remove(0), condition }
         }

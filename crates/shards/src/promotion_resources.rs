@@ -1,5 +1,6 @@
 //! What all promotions on a node share.
 
+use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -43,6 +44,16 @@ pub(crate) struct RecordSummary {
     pub key_hashes: KeyList,
 }
 
+/// The parent's offset at which a scan resumes, and its `ConflictFinder::conflict_offsets`.
+type FoundConflicts = (i64, BTreeMap<i64, i64>);
+
+#[derive(Default)]
+struct ConflictScans {
+    entries: HashMap<ScanId, FoundConflicts>,
+    /// Of the scans and their conflicts.
+    item_count: usize,
+}
+
 #[derive(Default)]
 struct Summaries {
     entries: HashMap<SummaryId, RecordSummary>,
@@ -57,6 +68,8 @@ pub(crate) struct PromotionResources {
     /// The parent's offset below which a scan found no conflict. It resumes there.
     /// Only the fork threads take this lock.
     scanned_offsets: Mutex<HashMap<ScanId, i64>>,
+    /// The same for the scans that go on past conflicts.
+    conflict_scans: Mutex<ConflictScans>,
     /// A repeated request does not read these records again for its check.
     summaries: Arc<Mutex<Summaries>>,
 }
@@ -69,6 +82,7 @@ impl Default for PromotionResources {
             store_permits: Semaphore::new(CONCURRENT_PARTITION_COUNT / 2),
             staging_turn: Default::default(),
             scanned_offsets: Mutex::default(),
+            conflict_scans: Mutex::default(),
             summaries: Arc::default(),
         }
     }
@@ -96,6 +110,21 @@ impl PromotionResources {
             summaries.byte_count -= byte_count;
             summaries.entries.remove(&id);
         });
+    }
+
+    pub(crate) fn get_conflicts(&self, scan_id: &ScanId) -> Option<FoundConflicts> {
+        self.conflict_scans.lock().expect("no holder panics").entries.get(scan_id).cloned()
+    }
+
+    pub(crate) fn set_conflicts(&self, scan_id: ScanId, conflicts: FoundConflicts) {
+        let mut scans = self.conflict_scans.lock().expect("no holder panics");
+        let earlier = scans.entries.remove(&scan_id);
+        scans.item_count -= earlier.map_or(0, |(_, offsets)| 1 + offsets.len());
+        if scans.item_count >= MAX_REMEMBERED_SCAN_COUNT {
+            *scans = ConflictScans::default();
+        }
+        scans.item_count += 1 + conflicts.1.len();
+        scans.entries.insert(scan_id, conflicts);
     }
 
     pub(crate) fn get_scanned_offset(&self, scan_id: &ScanId) -> Option<i64> {

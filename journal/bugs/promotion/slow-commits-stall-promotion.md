@@ -7,7 +7,7 @@
 **Cause.** The leader waited for one commit for each 64 KiB. That passed the request's 6 s, and the next request started at the first batch.
 
 **Fix.** If the last commit's duration shows that staging would take over a third of the remaining time, the leader doubles the batches in flight, up to 1 MiB.
-With fast commits it stages as before. A request still does not resume another's staging, so commits of about 0.4 s have the same effect; that limit is calculated.
+With fast commits it stages as before. A begun staging now also [outlasts its request](../../decisions/promotion-jobs.md) by up to 60 s.
 
 The first version also doubled where bandwidth was the limit. Its independent test measured production's appends at 500 ms instead of 16 ms on links of 2 MB/s.
 The depth now falls whenever a group takes over 1.5 times as long as the fastest.

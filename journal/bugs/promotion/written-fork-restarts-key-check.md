@@ -6,6 +6,8 @@
 
 **Cause.** A check's progress is stored under an ID that includes the fork's end (`ScanId::OwnOffsets`), so each append discards it. By the code, the search of other partitions does the same.
 
-**Fix.** None was attempted. Progress holds only for the keys that it has covered, so a fix must keep it for those, and scan again for new ones.
+**Fix.** A request that leaves a partition unchecked stores the fork's ends as a [job](../../decisions/promotion-jobs.md), which later requests continue.
 
-**Test.** The expected failure `written_fork_restarts_key_check`.
+**Test.** `test_appends_to_the_fork_do_not_restart_the_check`.
+
+**Fixed** later by [promotion jobs](../../decisions/promotion-jobs.md). `test_appends_to_the_fork_do_not_restart_the_check` replaces that script.

@@ -27,7 +27,7 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
     let (class, name, is_deduplicated) = match request {
         // These work without the controller. A shard deduplicates appends, and a recovery acts
         // only on the groups that have no majority when it runs.
-        AppendRecords(_) | RecoverCluster { .. } => return None,
+        AppendRecords(_) | AppendKeyedRecords(_) | RecoverCluster { .. } => return None,
         // It is bound to the processes that it found without a cluster.
         InitCluster => return None,
         // A repetition changes nothing.

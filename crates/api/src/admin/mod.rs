@@ -114,6 +114,8 @@ pub enum AdminRequest {
     },
     SearchRecords(SearchRequest),
     AppendRecords(AppendRequest),
+    /// Appends each record to the partition of its key. It is atomic in each shard.
+    AppendKeyedRecords(AppendRequest),
     CreateFork(ForkRequest),
     DiffFork(DiffRequest),
     DiffContent(ContentDiffRequest),
@@ -231,6 +233,7 @@ pub enum AdminResponse {
     WaitForRecords(()),
     SearchRecords(SearchPage),
     AppendRecords(AppendReceipt),
+    AppendKeyedRecords(KeyedAppendReceipt),
     CreateFork(CreatedFork),
     DiffFork(ForkDiff),
     DiffContent(ContentDiff),

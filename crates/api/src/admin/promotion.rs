@@ -38,6 +38,9 @@ pub struct PromotionRequest {
     pub name: String,
     #[serde(default)]
     pub check: ConflictCheck,
+    /// With the check `keys`: leave out the records of each key in conflict, and promote the others.
+    #[serde(default, rename = "skip_conflicts", skip_serializing_if = "std::ops::Not::not")]
+    pub skips_conflicts: bool,
     /// Check and report, but append nothing.
     #[serde(default, rename = "dry_run")]
     pub is_dry_run: bool,
@@ -85,6 +88,9 @@ pub struct PromotionReport {
     /// The fork's own records that are known to be in the parent, by this or an earlier request.
     pub promoted_record_count: i64,
     pub pending_record_count: i64,
+    /// The own records that `skip_conflicts` has left out for good.
+    #[serde(default)]
+    pub skipped_record_count: i64,
     /// The keys in conflict. The partitions list the first 1,000.
     pub conflict_count: u64,
     /// Each partition in which the fork has own records, or whose search for keys has not passed.
@@ -107,7 +113,8 @@ pub enum PartitionState {
     Unknown = 4,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq, ToSchema)]
 pub struct PartitionPromotion {
     pub partition: u32,
     pub state: PartitionState,
@@ -119,6 +126,9 @@ pub struct PartitionPromotion {
     pub pending_bytes: u64,
     pub conflict_count: u64,
     pub conflicts: Vec<Conflict>,
+    /// The offsets of `promoted_ranges` that have no record, because of `skip_conflicts`.
+    #[tag(160)]
+    pub skipped_record_count: i64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -137,6 +137,39 @@ pub struct AppendReceipt {
     pub next_offset: i64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct KeyedAppendReceipt {
+    pub record_count: u32,
+    /// The partitions that the records' keys select.
+    pub partition_count: u32,
+    /// This field and the offsets are null unless `partition_count` is 1.
+    pub partition: Option<u32>,
+    pub base_offset: Option<i64>,
+    pub next_offset: Option<i64>,
+}
+
+impl From<AppendReceipt> for KeyedAppendReceipt {
+    fn from(AppendReceipt { partition, base_offset, next_offset }: AppendReceipt) -> Self {
+        Self {
+            record_count: (next_offset - base_offset) as u32,
+            partition_count: 1,
+            partition: Some(partition),
+            base_offset: Some(base_offset),
+            next_offset: Some(next_offset),
+        }
+    }
+}
+
+impl AppendRequest {
+    /// Whether it is valid as [`crate::AdminRequest::AppendKeyedRecords`], and can need that.
+    pub fn may_span_partitions(&self) -> bool {
+        let mut keys = self.records.iter().map(|record| &record.key);
+        (self.partition, self.expected_offset) == (None, None)
+            && keys.clone().all(Option::is_some)
+            && keys.any(|key| *key != self.records[0].key)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiffRequest {
     pub name: String,

@@ -35,6 +35,9 @@ pub struct PromoteArguments {
     /// What the parent may have received in the partitions that have records to promote
     #[arg(long, value_enum, default_value = "keys")]
     check: Check,
+    /// Leave out the records of each key in conflict, and promote the others
+    #[arg(long = "skip-conflicts")]
+    skips_conflicts: bool,
     /// Check and report, but append nothing
     #[arg(long = "dry-run")]
     is_dry_run: bool,
@@ -82,6 +85,7 @@ pub async fn promote_fork(
             name,
             check,
             is_dry_run,
+            skips_conflicts: arguments.skips_conflicts,
             expected_record_count,
             expected_fork_id,
             record_limits,
@@ -122,7 +126,7 @@ fn format_partition(partition: &PartitionPromotion) -> [String; 5] {
     [
         partition.partition.to_string(),
         state.into(),
-        partition.count_promoted_records().to_string(),
+        (partition.count_promoted_records() - partition.skipped_record_count).to_string(),
         partition.pending_record_count.to_string(),
         Vec::from_iter(ranges).join(","),
     ]

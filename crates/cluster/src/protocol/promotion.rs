@@ -41,12 +41,23 @@ pub struct PromotionQuery {
     pub principal_key: u64,
     pub check: ConflictCheck,
     pub timeout: Duration,
-    /// `PromoteWithKeyScope` carries this field and the next.
+    /// `PromoteWithKeyScope` carries this field and the next two.
     #[serde(skip)]
     pub fencing: Option<Fencing>,
     #[serde(skip)]
     pub key_scope: KeyScope,
+    #[serde(skip)]
+    pub job: JobScope,
     pub shards: Vec<(ShardId, Vec<PartitionTask>)>,
+}
+
+/// The records that a promotion takes.
+#[wire_format]
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct JobScope {
+    /// Those of a stored job. A check ignores later records, and all of a partition that is missing.
+    pub own_ends: Option<forklog_core::catalog::OwnEnds>,
+    pub skips_conflicts: bool,
 }
 
 /// The keys that all searches of a query look for.

@@ -88,6 +88,7 @@ define_requests! {
             class: TrafficClass,
             principal_key: u64,
             items: Vec<(forklog_core::shard::AppendItem, Bytes)>,
+            condition: Option<AppendCondition>,
         } -> Vec<AppendResult> = 116;
         GetStops { shard_id: ShardId } -> StopTable = 14;
         GetObjectStatus -> ObjectStatus = 15;
@@ -116,6 +117,8 @@ define_requests! {
             query: PromotionQuery,
             fencing: Option<super::Fencing>,
             key_scope: super::KeyScope,
+            #[tag(160)]
+            job: super::JobScope,
         } -> Vec<PartitionAnswer> = 26;
         /// Stops the attempts that started up to `catalog_index`, also of a dropped fork.
         FencePromotions {

@@ -52,6 +52,7 @@ pub(super) enum Key {
     /// By node of the fork tree. Since protocol version 6.
     TreeParent(TopicId) = 100,
     EditReservation(TopicId) = 116,
+    PromotionJob(super::PromotionJobId) = 117,
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -90,6 +91,7 @@ impl Catalog {
                     .map(encode),
                 Key::TreeParent(id) => self.tree.stored_parent_ids.get(id).map(encode),
                 Key::EditReservation(id) => self.edit_reservations.get(id).map(encode),
+                Key::PromotionJob(id) => self.promotion_jobs.get(id).map(encode),
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
@@ -145,6 +147,7 @@ impl Catalog {
                 Key::EditReservation(id) => {
                     catalog.edit_reservations.extend([(id, decode(&value)?)])
                 }
+                Key::PromotionJob(id) => catalog.promotion_jobs.extend([(id, decode(&value)?)]),
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {
                     drop(catalog.start_offsets.insert(topic_id, decode(&value)?))

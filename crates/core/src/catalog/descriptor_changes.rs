@@ -41,7 +41,7 @@ impl CatalogCommand {
             Self::RenewForks { lease_ms: None, .. }
             | Self::ExtendLeases { .. }
             | Self::ChangeBranchPoints(_)
-            | Self::ReserveEditLayer
+            | Self::ReserveEditLayer | Self::SetPromotionJob { .. }
             | Self::Bootstrap { .. }
             | Self::Topology(_)
             | Self::Replay(_)

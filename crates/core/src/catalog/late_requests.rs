@@ -190,7 +190,7 @@ impl Catalog {
             | AdvanceClock { .. }
             | ExtendLeases { .. }
             | ChangeBranchPoints(_)
-            | ReserveEditLayer
+            | ReserveEditLayer | SetPromotionJob { .. }
             | StopForks
             | FinishStop { .. }
             | ChargeTails(_)

@@ -25,6 +25,7 @@ mod membership;
 mod names;
 mod object_store;
 mod pins;
+mod promotion_jobs;
 mod promotions;
 mod quotas;
 mod request_history;
@@ -63,6 +64,7 @@ pub use self::links::{LinkCommand, LinkedTopicUpdate, NewLink};
 pub use self::names::{ClosingFork, NameGrant, NameHistory, NameRequest, NameReuse};
 pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand, StoreMove};
 pub use self::pins::{CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range};
+pub use self::promotion_jobs::{OwnEnds, PromotionJobId};
 pub use self::promotions::{PromotionStart, StartedPromotion};
 pub use self::quotas::TailUsage;
 pub use self::request_history::{ExchangeId, RequestOrigin, Subject};
@@ -137,6 +139,7 @@ pub struct Catalog {
     applied_requests: requests::AppliedRequests,
     request_history: request_history::RequestHistory,
     promotions: promotions::StartedPromotions,
+    promotion_jobs: BTreeMap<PromotionJobId, promotion_jobs::PromotionJob>,
     dirty_keys: BTreeSet<Key>,
     baselines: Baselines,
     /// The index of the last command that dropped or changed a fork, or set the length of its lease.

@@ -17,7 +17,7 @@ pub(super) fn create_batch(term: u64, bytes: Bytes) -> StoredBatch {
 
 impl Shard {
     /// Returns the item's log, or `None` if this append would create it.
-    fn get_writable_log(&self, item: &AppendItem) -> Result<Option<&Log>, AppendError> {
+    pub(super) fn get_writable_log(&self, item: &AppendItem) -> Result<Option<&Log>, AppendError> {
         if self.has_moved_log(item) {
             return Err(AppendError::Moved);
         }

@@ -41,6 +41,10 @@ impl Shard {
                 let result = self.append_if(item, condition, batch, append_time_ms, on_change);
                 return ShardOutput::Appended(smallvec![result]);
             }
+            ShardCommand::AppendOnce { append_time_ms, items, condition } => {
+                let batches = (term, entry.slice_ref(rest));
+                return self.append_once(&items, condition, batches, append_time_ms, on_change);
+            }
             ShardCommand::Origin(_) => unreachable!("an entry has at most one origin"),
 
             // Promotions

@@ -144,6 +144,13 @@ pub enum ShardCommand {
         item: AppendItem,
         condition: AppendCondition,
     } = 9,
+    /// Appends all of the items' batches or none, once for the idempotency key of `condition`. Its
+    /// `expected_offset` is absent or [`AppendCondition::LOOKUP_OFFSET`]. A retry gets no offsets.
+    AppendOnce {
+        append_time_ms: i64,
+        items: SmallVec<[AppendItem; 2]>,
+        condition: AppendCondition,
+    } = 116,
     /// Like `Append`, but deduplicates by content. `evidence` has an element for each item, which is
     /// present if its batch has a producer ID.
     Produce {

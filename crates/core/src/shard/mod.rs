@@ -2,6 +2,7 @@
 //! is. It holds partitions of many topics, the tails of their forks, and consumer groups.
 
 mod append;
+mod append_once;
 mod apply;
 mod cache;
 mod checkpoint;
@@ -60,7 +61,7 @@ pub use self::producer_ids::{
     get_allocation_time_ms, have_same_producer_tag, is_foreign_producer_id, tag_producer_id,
 };
 pub use self::promotion::{
-    MAX_PROMOTION_COUNT, Promotion, PromotionCommand, list_appended_batches,
+    MAX_PROMOTION_COUNT, Promotion, PromotionCommand, SkippedRecords, list_appended_batches,
 };
 pub use self::read::{Location, LogSource, ReadError};
 pub use self::retention::{HeldChunk, RetentionPoint};

@@ -6,7 +6,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use forklog_kafka::records::{StoredBatch, split_batches};
-use serde::{Deserialize, Serialize};
+use forklog_api::Conflict;
+use forklog_encoding::wire_format;
 
 use super::append::create_batch;
 use super::checkpoint::Key;
@@ -18,12 +19,25 @@ use crate::LogId;
 pub const MAX_PROMOTION_COUNT: usize = 1024;
 
 /// A promotion that was applied.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Promotion {
     /// The fork's own records below this own offset are in the parent.
     pub own_end: i64,
     /// Where the parent has the records of this promotion.
     pub parent_offsets: Range<i64>,
+    #[tag(160)]
+    pub skipped: Option<Box<SkippedRecords>>,
+}
+
+/// The records that a promotion leaves out. Their offsets in the parent are holes.
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SkippedRecords {
+    pub record_count: i64,
+    pub key_count: u64,
+    /// The first ones, for the report of a repeated request. Only the last promotion keeps them.
+    pub conflicts: Vec<Conflict>,
 }
 
 /// Batches that were sent ahead of their promotion, since one large entry would delay production's
@@ -37,7 +51,8 @@ pub(super) struct StagedBatches {
 
 /// The staged batches and those that follow it hold the records of `own_offsets`, and have no
 /// producer ID.
-#[derive(Clone, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone)]
 pub struct PromotionCommand {
     pub append_time_ms: i64,
     pub fork_log_id: LogId,
@@ -49,6 +64,8 @@ pub struct PromotionCommand {
     pub expected_offset: Option<i64>,
     /// The ID of the attempt that staged batches, and their number.
     pub staged: Option<(u64, usize)>,
+    #[tag(160)]
+    pub skipped: Option<Box<SkippedRecords>>,
 }
 
 fn iter_batches(bytes: Bytes) -> impl Iterator<Item = Bytes> {
@@ -65,6 +82,7 @@ pub fn list_appended_batches(
     let mut bytes = entry.slice_ref(rest);
     Some(match command {
         ShardCommand::Append { items, .. }
+        | ShardCommand::AppendOnce { items, .. }
         | ShardCommand::Produce { items, .. }
         | ShardCommand::ProduceKeepingFirstRecord { items, .. } => {
             let take_batch = |item: &AppendItem| {
@@ -224,7 +242,11 @@ impl Shard {
         }
         let promotions = self.promotions.entry(fork_log_id).or_default();
         promotions.reserve_exact(1);
-        promotions.push(Promotion { own_end: own_offsets.end, parent_offsets });
+        if let Some(skipped) = promotions.last_mut().and_then(|last| last.skipped.as_mut()) {
+            skipped.conflicts = Vec::new();
+        }
+        let skipped = command.skipped.clone();
+        promotions.push(Promotion { own_end: own_offsets.end, parent_offsets, skipped });
         self.changes.set(&Key::Promotions(fork_log_id), promotions);
         Ok(appended)
     }

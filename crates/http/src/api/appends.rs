@@ -2,8 +2,9 @@
 
 use axum::body::Body;
 use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use forklog_api::{AppendReceipt, AppendRequest, NewRecord, Partitioner, execute_admin};
+use forklog_api::{AppendReceipt, AppendRequest, KeyedAppendReceipt, NewRecord, Partitioner, execute_admin};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -46,13 +47,22 @@ struct AppendHeaders {
     idempotency_key: Option<String>,
 }
 
+/// Documents the reply for one key, and for several.
+#[derive(serde::Serialize, ToSchema)]
+#[serde(untagged)]
+#[expect(dead_code)]
+enum Receipt {
+    OneKey(AppendReceipt),
+    SeveralKeys(KeyedAppendReceipt),
+}
+
 async fn append(
     mut caller: Caller,
     (name, partition): (String, Option<u32>),
     parameters: AppendParameters,
     headers: HeaderMap,
     body: Body,
-) -> ApiResult<Json<AppendReceipt>> {
+) -> ApiResult<Response> {
     let idempotency_key = get_header(&headers, "idempotency-key")?.map(str::to_owned);
     caller.select_class(&name);
     let receipt = caller.clone().spawn_work(async move {
@@ -73,9 +83,12 @@ async fn append(
             idempotency_key,
             expected_offset,
         };
-        execute_admin!(caller, AppendRecords(request))
+        Ok(match request.may_span_partitions() {
+            true => Json(execute_admin!(caller, AppendKeyedRecords(request))?).into_response(),
+            false => Json(execute_admin!(caller, AppendRecords(request))?).into_response(),
+        })
     });
-    Ok(Json(receipt.await?))
+    Ok(receipt.await?)
 }
 
 /// Append records to a partition of a topic or fork
@@ -91,22 +104,23 @@ pub(super) async fn append_records(
     Query(parameters): Query<AppendParameters>,
     headers: HeaderMap,
     body: Body,
-) -> ApiResult<Json<AppendReceipt>> {
+) -> ApiResult<Response> {
     append(caller, (name, Some(index)), parameters, headers, body).await
 }
 
-/// Append records to the partition of their key
+/// Append records to the partitions of their keys
 ///
-/// All keys must map to one partition, by the log's config `partitioner` or the body's.
+/// The log's config `partitioner` or the body's maps the keys. Records for several partitions need an
+/// `Idempotency-Key`, and each partition gets its records together or not at all.
 #[utoipa::path(post, path = "/v1/topics/{name}/records", tag = "records",
     params(NamePath, AppendHeaders, AppendParameters), request_body = AppendBody,
-    responses((status = OK, body = AppendReceipt, description = "The records are durable")))]
+    responses((status = OK, body = Receipt, description = "The records are durable")))]
 pub(super) async fn append_records_by_key(
     Extension(caller): Extension<Caller>,
     Path(NamePath { name }): Path<NamePath>,
     Query(parameters): Query<AppendParameters>,
     headers: HeaderMap,
     body: Body,
-) -> ApiResult<Json<AppendReceipt>> {
+) -> ApiResult<Response> {
     append(caller, (name, None), parameters, headers, body).await
 }

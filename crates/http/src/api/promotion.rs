@@ -20,6 +20,9 @@ use crate::extract::{JsonBody, Path};
 pub(super) struct PromotionOptions {
     #[serde(default)]
     check: ConflictCheck,
+    /// With the check `keys`: leave out the records of each key in conflict, and promote the others.
+    #[serde(default)]
+    skip_conflicts: bool,
     /// Check and report, but append nothing.
     #[serde(default)]
     dry_run: bool,
@@ -59,6 +62,7 @@ pub(super) async fn promote_fork(
     let PromotionOptions {
         check,
         dry_run: is_dry_run,
+        skip_conflicts: skips_conflicts,
         expected_record_count,
         expected_fork_id,
         record_limits,
@@ -67,6 +71,7 @@ pub(super) async fn promote_fork(
         name,
         check,
         is_dry_run,
+        skips_conflicts,
         expected_record_count,
         expected_fork_id,
         record_limits,

@@ -334,6 +334,9 @@ pub(super) struct PromoteFork {
     #[serde(default)]
     #[schemars(schema_with = "create_check_schema")]
     pub check: ConflictCheck,
+    /// Leave out the records of each key in conflict, and promote the others.
+    #[serde(default)]
+    pub skip_conflicts: bool,
     /// Refuse unless the fork has exactly this many own records, as diff_fork counted them.
     pub expected_record_count: Option<i64>,
     /// The fork_id of the dry run, so that a newer fork of the same name is not promoted.

@@ -152,8 +152,8 @@ impl McpServer {
         }
     }
 
-    /// Append records to one partition of a fork, all together or not at all. Its parent and its
-    /// siblings never see them.
+    /// Append records to a fork: to one partition, or each to the partition of its key. One call can
+    /// have thousands. The fork's parent and its siblings never see them.
     #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
     async fn append_records(
         &self,
@@ -176,7 +176,10 @@ impl McpServer {
             idempotency_key,
             expected_offset,
         };
-        create_result(execute_admin!(self, AppendRecords(request))?)
+        match request.may_span_partitions() {
+            true => create_result(execute_admin!(self, AppendKeyedRecords(request))?),
+            false => create_result(execute_admin!(self, AppendRecords(request))?),
+        }
     }
 
     /// Compare a fork with its parent: where it diverges, its own records, and what the parent has
@@ -217,7 +220,7 @@ impl McpServer {
     }
 
     /// Append a fork's own records to its parent, permanently. The parent must allow it, and an agent
-    /// cannot promote into a production topic. Repeat the call while the status is "incomplete"; it
+    /// can only dry-run a promotion into a production topic. Repeat the call while the status is "incomplete"; it
     /// appends nothing twice.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn promote_fork(
@@ -227,6 +230,7 @@ impl McpServer {
         let parameters::PromoteFork {
             name,
             dry_run,
+            skip_conflicts,
             check,
             expected_record_count,
             expected_fork_id,
@@ -235,6 +239,7 @@ impl McpServer {
             name,
             check,
             is_dry_run: dry_run,
+            skips_conflicts: skip_conflicts,
             expected_record_count,
             expected_fork_id,
             record_limits: None,

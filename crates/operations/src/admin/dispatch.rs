@@ -22,7 +22,7 @@ use crate::forks::{describe_fork, list_forks, measure_forks, renew_fork};
 use crate::lag::get_group_lag;
 use crate::operations::Operations;
 use crate::promotion::promote_fork;
-use crate::records::{append_records, diff_fork, read_records, search_records, wait_for_records};
+use crate::records::{append_keyed_records, append_records, diff_fork, read_records, search_records, wait_for_records};
 use crate::throughput::get_throughput;
 use crate::traffic::get_traffic;
 
@@ -39,7 +39,7 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
             | AdminRequest::ReadRecords(_)
             | AdminRequest::WaitForRecords { .. }
             | AdminRequest::SearchRecords(_)
-            | AdminRequest::AppendRecords(_)
+            | AdminRequest::AppendRecords(_) | AdminRequest::AppendKeyedRecords(_)
             | AdminRequest::CreateFork(_)
             | AdminRequest::DiffContent(_)
             | AdminRequest::DiffFork(_)
@@ -155,6 +155,9 @@ async fn dispatch_request(
         AdminRequest::AppendRecords(request) => {
             AdminResponse::AppendRecords(append_records(access, principal, request).await?)
         }
+        AdminRequest::AppendKeyedRecords(request) => AdminResponse::AppendKeyedRecords(
+            Box::pin(append_keyed_records(access, principal, request)).await?,
+        ),
         AdminRequest::CreateFork(request) => {
             AdminResponse::CreateFork(create_or_find_fork(operations, principal, request).await?)
         }

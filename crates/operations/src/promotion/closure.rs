@@ -71,7 +71,7 @@ impl Coordinator<'_> {
         check_admin_login(&access.cluster, principal).await?;
         let fork =
             resolve_fork(&access.names, principal, &self.request.name, Permission::Use).await?;
-        resolve_parent(&access.directory, principal, &fork).await.map(drop)
+        resolve_parent(&access.directory, principal, &fork, false).await.map(drop)
     }
 
     pub(crate) async fn finish_request(

@@ -11,12 +11,12 @@ use forklog_api::{
     PromotionStatus,
 };
 use forklog_cluster::protocol::{
-    Fencing, GetStartedPromotion, KeyList, KeyScope, KeySearch, PartitionAnswer, PartitionCounts,
+    Fencing, GetStartedPromotion, JobScope, KeyList, KeyScope, KeySearch, PartitionAnswer, PartitionCounts,
     PartitionResult, PartitionTask, PromoteWithKeyScope, PromotionQuery,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
-use forklog_core::catalog::{CatalogCommand, CatalogError, StartedPromotion};
-use forklog_core::{NodeId, ShardId, compute_digest};
+use forklog_core::catalog::{CatalogCommand, CatalogError, OwnEnds, StartedPromotion};
+use forklog_core::{Feature, NodeId, ShardId, compute_digest};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{LogDirectory, Target};
@@ -53,6 +53,9 @@ pub(crate) struct Coordinator<'a> {
     /// Whether the catalog has admitted this attempt's appends.
     pub has_started: bool,
     pub fencing: Option<Fencing>,
+    pub job: JobScope,
+    /// Those of the last check that all partitions have answered.
+    pub checked_ends: Option<OwnEnds>,
     /// The partitions in which the fork has own records, or whose search has not passed.
     pub results: BTreeMap<u32, PartitionResult>,
     /// Present if this attempt searches for keys that an earlier one has promoted.
@@ -74,6 +77,7 @@ pub(crate) async fn resolve_parent(
     directory: &LogDirectory,
     principal: &Principal,
     fork: &Target,
+    is_dry_run: bool,
 ) -> Result<Target> {
     let Target::Fork { descriptor, .. } = fork else { unreachable!("the target is a fork") };
     let create_refusal = |cause: String| {
@@ -98,7 +102,9 @@ pub(crate) async fn resolve_parent(
         let message = format!("{} has no access to the parent of {name}", principal.name);
         return Err(RequestError { message, ..error });
     }
-    principal.authorize(Permission::Write, &parent)?;
+    if !is_dry_run {
+        principal.authorize(Permission::Write, &parent)?;
+    }
     // A conflict shows which keys the parent has received.
     principal.authorize(Permission::Use, &parent)?;
     principal.authorize_followed_sources(directory, &parent).await?;
@@ -126,6 +132,12 @@ pub(crate) async fn promote_fork(
         let message = "expected_fork_id differs from the header Forklog-Expected-Id";
         return Err(RequestError::invalid_request(message));
     }
+    if request.skips_conflicts {
+        access.cluster.require_feature(Feature::PromotionJobs, "skip_conflicts")?;
+        if request.check != ConflictCheck::Keys {
+            return Err(RequestError::invalid_request("skip_conflicts needs the check `keys`"));
+        }
+    }
     principal.attempt.expected_id = request.expected_fork_id.or(principal.attempt.expected_id);
     let promote = async move {
         let access = &task_access;
@@ -136,7 +148,7 @@ pub(crate) async fn promote_fork(
             fence_own_attempts(access, &principal, &request.name, error).await?;
         }
         let fork = fork?;
-        let parent = resolve_parent(&access.directory, &principal, &fork).await;
+        let parent = resolve_parent(&access.directory, &principal, &fork, request.is_dry_run).await;
         let partition_count = parent.as_ref().unwrap_or(&fork).get_placement().partition_count;
         let byte_count = partition_count as usize * QUERY_BYTES_PER_PARTITION;
         let reservation =
@@ -152,6 +164,8 @@ pub(crate) async fn promote_fork(
             deadline,
             has_started: false,
             fencing: None,
+            job: JobScope::default(),
+            checked_ends: None,
             results: BTreeMap::new(),
             results_before_repeated_search: None,
             earlier_promotion: None,
@@ -171,7 +185,7 @@ pub(crate) async fn promote_fork(
         }
         let result = async {
             parent?;
-            coordinator.run().await
+            coordinator.run_job().await
         }
         .await;
         if let Err(error) = &result
@@ -192,6 +206,7 @@ impl Coordinator<'_> {
         self.fencing = None;
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
+        self.checked_ends = Some(self.results.iter().map(|(index, r)| (*index, r.own_end)).collect());
         self.checked_promoted_count = self.count_promoted_records();
         if self.checked_promoted_count > 0 {
             let query = GetStartedPromotion { fork_id: self.fork.get_id() };
@@ -277,7 +292,7 @@ impl Coordinator<'_> {
         if report.status != PromotionStatus::Incomplete {
             let command = CatalogCommand::FinishPromotionSearch {
                 fork_id: report.fork_id,
-                record_count: report.promoted_record_count + report.pending_record_count,
+                record_count: report.promoted_record_count + report.skipped_record_count + report.pending_record_count,
             };
             let commit = commit_command(&self.access.cluster, TrafficClass::Fork, command);
             let _ = timeout_at(Instant::now() + FINAL_STEPS_TIMEOUT, commit).await;
@@ -341,7 +356,7 @@ impl Coordinator<'_> {
         self.key_scope = KeyScope { digest, key_hashes: Some(lists), ..KeyScope::default() };
     }
 
-    async fn run(&mut self) -> Result<PromotionReport> {
+    pub(super) async fn run(&mut self) -> Result<PromotionReport> {
         let wait_deadline = Instant::now() + CONCURRENT_REQUEST_TIMEOUT;
         loop {
             let refusal = self.check_partitions().await?;
@@ -560,6 +575,7 @@ impl Coordinator<'_> {
             timeout: self.deadline.saturating_duration_since(Instant::now()),
             fencing: self.fencing,
             key_scope: KeyScope::default(),
+            job: JobScope::default(),
             shards: shards.iter().map(create_tasks).collect(),
         };
         let scope = &self.key_scope;
@@ -568,7 +584,7 @@ impl Coordinator<'_> {
             key_hashes: scope.key_hashes.as_ref().filter(|_| self.sends_key_hashes).cloned(),
             first_promotion_indexes: scope.first_promotion_indexes.clone(),
         };
-        let request = PromoteWithKeyScope { query, fencing: self.fencing, key_scope };
+        let request = PromoteWithKeyScope { query, fencing: self.fencing, key_scope, job: self.job.clone() };
         let call = self.access.cluster.call(leader, TrafficClass::Fork, request);
         timeout_at(self.deadline + ANSWER_TIMEOUT, call).await?
     }

@@ -60,7 +60,9 @@ pub(crate) fn create_report(
     truncate_conflicts(partitions.iter_mut());
     let count_partitions = |state| partitions.iter().filter(|p| p.state == state).count();
     let (done_count, total_count) = (count_partitions(PartitionState::Promoted), partitions.len());
-    let promoted_record_count = partitions.iter().map(|p| p.count_promoted_records()).sum();
+    let skipped_record_count: i64 = partitions.iter().map(|p| p.skipped_record_count).sum();
+    let promoted_record_count = partitions.iter().map(|p| p.count_promoted_records()).sum::<i64>() - skipped_record_count;
+    let conflict_count = partitions.iter().map(|partition| partition.conflict_count).sum();
     let pending_record_count = partitions.iter().map(|p| p.pending_record_count).sum();
     let progress = format!("{done_count} of {total_count} partitions are promoted");
     let describe_refusal = |p: &PartitionPromotion| {
@@ -68,14 +70,21 @@ pub(crate) fn create_report(
     };
     let (status, message) = match refusal.or_else(|| partitions.iter().find_map(describe_refusal)) {
         Some(cause) => describe_failure(&cause, &progress, has_appended, pending_record_count),
+        None if done_count == total_count && skipped_record_count > 0 => (
+            PromotionStatus::Promoted,
+            format!("{promoted_record_count} own records of the fork are in {parent_name}, and {skipped_record_count} were skipped"),
+        ),
         None if done_count == total_count => (
             PromotionStatus::Promoted,
             format!("all {promoted_record_count} own records of the fork are in {parent_name}"),
         ),
-        None if request.is_dry_run && count_partitions(PartitionState::Unchecked) == 0 => (
-            PromotionStatus::Ready,
-            format!("{pending_record_count} records can be promoted to {parent_name}"),
-        ),
+        None if request.is_dry_run && count_partitions(PartitionState::Unchecked) == 0 => {
+            let mut message = format!("{pending_record_count} records can be promoted to {parent_name}");
+            if conflict_count > 0 {
+                message += &format!(", except those of {conflict_count} keys in conflict");
+            }
+            (PromotionStatus::Ready, message)
+        }
         None => {
             let cause = interruption.map_or("time ran out".into(), |error| error.message);
             let message = format!("{progress}, and the same request resumes the others: {cause}");
@@ -90,7 +99,8 @@ pub(crate) fn create_report(
         message,
         promoted_record_count,
         pending_record_count,
-        conflict_count: partitions.iter().map(|partition| partition.conflict_count).sum(),
+        skipped_record_count,
+        conflict_count,
         partitions,
     }
 }

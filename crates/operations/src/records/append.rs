@@ -46,7 +46,7 @@ fn describe_invalid_record((index, record): (usize, &NewRecord)) -> Option<Strin
     Some(format!("records[{index}].{problem}"))
 }
 
-fn check_request(request: &AppendRequest) -> Result<()> {
+pub(super) fn check_request(request: &AppendRequest) -> Result<()> {
     let key_length = request.idempotency_key.as_ref().map(String::len);
     let message = match (key_length, request.expected_offset) {
         (None, None) => {
@@ -87,7 +87,7 @@ pub(crate) fn build_batch<'a>(
 }
 
 /// For a condition that never appends. No config refuses its key or its timestamp.
-fn build_placeholder_batch() -> Bytes {
+pub(super) fn build_placeholder_batch() -> Bytes {
     let record = NewRecord {
         key: Some(Default::default()),
         value: None,
@@ -97,7 +97,7 @@ fn build_placeholder_batch() -> Bytes {
     build_batch(&[record], -1)
 }
 
-fn convert_refusal(error: AppendError) -> AdminError {
+pub(super) fn convert_refusal(error: AppendError) -> AdminError {
     let kind = match error {
         AppendError::UnexpectedOffset { end_offset, .. } => {
             let error = AdminError::new(AdminErrorKind::Conflict, error.to_string());
@@ -111,7 +111,7 @@ fn convert_refusal(error: AppendError) -> AdminError {
 
 /// Whether the topic maps keys otherwise than when `condition` selected its partition. Fences cover
 /// only recent changes, and a node that was down can have missed any earlier one.
-fn is_selection_outdated(
+pub(super) fn is_selection_outdated(
     cluster: &Cluster,
     (target, partition): (&Target, u32),
     condition: AppendCondition,
@@ -164,7 +164,7 @@ async fn append_with_retries(
 
 /// Returns the offset of the attempt that has appended with `key` in `partition`. After `None`, no
 /// attempt with an earlier partition count can do so.
-async fn fence_key(
+pub(super) async fn fence_key(
     access: &LogAccess,
     principal: &Principal,
     (target, partition): (&Target, u32),
@@ -226,6 +226,24 @@ pub(crate) async fn append_records(
     Err(convert_refusal(AppendError::KeyFenced))
 }
 
+/// The result lacks its `request_digest`.
+pub(super) fn create_idempotency_key(
+    access: &LogAccess,
+    principal: &Principal,
+    target: &Target,
+    (partition, text): (u32, &str),
+) -> IdempotencyKey {
+    let now_ms = access.cluster.gossip.get_view().clock.get_expiry_time_ms();
+    IdempotencyKey {
+        key_digest: compute_digest(&(&principal.name, target.get_id(), partition, text)),
+        request_digest: 0,
+        owner_digest: u64::from_le_bytes(compute_digest(&principal.get_owner_name())),
+        is_fork_work: principal.get_class(target) == TrafficClass::Fork,
+        expiry_time_ms: now_ms.map(IdempotencyKey::compute_expiry_time_ms),
+        routing: KeyRouting::Named,
+    }
+}
+
 /// Returns a partition, and the offset of the records there or the shard's refusal.
 async fn attempt_append(
     access: &LogAccess,
@@ -254,17 +272,8 @@ async fn attempt_append(
     let view = access.cluster.gossip.get_view().clone();
     let request_digest = u64::from_le_bytes(compute_digest(&(records, expected_offset)));
     let create_key = |partition: u32, routing| {
-        idempotency_key.as_ref().map(|key| IdempotencyKey {
-            key_digest: compute_digest(&(&principal.name, target.get_id(), partition, key)),
-            request_digest,
-            owner_digest: u64::from_le_bytes(compute_digest(&principal.get_owner_name())),
-            is_fork_work: principal.get_class(target) == TrafficClass::Fork,
-            expiry_time_ms: view
-                .clock
-                .get_expiry_time_ms()
-                .map(IdempotencyKey::compute_expiry_time_ms),
-            routing,
-        })
+        let key = create_idempotency_key(access, principal, target, (partition, idempotency_key.as_ref()?));
+        Some(IdempotencyKey { request_digest, routing, ..key })
     };
 
     if partition.is_none() {

@@ -62,7 +62,7 @@ impl<'a> KeyRouter<'a> {
             match find_common_partition(records, partitioner, self.partition_count) {
                 Some(partition) => return Ok(partition),
                 None => {
-                    "the records' keys map to different partitions: name a partition, or append the records of each key separately"
+                    "the records' keys map to different partitions: name a partition, or send an idempotency key instead of expected_offset once the cluster has protocol version 6"
                 }
             }
         };
@@ -83,21 +83,31 @@ impl<'a> KeyRouter<'a> {
         Ok(())
     }
 
-    /// The partitions that the keys select with any recent partition count and partitioner.
-    pub fn list_recent_partitions(&self, now_ms: i64) -> BTreeSet<u32> {
+    /// The partition counts and partitioners that a recent attempt can have used.
+    pub fn list_recent_mappings(&self, now_ms: i64) -> Vec<(u32, Partitioner)> {
         let mut counts = vec![self.partition_count];
         if let Target::Topic(topic) = self.target {
             counts.extend(topic.iter_recent_partition_counts(now_ms).map(|(count, _)| count));
         }
-        let list_partitions = |count| {
+        let list_mappings = |count| {
             let partitioners = match self.placement.has_recent_change(now_ms) {
                 true => Partitioner::ALL.to_vec(),
                 false => Vec::from_iter(self.resolve_partitioner(count)),
             };
-            partitioners.into_iter().filter_map(move |partitioner| {
-                find_common_partition(&self.request.records, partitioner, count)
-            })
+            partitioners.into_iter().map(move |partitioner| (count, partitioner))
         };
-        counts.into_iter().flat_map(list_partitions).collect()
+        counts.into_iter().flat_map(list_mappings).collect()
+    }
+
+    pub fn get_mapping(&self) -> Result<(u32, Partitioner)> {
+        let partitioner = self.resolve_partitioner(self.partition_count);
+        Ok((self.partition_count, partitioner.map_err(RequestError::invalid_request)?))
+    }
+
+    /// The partitions that the keys select with any of [`Self::list_recent_mappings`].
+    pub fn list_recent_partitions(&self, now_ms: i64) -> BTreeSet<u32> {
+        let find_partition =
+            |(count, partitioner)| find_common_partition(&self.request.records, partitioner, count);
+        self.list_recent_mappings(now_ms).into_iter().filter_map(find_partition).collect()
     }
 }

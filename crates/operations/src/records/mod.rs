@@ -4,6 +4,7 @@
 mod append;
 mod diff;
 mod key_routing;
+mod keyed_append;
 mod large_records;
 mod read;
 mod requests;
@@ -19,3 +20,4 @@ pub use self::requests::handle_record_request;
 pub(crate) use self::routing::TargetReader;
 pub(crate) use self::scan::{MAX_SCAN_BYTES, check_range, scan_partition};
 pub(crate) use self::search::search_records;
+pub(crate) use self::keyed_append::append_keyed_records;

@@ -14,6 +14,7 @@ use forklog_core::shard::{
 use forklog_logs::{PendingOutput, wait_for_results};
 use tokio::time::{Instant, timeout_at};
 
+use super::leader::check_not_promoted_since;
 use super::own_records::BATCH_BYTES;
 use super::scan::ParentScan;
 use crate::appender::propose_entry;
@@ -25,6 +26,10 @@ const MAX_STAGING_ATTEMPT_COUNT: usize = 2;
 /// With slow commits, up to this many times [`BATCH_BYTES`] are in flight.
 const MAX_PIPELINE_DEPTH: usize = 16;
 
+/// Staging that has begun may outlast its request by this long. Later requests find the outcome.
+const STAGING_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy)]
 pub(crate) struct Committer<'a> {
     pub service: &'a ShardService,
     pub shard_id: ShardId,
@@ -58,17 +63,23 @@ impl Committer<'_> {
             // A shard keeps the batches of one attempt.
             let turn = timeout_at(self.deadline, self.service.promotions.staging_turn.lock()).await;
             let Ok(_turn) = turn else { return Ok(None) };
+            // The previous holder of the turn can have promoted the same records.
+            let fork = (command.fork_log_id, command.own_offsets.start);
+            check_not_promoted_since(self.service, self.shard_id, fork).await?;
+            let committer = Committer { deadline: self.deadline + STAGING_TIMEOUT, ..*self };
+            scan.iter_mut().for_each(|scan| scan.deadline = committer.deadline);
             for _ in 0..MAX_STAGING_ATTEMPT_COUNT {
-                let Some(attempt_id) = self.stage_batches(earlier_batches).await? else {
+                let Some(attempt_id) = committer.stage_batches(earlier_batches, self.deadline).await? else {
                     return Ok(None);
                 };
                 command.staged = Some((attempt_id, earlier_batches.len()));
-                match self.commit_entry(&command, last_batch, scan.as_deref_mut()).await? {
+                match committer.commit_entry(&command, last_batch, scan.as_deref_mut()).await? {
                     Some(Err(AppendError::StagedBatchesDiscarded)) => {}
                     result => return Ok(result),
                 }
             }
             command.staged = None;
+            return committer.commit_entry(&command, batches, scan).await;
         }
         self.commit_entry(&command, batches, scan).await
     }
@@ -95,14 +106,14 @@ impl Committer<'_> {
     }
 
     /// Returns the attempt's ID, or `None` at the deadline.
-    async fn stage_batches(&self, batches: &[Bytes]) -> Result<Option<u64>> {
+    async fn stage_batches(&self, batches: &[Bytes], request_deadline: Instant) -> Result<Option<u64>> {
         let attempt_id = self.service.cluster.environment.generate_random_u64();
         // A parent with a low size limit gets small batches, which must not take a round trip each.
         let max_size = batches.iter().map(Bytes::len).max().unwrap_or(1);
         let min_group_length = (BATCH_BYTES / max_size).max(1);
         // The rest of the time is for a second attempt and for the last entry.
         let target_time =
-            Instant::now() + self.deadline.saturating_duration_since(Instant::now()) / 3;
+            Instant::now() + request_deadline.saturating_duration_since(Instant::now()) / 3;
         let (mut remaining, mut pipeline_depth, mut min_duration) = (batches, 1, Duration::MAX);
         while !remaining.is_empty() {
             let group;

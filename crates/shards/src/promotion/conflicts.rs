@@ -72,6 +72,8 @@ pub(crate) struct ConflictFinder {
     pub hashed_keys: Option<HashedKeys>,
     pub conflicts: Vec<Conflict>,
     pub conflict_count: u64,
+    /// By the fork's offset: the parent's offset of each conflict with one of `writes`.
+    pub conflict_offsets: BTreeMap<i64, i64>,
 }
 
 impl ConflictFinder {
@@ -103,13 +105,26 @@ impl ConflictFinder {
                 _ if self.hashed_keys.as_mut().is_some_and(|keys| keys.take_key(key)) => -1,
                 _ => continue,
             };
-            self.conflict_count += 1;
-            if self.conflicts.len() < MAX_LISTED_CONFLICTS {
-                let key = Blob::copy_prefix(key, MAX_LISTED_KEY_BYTES);
-                self.conflicts.push(Conflict { key, fork_offset, parent_offset: record.offset });
-            }
+            self.add_conflict(key, fork_offset, record.offset);
         }
         Ok(())
+    }
+
+    fn add_conflict(&mut self, key: &[u8], fork_offset: i64, parent_offset: i64) {
+        self.conflict_count += 1;
+        self.conflict_offsets.insert(fork_offset, parent_offset);
+        if self.conflicts.len() < MAX_LISTED_CONFLICTS {
+            let key = Blob::copy_prefix(key, MAX_LISTED_KEY_BYTES);
+            self.conflicts.push(Conflict { key, fork_offset, parent_offset });
+        }
+    }
+
+    /// Takes the `conflict_offsets` of an earlier scan for the same records.
+    pub fn restore_conflicts(&mut self, offsets: &BTreeMap<i64, i64>) {
+        let found = self.writes.extract_if(.., |_, write| offsets.contains_key(&write.fork_offset));
+        for (key, KeyWrite { fork_offset, .. }) in Vec::from_iter(found) {
+            self.add_conflict(&key, fork_offset, offsets[&fork_offset]);
+        }
     }
 
     /// Whether any of the batches, which have no offsets yet, has one of the fork's keys.

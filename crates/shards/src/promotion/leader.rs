@@ -15,7 +15,7 @@ use forklog_cluster::protocol::{
 };
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::shard::{
-    AppendError, AppendItem, LogSource, PromotionCommand, Shard, ShardCommand,
+    AppendError, AppendItem, LogSource, PromotionCommand, Shard, ShardCommand, SkippedRecords,
 };
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_kafka::partitioner::compute_key_hash;
@@ -41,6 +41,8 @@ struct TailState {
     pending_offsets: Range<i64>,
     /// The parent's offsets of each promotion.
     promoted_offsets: Vec<Range<i64>>,
+    skipped_record_count: i64,
+    last_skipped: Option<Box<SkippedRecords>>,
 }
 
 pub(super) struct PartitionWork<'a> {
@@ -67,7 +69,12 @@ fn read_tail(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Op
     let tail = shard.get_unpromoted_offsets(source.log_id);
     let tail = tail.filter(|offsets| !offsets.is_empty() || !promotions.is_empty());
     let promoted_offsets = promotions.iter().map(|p| p.parent_offsets.clone()).collect();
-    Ok(tail.map(|pending_offsets| TailState { pending_offsets, promoted_offsets }))
+    Ok(tail.map(|pending_offsets| TailState {
+        pending_offsets,
+        promoted_offsets,
+        skipped_record_count: promotions.iter().flat_map(|p| &p.skipped).map(|s| s.record_count).sum(),
+        last_skipped: promotions.last().and_then(|promotion| promotion.skipped.clone()),
+    }))
 }
 
 fn convert_offsets(offsets: &Range<i64>) -> OffsetRange {
@@ -83,6 +90,20 @@ pub(crate) async fn fence_promotions(
 ) -> Result<()> {
     let command = ShardCommand::FencePromotions { catalog_index, fork_log_ids };
     service.commit_to_shard(TrafficClass::Fork.get_priority(), shard_id, &command).await.map(drop)
+}
+
+/// Another request's promotion of the same records looks like a conflict.
+pub(super) async fn check_not_promoted_since(
+    service: &ShardService,
+    shard_id: ShardId,
+    (log_id, own_offset): (LogId, i64),
+) -> Result<()> {
+    let get_pending = move |machine: &mut ShardMachine| machine.shard.get_unpromoted_offsets(log_id);
+    match service.access_shard(TrafficClass::Fork.get_priority(), shard_id, get_pending).await? {
+        Some(offsets) if offsets.start == own_offset => Ok(()),
+        Some(_) => Err(AppendError::AlreadyPromoted.into()),
+        None => Err(AppendError::Dropped.into()),
+    }
 }
 
 pub async fn answer_promotion_query(
@@ -138,7 +159,14 @@ pub async fn answer_promotion_query(
                 let promoted_offsets = tail.map(|tail| tail.promoted_offsets).unwrap_or_default();
                 return work.run_search(search, promoted_offsets, parent_end).await.map(Some);
             }
-            let Some(tail) = tail else { return Ok(None) };
+            let Some(mut tail) = tail else { return Ok(None) };
+            if let Some(own_ends) = &query.job.own_ends {
+                let (offsets, partition) = (&mut tail.pending_offsets, task.parent.log_id.partition);
+                offsets.end = own_ends.get(&partition).map_or(0, |end| *end).clamp(offsets.start, offsets.end);
+                if tail.pending_offsets.is_empty() && tail.promoted_offsets.is_empty() {
+                    return Ok(None);
+                }
+            }
             Box::pin(work.run(tail)).await.map(Some)
         }));
     }
@@ -178,6 +206,7 @@ impl<'a> PartitionWork<'a> {
             continuous_fork_id: self.task.is_continuous.then_some(self.query.fork_id),
             finder,
             stops_at_conflict: false,
+            skipped_conflict_count: 0,
             offset,
             deadline: self.deadline,
         }
@@ -197,11 +226,13 @@ impl<'a> PartitionWork<'a> {
             partition: self.task.parent.log_id.partition,
             promoted_ranges: tail.promoted_offsets.iter().map(convert_offsets).collect(),
             pending_record_count: own_offsets.end - start,
+            skipped_record_count: tail.skipped_record_count,
             ..PartitionPromotion::default()
         };
         let (parent, checks_keys) =
             (self.task.parent.clone(), self.query.check == ConflictCheck::Keys);
         let own_source = get_own_source(self.query.fork_id, &parent);
+        let fork_log_id = own_source.log_id;
         let list_reads = move |shard: &Shard| {
             let first_run = shard.iter_own_runs(own_source.log_id, start).next();
             let scan =
@@ -211,11 +242,14 @@ impl<'a> PartitionWork<'a> {
         let mut keys = KeyList::default();
         if own_offsets.is_empty() {
             report.state = PartitionState::Promoted;
+            if let Some(skipped) = tail.last_skipped.clone().filter(|_| self.query.job.skips_conflicts) {
+                (report.conflict_count, report.conflicts) = (skipped.key_count, skipped.conflicts);
+            }
         } else if let Some(_permits) = self.acquire_permits(list_reads).await {
             report.state =
                 match self.examine(&tail, own_offsets.clone(), &mut report, &mut keys).await {
                     Err(error) if error.is(ResponseError::PolicyViolation) => {
-                        self.check_not_promoted_since(start).await?;
+                        check_not_promoted_since(self.service, self.shard_id, (fork_log_id, start)).await?;
                         report.reason = Some(error.message);
                         PartitionState::Refused
                     }
@@ -260,7 +294,7 @@ impl<'a> PartitionWork<'a> {
                         return Ok(false);
                     };
                     let records =
-                        OwnRecords::read(self.service, &fork, own_start..own_end, &target).await?;
+                        OwnRecords::read(self.service, &fork, own_start..own_end, &target, None).await?;
                     let summary = summarize_records(&records);
                     resources.insert_summary(&self.service.cluster, summary_id, summary.clone());
                     summary
@@ -270,27 +304,6 @@ impl<'a> PartitionWork<'a> {
             own_end = own_start;
         }
         Ok(true)
-    }
-
-    /// Another request's promotion of the same records looks like a conflict.
-    async fn check_not_promoted_since(&self, own_offset: i64) -> Result<()> {
-        let log_id = get_own_source(self.query.fork_id, &self.task.parent).log_id;
-        let root_id = self.task.parent.root_id;
-        let get_pending = move |ShardMachine { shard, .. }: &mut ShardMachine| {
-            shard
-                .check_partition(root_id, log_id.partition)
-                .map(|()| shard.get_unpromoted_offsets(log_id))
-        };
-        let pending = self.service.access_shard(
-            TrafficClass::Fork.get_priority(),
-            self.shard_id,
-            get_pending,
-        );
-        match pending.await?? {
-            Some(offsets) if offsets.start == own_offset => Ok(()),
-            Some(_) => Err(AppendError::AlreadyPromoted.into()),
-            None => Err(AppendError::Dropped.into()),
-        }
     }
 
     /// A refusal is the error POLICY_VIOLATION.
@@ -325,7 +338,7 @@ impl<'a> PartitionWork<'a> {
         }
 
         let mut records =
-            OwnRecords::read(self.service, &fork, own_offsets.clone(), &target).await?;
+            OwnRecords::read(self.service, &fork, own_offsets.clone(), &target, None).await?;
         let needs_keys = self.add_pending_bytes(report, records.get_byte_count());
         if is_check {
             let summary = summarize_records(&records);
@@ -344,6 +357,7 @@ impl<'a> PartitionWork<'a> {
             parent: parent_item,
             expected_offset: self.check_unchanged(&parent, records.parent_offset, tail).await?,
             staged: None,
+            skipped: None,
         };
         let first_offset = records.finder.get_first_offset();
         let Some(first_offset) = first_offset.filter(|_| self.query.check == ConflictCheck::Keys)
@@ -353,6 +367,10 @@ impl<'a> PartitionWork<'a> {
 
         let offset = self.service.promotions.get_scanned_offset(&scan_id).unwrap_or(first_offset);
         let mut scan = self.create_scan(parent, std::mem::take(&mut records.finder), offset);
+        if self.query.job.skips_conflicts {
+            drop(records);
+            return Box::pin(self.skip_conflicts(command, (&fork, &target), scan, report)).await;
+        }
         let state = match scan.check_committed().await {
             Ok(true) if scan.finder.conflict_count == 0 => {
                 self.promote(command, records, Some(&mut scan), report).await
@@ -444,7 +462,7 @@ impl<'a> PartitionWork<'a> {
     }
 
     /// Commits the records if the task asks for that. With `scan`, it goes on until the proposal.
-    async fn promote(
+    pub(super) async fn promote(
         &self,
         command: PromotionCommand,
         mut records: OwnRecords,

@@ -7,6 +7,7 @@ mod own_records;
 mod permits;
 mod scan;
 mod search;
+mod skipping;
 
 pub use self::leader::answer_promotion_query;
 pub(crate) use self::leader::fence_promotions;

@@ -40,6 +40,7 @@ pub(crate) struct OwnRecords {
     pub finder: ConflictFinder,
     /// The fork had the parent's records below this offset when it wrote the first record.
     pub parent_offset: Option<i64>,
+    pub skipped_count: i64,
 }
 
 pub(crate) async fn read_paced(
@@ -68,12 +69,14 @@ fn get_min_size(record: &Record) -> u64 {
 }
 
 impl OwnRecords {
-    /// The source of `reader` has no prefix, so it reads the tail at its own offsets.
+    /// The source of `reader` has no prefix, so it reads the tail at its own offsets. With `checked`,
+    /// the records of the keys that have left its `writes` become holes.
     pub async fn read(
         service: &ShardService,
         reader: &PartitionReader<'_>,
         mut offsets: Range<i64>,
         parent: &Target,
+        checked: Option<&ConflictFinder>,
     ) -> Result<Self> {
         if offsets.end - offsets.start > MAX_PROMOTED_PARTITION_RECORDS {
             return Err(create_size_error(format!("{} records", offsets.end - offsets.start)));
@@ -95,14 +98,14 @@ impl OwnRecords {
             for batch in read_paced(reader, plan).await?.iter().take_while(|b| b.base_offset < end)
             {
                 let index = runs.partition_point(|run| run.own_offsets.end <= batch.base_offset);
-                records.add_batch(batch, &runs[index], parent)?;
+                records.add_batch(batch, &runs[index], parent, checked)?;
                 offsets.start = batch.get_end_offset();
             }
         }
         Ok(records)
     }
 
-    fn add_batch(&mut self, batch: &StoredBatch, run: &OwnRun, parent: &Target) -> Result<()> {
+    fn add_batch(&mut self, batch: &StoredBatch, run: &OwnRun, parent: &Target, checked: Option<&ConflictFinder>) -> Result<()> {
         // A new CRC must not hide corruption of the source.
         batch.check_crc().map_err(convert_batch_error)?;
         let decoded = batch.decode().map_err(convert_batch_error)?;
@@ -110,6 +113,10 @@ impl OwnRecords {
         self.parent_offset.get_or_insert(parent_offset);
         for record in decoded.iter() {
             let record = record.map_err(convert_batch_error)?;
+            if record.key.zip(checked).is_some_and(|(key, finder)| !finder.writes.contains_key(key)) {
+                self.skipped_count += 1;
+                continue;
+            }
             let fork_offset = run.fork_offset + (record.offset - run.own_offsets.start);
             // A record can have 64 MiB, which must not be copied.
             let byte_count = self.byte_count + get_min_size(&record);

@@ -57,6 +57,8 @@ pub(crate) struct ParentScan<'a> {
     pub finder: ConflictFinder,
     /// Whether the first conflict ends the scan. Otherwise it counts them.
     pub stops_at_conflict: bool,
+    /// The conflicts whose records the proposed entry leaves out.
+    pub skipped_conflict_count: u64,
     /// The parent's committed records below it were examined.
     pub offset: i64,
     pub deadline: Instant,
@@ -134,7 +136,7 @@ impl ParentScan<'_> {
     /// without a proposal, after a conflict or at the deadline.
     pub async fn propose_checked(&mut self, entry: &Bytes) -> Result<Option<PendingOutput>> {
         while let Some(mut position) = self.examine_committed().await?
-            && self.finder.conflict_count == 0
+            && self.finder.conflict_count == self.skipped_conflict_count
         {
             while Instant::now() < self.deadline {
                 match self.take_step(position, entry.clone()).await? {

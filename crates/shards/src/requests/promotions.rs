@@ -8,9 +8,9 @@ use crate::service::ShardService;
 
 pub(super) async fn promote_partitions(
     service: &ShardService,
-    PromoteWithKeyScope { mut query, fencing, key_scope }: PromoteWithKeyScope,
+    PromoteWithKeyScope { mut query, fencing, key_scope, job }: PromoteWithKeyScope,
 ) -> ResponseTo<PromoteWithKeyScope> {
-    (query.fencing, query.key_scope) = (fencing, key_scope);
+    (query.fencing, query.key_scope, query.job) = (fencing, key_scope, job);
     answer_promotion_query(service, query).await
 }
 

@@ -25,6 +25,7 @@ mod formats;
 mod gaps;
 mod groups;
 mod isolation;
+mod keyed_appends;
 mod lag;
 mod leadership;
 mod membership;

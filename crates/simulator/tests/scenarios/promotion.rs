@@ -1,6 +1,7 @@
 //! Promotion of a fork's own records into its parent.
 
 mod checks;
+mod skipping;
 
 use std::cell::Cell;
 use std::time::Duration;

@@ -148,6 +148,9 @@ pub fn build_admin_request(variant: &str, operands: &Operands) -> Option<Value> 
         }
         "wait_for_records" => json!({"name": name, "partition": 0, "offset": 0, "wait_ms": 1}),
         "search_records" => json!({"name": name, "filter": filter, "limits": limits}),
+        "append_keyed_records" => {
+            json!({"name": name, "records": [{"key": "a"}, {"key": "b"}], "partitioner": "crc32", "idempotency_key": new_name})
+        }
         "append_records" => {
             json!({"name": name, "records": [{"value": "appended"}], "idempotency_key": new_name})
         }

@@ -107,6 +107,7 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Operation::Admin("create_fork"), Target(Read)),
     (Operation::Admin("diff_content"), Target(Read)),
     (Operation::Admin("diff_fork"), Target(Read)),
+    (Operation::Admin("append_keyed_records"), Target(Write)),
     (Operation::Admin("append_records"), Target(Write)),
     (Operation::Admin("renew_fork"), Target(Manage)),
     (Operation::Admin("drop_fork"), Target(Manage)),

@@ -212,6 +212,7 @@ impl Simulation {
         };
         let source = replica.resolve_source(parent.get_source(partition)).unwrap();
         let command = PromotionCommand {
+            skipped: None,
             append_time_ms: self.cluster.time_ms,
             fork_log_id: log_id,
             own_offsets,

@@ -1,0 +1,203 @@
+//! Appends records to the partitions of their keys, as one entry and one idempotency key for each
+//! shard. See `journal/decisions/keyed-appends.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+
+use bytes::Bytes;
+use forklog_access::{LogAccess, Permission, Principal};
+use forklog_api::{AdminError, AdminErrorKind, AppendRequest, KeyedAppendReceipt, Partitioner};
+use forklog_cluster::protocol::AppendToShard;
+use forklog_cluster::{RequestError, Result};
+use forklog_core::catalog::select_key_partition;
+use forklog_core::shard::{AppendCondition, AppendError, AppendItem, IdempotencyKey, KeyRouting};
+use forklog_core::{Feature, ShardId, compute_digest};
+use forklog_logs::Target;
+use futures::future::join_all;
+
+use super::append::{
+    append_records, build_batch, build_placeholder_batch, check_request, convert_refusal,
+    create_idempotency_key, fence_key, is_selection_outdated,
+};
+use super::key_routing::KeyRouter;
+use crate::forks::{resolve_inherited_offsets, retry_on_target};
+
+/// These stand for the partition in a key's digest. No log has that many partitions.
+const MAPPING_SCOPE: u32 = u32::MAX;
+const SHARD_SCOPE: u32 = u32::MAX - 1;
+
+struct KeyedAppend<'a> {
+    access: &'a LogAccess,
+    principal: &'a Principal,
+    target: &'a Target,
+    key_text: &'a str,
+    records_digest: u64,
+}
+
+impl KeyedAppend<'_> {
+    fn create_key(&self, scope: u32, request_digest: u64, routing: KeyRouting) -> IdempotencyKey {
+        let Self { access, principal, target, key_text, .. } = *self;
+        let key = create_idempotency_key(access, principal, target, (scope, key_text));
+        IdempotencyKey { request_digest, routing, ..key }
+    }
+
+    /// Returns the partition count and the partitioner of the first attempt. The shard of partition
+    /// 0 stores them in the digest of a key, and refuses any other.
+    async fn fix_mapping(&self, router: &KeyRouter<'_>) -> Result<(u32, Partitioner), AdminError> {
+        let Self { access, principal, target, .. } = *self;
+        let routing = KeyRouting::Selected { version: router.get_version() };
+        let idempotency_key = Some(self.create_key(MAPPING_SCOPE, 0, routing));
+        let condition = AppendCondition { expected_offset: None, idempotency_key };
+        let check_map = |_| async { is_selection_outdated(&access.cluster, (target, 0), condition) };
+        if retry_on_target(&access.directory, target, check_map).await? {
+            return Err(convert_refusal(AppendError::KeyFenced));
+        }
+        let current = router.get_mapping()?;
+        let recent = router.list_recent_mappings(access.cluster.gossip.get_view().clock.get_time_ms());
+        for mapping in [current].into_iter().chain(recent.into_iter().filter(move |m| *m != current)) {
+            let digest = u64::from_le_bytes(compute_digest(&(self.records_digest, mapping)));
+            let key = self.create_key(MAPPING_SCOPE, digest, KeyRouting::Superseded { version: 0 });
+            match fence_key(access, principal, (target, 0), key).await {
+                Err(error) if error.kind == AdminErrorKind::IdempotencyKeyReused => {}
+                result => return result.map(|_| mapping),
+            }
+        }
+        Err(convert_refusal(AppendError::IdempotencyKeyReused))
+    }
+
+    fn group_by_shard(&self, partitions: impl Iterator<Item = u32>) -> BTreeMap<ShardId, Vec<u32>> {
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for partition in partitions {
+            let shard_id = self.target.get_shard_id(&self.access.cluster, partition);
+            shards.entry(shard_id).or_default().push(partition);
+        }
+        shards
+    }
+
+    fn check_limits(&self, batches: &BTreeMap<u32, Bytes>, max_timestamp: i64) -> Result<()> {
+        let Self { access, target, .. } = *self;
+        target.check_timestamp(&access.cluster, max_timestamp)?;
+        batches.values().try_for_each(|batch| access.directory.check_append_limits(target, batch))?;
+        for partitions in self.group_by_shard(batches.keys().copied()).into_values() {
+            target.check_entry_size(partitions.iter().map(|index| batches[index].len()).sum())?;
+        }
+        Ok(())
+    }
+
+    /// Returns once each shard has answered. The inner error is the first refusal.
+    async fn append_batches(
+        &self,
+        batches: &BTreeMap<u32, Bytes>,
+        expected_offset: Option<i64>,
+        pending_partitions: &Mutex<BTreeSet<u32>>,
+    ) -> Result<Result<(), AppendError>> {
+        let Self { access, principal, target, .. } = *self;
+        let partitions = batches.keys().copied().collect();
+        let inherited = &resolve_inherited_offsets(access, principal, target, partitions).await?;
+        let key = self.create_key(SHARD_SCOPE, self.records_digest, KeyRouting::Named);
+        let condition = Some(AppendCondition { expected_offset, idempotency_key: Some(key) });
+        let class = principal.get_class(target);
+        let append_to_shard = move |target: Target, shard_id, partitions: Vec<u32>| async move {
+            let create_item = |partition: &u32| {
+                let (mut source, batch) = (target.get_source(*partition), batches[partition].clone());
+                if !source.prefix.is_resolved() {
+                    source.prefix.resolve_to(inherited[partition].clone());
+                }
+                (AppendItem::new(&source, target.get_catalog_index(), &batch, &access.cluster.map.load()), batch)
+            };
+            let (items, principal_key) = (partitions.iter().map(create_item).collect(), principal.key);
+            let request = AppendToShard { shard_id, class, principal_key, items, condition };
+            match access.cluster.call_shard_leader(class, shard_id, request).await?[0] {
+                Ok(_) => {
+                    let mut pending = pending_partitions.lock().expect("no holder panics");
+                    partitions.iter().for_each(|partition| _ = pending.remove(partition));
+                    Ok(Ok(()))
+                }
+                Err(
+                    error @ (AppendError::NotStored
+                    | AppendError::UnexpectedOffset { .. }
+                    | AppendError::IdempotencyKeyReused
+                    | AppendError::TooManyIdempotencyKeys),
+                ) => Ok(Err(error)),
+                Err(error) => Err(RequestError::from(error)),
+            }
+        };
+        let append_pending = move |target: Target| {
+            let pending = pending_partitions.lock().expect("no holder panics");
+            let shards = self.group_by_shard(pending.iter().copied()).into_iter();
+            let appends = join_all(shards.map(|(id, partitions)| append_to_shard(target.clone(), id, partitions)));
+            async move {
+                let results: Vec<_> = appends.await.into_iter().collect::<Result<_>>()?;
+                Ok(results.into_iter().collect())
+            }
+        };
+        retry_on_target(&access.directory, target, append_pending).await
+    }
+}
+
+pub(crate) async fn append_keyed_records(
+    access: &LogAccess,
+    principal: &Principal,
+    request: AppendRequest,
+) -> Result<KeyedAppendReceipt, AdminError> {
+    if !(request.may_span_partitions() && access.cluster.supports(Feature::KeyedAppends)) {
+        return append_records(access, principal, request).await.map(Into::into);
+    }
+    check_request(&request)?;
+    let target =
+        access.names.resolve_request_target(principal, &request.name, Permission::Write).await?;
+    access.guards.check_name_not_reused(principal, &target).await?;
+    target.check_writable()?;
+    let append = KeyedAppend {
+        access,
+        principal,
+        target: &target,
+        key_text: request.idempotency_key.as_deref().expect("it has no `expected_offset`"),
+        records_digest: u64::from_le_bytes(compute_digest(&request.records)),
+    };
+    let router = KeyRouter::new(&access.cluster.map.load(), &target, &request);
+    let (partition_count, partitioner) = append.fix_mapping(&router).await?;
+    let mut partitions = BTreeMap::<_, Vec<_>>::new();
+    for record in &request.records {
+        let key = record.key.as_deref().unwrap_or_default();
+        let partition = select_key_partition(partitioner, key, partition_count);
+        partitions.entry(partition).or_default().push(record);
+    }
+    if partitions.len() == 1 {
+        let partition = partitions.into_keys().next();
+        let request = AppendRequest { partition, partitioner: None, ..request };
+        return append_records(access, principal, request).await.map(Into::into);
+    }
+
+    let mut timestamps = request.records.iter().map(|record| record.timestamp_ms);
+    let max_timestamp = timestamps.clone().flatten().max().unwrap_or(0);
+    let is_undated = timestamps.any(|timestamp| timestamp.is_none());
+    let now_ms = access.cluster.read_current_time_ms(is_undated).await?;
+    let batches = partitions.into_iter().map(|(index, records)| (index, build_batch(records, now_ms)));
+    let mut batches = BTreeMap::from_iter(batches);
+    // A limit does not refuse the retry of a stored append.
+    let limit_error = append.check_limits(&batches, max_timestamp).err();
+    let expected_offset = limit_error.as_ref().map(|_| AppendCondition::LOOKUP_OFFSET);
+    if limit_error.is_some() {
+        batches.values_mut().for_each(|batch| *batch = build_placeholder_batch());
+    }
+    let pending_partitions = Mutex::new(batches.keys().copied().collect());
+    if let Err(refusal) = append.append_batches(&batches, expected_offset, &pending_partitions).await? {
+        let mut error = limit_error.map_or_else(|| convert_refusal(refusal), Into::into);
+        let pending_count = pending_partitions.into_inner().expect("no holder panics").len();
+        if pending_count < batches.len() {
+            error.message += &format!(
+                "; only {pending_count} of {} partitions lack their records, which a retry with the same idempotency key appends",
+                batches.len()
+            );
+        }
+        return Err(error);
+    }
+    Ok(KeyedAppendReceipt {
+        record_count: request.records.len() as u32,
+        partition_count: batches.len() as u32,
+        partition: None,
+        base_offset: None,
+        next_offset: None,
+    })
+}
