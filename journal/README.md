@@ -109,6 +109,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [How one append reaches many partitions once](decisions/keyed-appends.md)
 - [What an unfinished promotion stores, and how it skips conflicts](decisions/promotion-jobs.md)
 - [How a diff by content bounds its memory](decisions/content-diff.md)
+- [Which engine runs SQL](decisions/sql-engine.md)
 - [Whether catch-up needs a congestion controller](decisions/catch-up-limits.md)
 - [Which replica serves forks](decisions/fork-serving.md)
 - [Who owns a prefix](decisions/prefix-ownership.md)

@@ -24,6 +24,7 @@ REPLAY_MODULES = {
     "test_http_forks",
     "test_late_requests",
     "test_producer_digests",
+    "test_queries",
     "test_security",
     "test_topic_ids",
 }

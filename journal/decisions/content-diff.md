@@ -17,3 +17,12 @@ The price is that a different order of one key's records is no difference. A que
 
 A fork whose parent has moved on has as many differences as the parent has new records, so refusing above a limit would refuse a common
 case. Instead, a pass that fills its memory gives up the highest quarter of its key hashes, and the next pass starts there.
+
+## Measurements
+
+Medians on three local nodes with the debug build, on a machine with a load of 55 to 185 on 32 cores. Each is of 3 diffs of one partition. The slowest took 750 ms.
+
+| Records on each side | HTTP | MCP | Python | CLI |
+| --- | --- | --- | --- | --- |
+| 10,000 | 40 ms | 40 ms | 39 ms | 57 ms |
+| 400,000 | 527 ms | 593 ms | 672 ms | 719 ms |

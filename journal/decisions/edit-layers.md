@@ -26,3 +26,14 @@ A batch names the layer's end before it, which makes a retry harmless.
   all input there. It now starts at that partition's start, which can repeat old records but skips none.
 
 A replacement keeps the fields that its edit lacks. Otherwise the common edit, a new value, would remove the record's key.
+
+## Measurements
+
+Medians on three local nodes with the debug build, on a machine with a load of 55 to 185 on 32 cores. Each is of 5 rerun branches with one replaced record. The slowest took 56 ms.
+
+| Partitions | Records | HTTP | MCP | Python | CLI |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 10,000 | 18 ms | 24 ms | 18 ms | 33 ms |
+| 1 | 400,000 | 28 ms | 29 ms | 24 ms | 34 ms |
+| 2,000 | 10,000 | 30 ms | 34 ms | 29 ms | 35 ms |
+| 2,000 | 400,000 | 30 ms | 38 ms | 32 ms | 38 ms |

@@ -17,3 +17,12 @@ A retry can see another partition count or partitioner. The single-partition app
 selected, but here an earlier attempt can have stored a part. So the first attempt fixes the mapping: before any append, it commits a key
 whose request digest includes the mapping to the shard of partition 0. A retry tries the recent mappings until that key accepts one. That
 commit also refuses a reused key before any record is appended.
+
+## Measurements
+
+Medians on three local nodes with the debug build, on a machine with a load of 55 to 185 on 32 cores. Each is of 5 appends of 3,000 records to a fork. The slowest took 79 ms.
+
+| Partitions | HTTP | MCP | Python |
+| --- | --- | --- | --- |
+| 1 | 19 ms | 41 ms | 22 ms |
+| 2,000 | 29 ms | 65 ms | 39 ms |

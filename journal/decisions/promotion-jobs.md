@@ -21,3 +21,8 @@ request that had an unchecked partition or no answer.
 
 They become holes in the parent, so a promotion still takes as many offsets there as in the fork, which merge lists and reports rely on. A conflict that
 arrives before the proposal rebuilds the batches. The shard keeps the first 100 skipped keys, since otherwise a lost response would hide them.
+
+## What did not work
+
+A later deadline alone did not let a staging finish, because the coordinator's timeout cancels a call to its own node. The leader now runs
+each query in a detached task.

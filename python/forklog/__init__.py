@@ -24,6 +24,7 @@ from forklog.models import (
     PartitionDiff,
     PartitionPromotion,
     PromotionReport,
+    QueryResult,
     Record,
     RecordDifference,
 )
@@ -50,6 +51,7 @@ __all__ = [
     "PermissionDeniedError",
     "PromotionError",
     "PromotionReport",
+    "QueryResult",
     "Record",
     "RecordDifference",
     "Topic",

@@ -92,6 +92,10 @@ def _decode_blob(blob: Any) -> bytes:
     return blob.encode() if isinstance(blob, str) else base64.b64decode(blob["base64"])
 
 
+def decode_row(row: list[Any]) -> tuple[Any, ...]:
+    return tuple(_decode_blob(cell) if isinstance(cell, dict) else cell for cell in row)
+
+
 def _decode_optional_blob(blob: Any) -> bytes | None:
     return None if blob is None else _decode_blob(blob)
 

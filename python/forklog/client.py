@@ -7,13 +7,14 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from forklog._append_queue import flush_client_queues
-from forklog._http import HttpApi
+from forklog._http import MAX_ANALYSIS_TIME_S, HttpApi
 from forklog._settings import Settings, build_kafka_config
 from forklog._values import (
     Duration,
     Partitions,
     Time,
     decode_model,
+    decode_row,
     encode_duration_ms,
     encode_edits,
     encode_partitions,
@@ -22,7 +23,7 @@ from forklog._values import (
 from forklog.branch import Branch
 from forklog.errors import ForklogError, InvalidArgumentError
 from forklog.fork import Fork, generate_name
-from forklog.models import ForkMode, ForkSummary
+from forklog.models import ForkMode, ForkSummary, QueryResult
 from forklog.topic import Topic
 
 _LIST_PAGE_SIZE = 10_000
@@ -176,6 +177,14 @@ class Client:
     def get_fork(self, name: str) -> Fork:
         """Returns a handle, without checking that the fork exists."""
         return Fork(self._settings, self._api, name)
+
+    def query_records(self, sql: str, *, row_limit: int = 1000) -> QueryResult:
+        """Runs one `SELECT`, in which each topic and fork is a table. It sees this client's
+        earlier appends."""
+        flush_client_queues(self._api)
+        body = {"sql": sql, "row_limit": row_limit}
+        result = self._api.send_request("POST", "/v1/query", body, work_time_s=MAX_ANALYSIS_TIME_S)
+        return decode_model(QueryResult, {**result, "rows": map(decode_row, result["rows"])})
 
     def list_topics(self) -> list[str]:
         items = self._api.list_items("/v1/topics", "topics", limit=_LIST_PAGE_SIZE)

@@ -1,7 +1,7 @@
 """Records, and the results of operations. Their fields are those of the HTTP API."""
 
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 ForkMode = Literal["severed", "continuous"]
 ConflictCheck = Literal["keys", "unchanged", "none"]
@@ -124,3 +124,14 @@ class PromotionReport:
     conflict_count: int
     partitions: list[PartitionPromotion]
     skipped_record_count: int = 0
+
+
+@dataclass(frozen=True)
+class QueryResult:
+    """A cell has the type `bytes` only if it is no UTF-8."""
+
+    columns: list[str]
+    rows: list[tuple[Any, ...]]
+    is_truncated: bool
+    invalid_json_count: int
+    scanned_bytes: int

@@ -8,7 +8,6 @@ from support.cluster import run_cluster
 from support.raw import ErrorCode, RawClient, build_batch
 
 
-
 def test_appends_to_the_fork_do_not_restart_the_check(tmp_path: Path) -> None:
     with run_cluster(tmp_path, node_count=1) as cluster:
         api = cluster.open_http(1)

@@ -24,6 +24,18 @@ ROUTER_PATH = Path(__file__).parents[2] / "examples/router.py"
 PARTITION_COUNT = 3
 EARLY_COUNT, TOTAL_COUNT = 100, 400
 EDITED_KEY = "SHP-250"
+# A route is "route of " and its shipment.
+COMPARISON_SQL = """
+WITH delays AS (
+  SELECT 'original' AS run, substr(value, 10) ->> 'lane' AS lane,
+    sum(substr(value, 10) ->> 'delay_minutes') AS minutes FROM routes GROUP BY lane
+  UNION ALL
+  SELECT 'rerun', substr(value, 10) ->> 'lane' AS lane,
+    sum(substr(value, 10) ->> 'delay_minutes') FROM "{rerun}" GROUP BY lane
+)
+SELECT lane, sum(iif(run = 'rerun', minutes, -minutes)) AS added_minutes
+FROM delays GROUP BY lane ORDER BY lane
+"""
 
 
 def create_shipment(index: int, delay_minutes: int | None = None) -> str:
@@ -155,6 +167,8 @@ async def test_agent_reruns_the_router_with_one_replaced_input(production: Produ
             (EDITED_KEY, f"route of {create_shipment(250)}"),
             (EDITED_KEY, f"route of {create_shipment(250, 400)}"),
         ]
+        comparison = await call_tool("query_records", sql=COMPARISON_SQL.format(rerun=routes))
+        assert comparison["rows"] == [["lane-0", 400], ["lane-1", 0]]
         await call_tool("drop_branch", name=branch["name"])
     assert len(called_tools) <= 6
 

@@ -150,7 +150,10 @@ def test_appends_by_key(confluent: ConfluentClient, api: HttpClient, name: str) 
     receipt = api.fetch_json("POST", path, {"records": [{"key": "abc"}]}, headers)
     assert receipt["partition"] == 479470107 % 7
     body = {"records": [{"key": str(index)} for index in range(9)]}
-    assert api.send_request("POST", path, body, headers).get_error() == (400, "invalid_argument")
+    receipt = api.fetch_json("POST", path, body, {"Idempotency-Key": "2"})
+    assert receipt["record_count"] == 9 and receipt["partition_count"] > 1
+    response = api.send_request("POST", path, {**body, "expected_offset": 0})
+    assert response.get_error() == (400, "invalid_argument")
 
 
 def test_long_poll_returns_the_next_record(api: HttpClient, topic: str) -> None:

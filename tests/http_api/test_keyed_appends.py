@@ -25,7 +25,7 @@ def test_retry_appends_nothing_after_the_keys_map_to_other_partitions(
 ) -> None:
     confluent.create_topic(name, 1, CONFIGS)
     api, records, receipts = cluster.open_failover_http(), create_records(range(200), "v"), {}
-    changes = [["add-partitions", name, "--partitions=60"], ["alter", name, "--partitioner=crc32"]]
+    changes = [["add-partitions", name, "--total=60"], ["alter", name, "--partitioner=crc32"]]
     for index, change in enumerate([*changes, None]):
         receipts[str(index)] = append_by_key(api, name, records, str(index)).parse_json()
         for key, receipt in receipts.items():
@@ -76,7 +76,9 @@ async def test_agent_proposes_3000_records_and_all_but_56_are_promoted(
     for _ in range(2):
         report = cluster.run_command("fork", "promote", fork, "--skip-conflicts")
         assert (report["promoted_record_count"], report["skipped_record_count"]) == (2944, 56)
-        keys = [conflict["key"] for entry in report["partitions"] for conflict in entry["conflicts"]]
+        keys = [
+            conflict["key"] for entry in report["partitions"] for conflict in entry["conflicts"]
+        ]
         assert sorted(keys) == [f"SHP-{index}" for index in range(2944, 3000)]
     with client.open_consumer(name, name) as consumer:
         values = sorted(record.value for record in consumer.read_records(3000))

@@ -27,6 +27,12 @@ impl LogAccess {
         condition: AppendCondition,
     ) -> Result<AppendResult> {
         let partition = target.check_partition(partition)?;
+        let batch = self.prepare_batch(target, batch)?;
+        self.append_trusted_batch(principal, target, partition, batch, condition).await
+    }
+
+    /// Checks `batch` against the rules of `target`, and gives it the append time if they say so.
+    pub fn prepare_batch(&self, target: &Target, batch: Bytes) -> Result<Bytes> {
         target.check_writable()?;
         target.check_batch_size(&batch)?;
         let mut summary = RecordSummary::default();
@@ -37,7 +43,7 @@ impl LogAccess {
         if let Some(time_ms) = target.get_log_append_time(&self.cluster) {
             batch = stamp_append_time(batch, time_ms);
         }
-        self.append_trusted_batch(principal, target, partition, batch, condition).await
+        Ok(batch)
     }
 
     /// Like [`Self::append_batch`], for a batch that the node has built, which can be sparse or a

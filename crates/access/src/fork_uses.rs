@@ -14,7 +14,9 @@ fn get_used_name(request: &AdminRequest) -> Option<&str> {
         AdminRequest::ReadRecords(request) => Some(&request.name),
         AdminRequest::WaitForRecords { name, .. } => Some(name),
         AdminRequest::SearchRecords(request) => Some(&request.name),
-        AdminRequest::AppendRecords(request) | AdminRequest::AppendKeyedRecords(request) => Some(&request.name),
+        AdminRequest::AppendRecords(request) | AdminRequest::AppendKeyedRecords(request) => {
+            Some(&request.name)
+        }
         AdminRequest::CreateFork(request) => Some(&request.parent),
         AdminRequest::DiffContent(request) => Some(&request.name),
         AdminRequest::DiffFork(request) => Some(&request.name),

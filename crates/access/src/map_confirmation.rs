@@ -47,7 +47,9 @@ impl MapDependence {
             | ConfirmDisks
             | MoveStore { .. }
             | RecoverCluster { .. } => Self::None,
-            AppendRecords(_) | AppendKeyedRecords(_) | DescribeAppendConfigs { .. } => Self::AppendRefusal,
+            AppendRecords(_) | AppendKeyedRecords(_) | DescribeAppendConfigs { .. } => {
+                Self::AppendRefusal
+            }
             ReadRecords(_)
             | WaitForRecords { .. }
             | GetGroupLag { .. }

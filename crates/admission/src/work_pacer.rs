@@ -82,6 +82,7 @@ impl ForkWork {
             DescribeTopic { .. }
             | DescribeFork { .. }
             | DiffContent(_)
+            | QueryRecords(_)
             | DiffFork(_)
             | SearchRecords(_)
             | GetForkUsage { .. }
@@ -96,7 +97,8 @@ impl ForkWork {
             | GetTraffic { .. }
             | ReadRecords(_)
             | WaitForRecords { .. }
-            | AppendRecords(_) | AppendKeyedRecords(_)
+            | AppendRecords(_)
+            | AppendKeyedRecords(_)
             | DescribeBranch { .. }
             | ListUsers
             | DescribeUser { .. } => Self::Request,

@@ -30,6 +30,7 @@ pub(crate) fn estimate_admin_bytes(request: &AdminRequest) -> usize {
     match request {
         ReadRecords(request) => request.limits.byte_count as usize,
         SearchRecords(request) => request.limits.byte_count as usize,
+        QueryRecords(request) => request.max_bytes as usize,
         DiffContent(request) => request.max_bytes as usize,
         DiffFork(request) => request.max_bytes as usize,
         DescribeTopic { .. }

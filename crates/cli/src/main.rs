@@ -21,6 +21,7 @@ mod partitions;
 mod process;
 mod produce;
 mod progress;
+mod query;
 mod security;
 mod server;
 mod throughput;
@@ -77,6 +78,8 @@ enum Command {
     Consume(ClientCommand<consume::ConsumeArguments>),
     /// Follow topics of a Kafka or forklog cluster, and move them here
     Link(ClientCommand<link::LinkArguments>),
+    /// Run read-only SQL over topics and forks
+    Query(ClientCommand<query::QueryArguments>),
     /// Inspect the cluster, and drain or remove nodes
     Cluster(ClientCommand<cluster::ClusterArguments>),
     /// Back up the storage nodes of a stopped cluster
@@ -135,6 +138,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Group(command) => command.run_with(group::run_group),
         Command::Produce(command) => command.run_with(produce::run_produce),
         Command::Consume(command) => command.run_with(consume::run_consume),
+        Command::Query(command) => command.run_with(query::run_query),
         Command::Cluster(command) => command.run_with(cluster::run_cluster),
         Command::Link(command) => command.run_with(link::run_link),
         Command::Backup(command) => backup::run_backup(command),

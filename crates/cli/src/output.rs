@@ -62,6 +62,9 @@ impl Output {
     }
 }
 
+/// A longer cell does not widen the other rows.
+const MAX_ALIGNED_WIDTH: usize = 300;
+
 /// Aligns `rows` in columns under `header`.
 pub fn format_table<const N: usize>(
     header: [&str; N],
@@ -94,16 +97,20 @@ fn escape_control_characters(cell: &mut String) {
     }
 }
 
-fn format_columns<const N: usize>(mut rows: Vec<[String; N]>) -> String {
-    rows.iter_mut().flatten().for_each(escape_control_characters);
-    let widths: [usize; N] = std::array::from_fn(|column| {
-        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
-    });
+/// Aligns `rows`, which have equal lengths.
+pub fn format_columns(mut rows: Vec<impl AsMut<[String]>>) -> String {
+    let mut widths = Vec::new();
+    for row in rows.iter_mut().map(AsMut::as_mut) {
+        widths.resize(row.len(), 0);
+        for (cell, width) in row.iter_mut().zip(&mut widths) {
+            escape_control_characters(cell);
+            *width = cell.chars().count().clamp(*width, MAX_ALIGNED_WIDTH);
+        }
+    }
     let mut text = String::new();
-    for row in rows {
-        for (cell, width) in row.iter().zip(widths) {
-            text += cell;
-            text.extend(std::iter::repeat_n(' ', width - cell.chars().count() + 2));
+    for mut row in rows {
+        for (cell, width) in row.as_mut().iter().zip(&widths) {
+            text += &format!("{cell:width$}  ");
         }
         text.truncate(text.trim_end_matches(' ').len());
         text.push('\n');

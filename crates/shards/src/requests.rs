@@ -10,6 +10,8 @@ mod producers;
 mod promotions;
 mod transfers;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use forklog_cluster::protocol::{ShardRequest, encode_error};
 use forklog_cluster::{RequestError, dispatch_request};
@@ -19,7 +21,7 @@ use crate::{follower_reads, points, split, tiering};
 
 impl ShardService {
     /// `Records` and `DirectAppend` are answered by higher layers, through the reader and the appender.
-    pub async fn handle_request(&self, request: ShardRequest) -> Bytes {
+    pub async fn handle_request(self: &Arc<Self>, request: ShardRequest) -> Bytes {
         dispatch_request! {
             self, request, ShardRequest {
                 AllocateProducerId => producers::allocate_producer_id,

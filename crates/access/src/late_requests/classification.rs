@@ -63,6 +63,7 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
         | WaitForRecords { .. }
         | SearchRecords(_)
         | DiffContent(_)
+        | QueryRecords(_)
         | DiffFork(_)
         | GetGroupLag { .. }
         | ListForks { .. }

@@ -78,6 +78,7 @@ impl MemoryBudget {
             MemoryUse::ForkResponse => return self.fork_responses,
             MemoryUse::ProductionHttpBody => return (self.limit / 32).max(16 * MIB),
             MemoryUse::Analysis => 20,
+            MemoryUse::QueryFragment => 10,
             MemoryUse::ProductionResponse | MemoryUse::PeerRequest => 8,
             MemoryUse::ProductionRequest
             | MemoryUse::LargeProductionRequest

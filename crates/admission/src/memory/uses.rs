@@ -30,6 +30,8 @@ pub enum MemoryUse {
     ForkCreation,
     /// The state of a content diff or a query.
     Analysis,
+    /// The records, the work and the output of one fragment of a query.
+    QueryFragment,
     /// Fork points, offsets or metadata of many partitions.
     PartitionQuery,
     /// Records that exceed the size of their page, until their response is written.
@@ -40,7 +42,7 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// In the order of the variants.
-    pub(crate) const ALL: [Self; 16] = [
+    pub(crate) const ALL: [Self; 17] = [
         Self::ProductionRequest,
         Self::LargeProductionRequest,
         Self::ProductionResponse,
@@ -54,6 +56,7 @@ impl MemoryUse {
         Self::ForkParsedBody,
         Self::ForkCreation,
         Self::Analysis,
+        Self::QueryFragment,
         Self::PartitionQuery,
         Self::LargeRecord,
         Self::LargeBatch,

@@ -10,6 +10,8 @@ use crate::Record;
 /// The longest time that a node spends on one of these requests.
 pub const MAX_ANALYSIS_TIME: Duration = Duration::from_secs(60);
 pub const MAX_DIFFERENCE_COUNT: u32 = 1000;
+pub const DEFAULT_QUERY_ROW_COUNT: u32 = 1000;
+pub const MAX_QUERY_ROW_COUNT: u32 = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContentDiffRequest {
@@ -47,4 +49,25 @@ pub struct RecordDifference {
     pub fork: Option<Record>,
     /// Null for an added record.
     pub parent: Option<Record>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryRequest {
+    pub sql: String,
+    /// The most rows to return, up to [`MAX_QUERY_ROW_COUNT`].
+    pub row_limit: u32,
+    /// The rows end before their JSON exceeds this size.
+    pub max_bytes: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct QueryResult {
+    pub columns: Vec<String>,
+    /// A cell is null, a number, a string, or `{"base64": ...}` for bytes that are no UTF-8.
+    pub rows: Vec<Vec<serde_json::Value>>,
+    /// Whether the result has further rows, which exceed `row_limit` or `max_bytes`.
+    pub is_truncated: bool,
+    /// How often `json_extract`, `->` or `->>` returned null because its operand is no JSON.
+    pub invalid_json_count: u64,
+    pub scanned_bytes: u64,
 }

@@ -119,6 +119,7 @@ pub enum AdminRequest {
     CreateFork(ForkRequest),
     DiffFork(DiffRequest),
     DiffContent(ContentDiffRequest),
+    QueryRecords(QueryRequest),
     PromoteFork(PromotionRequest),
     DropFork {
         name: String,
@@ -212,7 +213,7 @@ impl AdminRequest {
     /// What a client must add to its timeout for the response.
     pub fn get_max_work_time(&self) -> std::time::Duration {
         match self {
-            Self::DiffContent(_) => MAX_ANALYSIS_TIME,
+            Self::DiffContent(_) | Self::QueryRecords(_) => MAX_ANALYSIS_TIME,
             _ => std::time::Duration::ZERO,
         }
     }
@@ -237,6 +238,7 @@ pub enum AdminResponse {
     CreateFork(CreatedFork),
     DiffFork(ForkDiff),
     DiffContent(ContentDiff),
+    QueryRecords(QueryResult),
     PromoteFork(PromotionReport),
     DropFork(()),
     DropForkTree(u64),

@@ -60,6 +60,8 @@ pub struct Scan {
 pub enum Reducer {
     /// The output has the offset and the digests of each record.
     Digests = 0,
+    /// The output is that of `forklog_query::evaluate_fragment`.
+    Fragment { sql: String } = 1,
 }
 
 #[forklog_encoding::wire_format]

@@ -41,7 +41,8 @@ impl CatalogCommand {
             Self::RenewForks { lease_ms: None, .. }
             | Self::ExtendLeases { .. }
             | Self::ChangeBranchPoints(_)
-            | Self::ReserveEditLayer | Self::SetPromotionJob { .. }
+            | Self::ReserveEditLayer
+            | Self::SetPromotionJob { .. }
             | Self::Bootstrap { .. }
             | Self::Topology(_)
             | Self::Replay(_)

@@ -133,7 +133,9 @@ impl Catalog {
     }
 
     pub fn has_leases(&self) -> bool {
-        !self.expirations.is_empty() || !self.edit_reservations.is_empty() || !self.promotion_jobs.is_empty()
+        !self.expirations.is_empty()
+            || !self.edit_reservations.is_empty()
+            || !self.promotion_jobs.is_empty()
     }
 
     /// Returns the ID of the fork or branch whose lease keeps `id` alive, and that lease.

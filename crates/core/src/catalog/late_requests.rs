@@ -190,7 +190,8 @@ impl Catalog {
             | AdvanceClock { .. }
             | ExtendLeases { .. }
             | ChangeBranchPoints(_)
-            | ReserveEditLayer | SetPromotionJob { .. }
+            | ReserveEditLayer
+            | SetPromotionJob { .. }
             | StopForks
             | FinishStop { .. }
             | ChargeTails(_)

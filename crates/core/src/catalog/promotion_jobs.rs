@@ -32,7 +32,9 @@ impl Catalog {
     pub(super) fn set_promotion_job(&mut self, job_id: PromotionJobId, own_ends: Option<OwnEnds>) {
         let expiry_ms = self.counters.clock_ms + JOB_LEASE_MS;
         match own_ends {
-            Some(own_ends) => self.promotion_jobs.insert(job_id, PromotionJob { expiry_ms, own_ends }),
+            Some(own_ends) => {
+                self.promotion_jobs.insert(job_id, PromotionJob { expiry_ms, own_ends })
+            }
             None => self.promotion_jobs.remove(&job_id),
         };
         self.dirty_keys.insert(Key::PromotionJob(job_id));

@@ -45,7 +45,13 @@ impl Shard {
             Ok(false) => {
                 let state = KeyState::Appended { base_offset: 0 };
                 self.idempotency_keys.record_key(key, state, append_time_ms, &mut self.changes);
-                return self.append_items((items, None), (&[], false), batches, append_time_ms, on_change);
+                return self.append_items(
+                    (items, None),
+                    (&[], false),
+                    batches,
+                    append_time_ms,
+                    on_change,
+                );
             }
         };
         ShardOutput::Appended(smallvec![result; items.len()])

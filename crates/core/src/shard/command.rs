@@ -93,6 +93,10 @@ impl AppendItem {
         }
     }
 
+    pub fn get_root_id(&self) -> TopicId {
+        self.tail_origin.as_ref().map_or(self.log_id.owner_id, |origin| origin.root_id)
+    }
+
     /// Whether it only looks up a stored batch.
     pub fn is_lookup(&self) -> bool {
         self.first_sequence == FirstSequence::RetryOnly

@@ -5,9 +5,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use forklog_kafka::records::{StoredBatch, split_batches};
 use forklog_api::Conflict;
 use forklog_encoding::wire_format;
+use forklog_kafka::records::{StoredBatch, split_batches};
 
 use super::append::create_batch;
 use super::checkpoint::Key;

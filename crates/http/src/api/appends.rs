@@ -4,7 +4,9 @@ use axum::body::Body;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use forklog_api::{AppendReceipt, AppendRequest, KeyedAppendReceipt, NewRecord, Partitioner, execute_admin};
+use forklog_api::{
+    AppendReceipt, AppendRequest, KeyedAppendReceipt, NewRecord, Partitioner, execute_admin,
+};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 

@@ -5,6 +5,7 @@ mod branches;
 mod cluster;
 mod forks;
 mod promotion;
+mod query;
 mod reads;
 mod topics;
 
@@ -49,6 +50,7 @@ pub(crate) fn create_routes() -> (Router, RouteInputs, impl IntoResponse + Clone
         .routes(routes!(topics::describe_topic))
         .routes(routes!(topics::describe_append_configs))
         .routes(routes!(topics::search_records))
+        .routes(routes!(query::query_records))
         .routes(routes!(forks::create_fork, forks::list_forks))
         .routes(routes!(forks::describe_fork, forks::drop_fork))
         .routes(routes!(forks::renew_fork))

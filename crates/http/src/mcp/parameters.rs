@@ -420,3 +420,12 @@ pub(super) enum Comparison {
     Offsets,
     Content,
 }
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct QueryRecords {
+    /// One SELECT, such as: SELECT json_extract(value, '$.lane'), count(*) FROM "what-if" GROUP BY 1
+    pub sql: String,
+    /// The most rows to return. The default is 100.
+    pub row_limit: Option<u32>,
+}

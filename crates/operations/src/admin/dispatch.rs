@@ -16,13 +16,15 @@ use super::users::{
     accept_fork, alter_user, create_user, describe_user, drop_user, list_users, reset_password,
     share_fork,
 };
-use crate::analysis::diff_content;
+use crate::analysis::{diff_content, query_records};
 use crate::branches::{create_branch, describe_branch, drop_branch, list_branches, renew_branch};
 use crate::forks::{describe_fork, list_forks, measure_forks, renew_fork};
 use crate::lag::get_group_lag;
 use crate::operations::Operations;
 use crate::promotion::promote_fork;
-use crate::records::{append_keyed_records, append_records, diff_fork, read_records, search_records, wait_for_records};
+use crate::records::{
+    append_keyed_records, append_records, diff_fork, read_records, search_records, wait_for_records,
+};
 use crate::throughput::get_throughput;
 use crate::traffic::get_traffic;
 
@@ -39,9 +41,11 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
             | AdminRequest::ReadRecords(_)
             | AdminRequest::WaitForRecords { .. }
             | AdminRequest::SearchRecords(_)
-            | AdminRequest::AppendRecords(_) | AdminRequest::AppendKeyedRecords(_)
+            | AdminRequest::AppendRecords(_)
+            | AdminRequest::AppendKeyedRecords(_)
             | AdminRequest::CreateFork(_)
             | AdminRequest::DiffContent(_)
+            | AdminRequest::QueryRecords(_)
             | AdminRequest::DiffFork(_)
             | AdminRequest::PromoteFork(_)
             | AdminRequest::DropFork { .. }
@@ -160,6 +164,14 @@ async fn dispatch_request(
         ),
         AdminRequest::CreateFork(request) => {
             AdminResponse::CreateFork(create_or_find_fork(operations, principal, request).await?)
+        }
+        AdminRequest::QueryRecords(request) => {
+            let (task_access, principal) = (access.clone(), principal.clone());
+            let task =
+                Box::pin(async move { query_records(&task_access, &principal, request).await });
+            AdminResponse::QueryRecords(
+                access.cluster.environment.spawn_with_handle(Pool::Fork, task).await?,
+            )
         }
         AdminRequest::DiffContent(request) => {
             let (task_access, principal) = (access.clone(), principal.clone());

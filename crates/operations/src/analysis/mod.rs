@@ -2,6 +2,8 @@
 //! partition reduces its records, so they do not cross the network. All of it is fork work.
 
 mod content_diff;
+mod evaluation;
+mod query;
 mod reduction;
 mod unmatched;
 
@@ -16,6 +18,7 @@ use forklog_kafka::protocol::ResponseError;
 use tokio::time::timeout;
 
 pub(crate) use self::content_diff::diff_content;
+pub(crate) use self::query::query_records;
 pub(crate) use self::reduction::reduce_records;
 
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(8);

@@ -1,8 +1,10 @@
 //! Both ends of `ReduceRecords`.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use forklog_access::LogAccess;
+use forklog_admission::MemoryUse;
 use forklog_api::{MAX_PAGE_BYTES, MAX_PAGE_RECORD_COUNT, PageLimits};
 use forklog_cluster::protocol::{
     Filter, PartitionAddress, ReduceRecords, ReducedPage, Reducer, Scan,
@@ -10,10 +12,16 @@ use forklog_cluster::protocol::{
 use forklog_cluster::{RequestError, Result};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::Record;
-use tokio::time::Instant;
+use forklog_query::{RecordBuffer, evaluate_fragment};
+use tokio::time::{Instant, timeout};
 
+use super::evaluation::{CancellationGuard, run_sql};
 use super::unmatched::DigestWriter;
 use crate::records::{MAX_QUOTA_DELAY, MAX_SCAN_BYTES, TargetReader, scan_partition};
+
+/// SQLite's limit for one page. The reservation is twice this, for the records and the output.
+const FRAGMENT_MEMORY_BYTES: usize = 4 * RecordBuffer::CAPACITY_BYTES;
+const MAX_FRAGMENT_TIME: Duration = Duration::from_secs(20);
 
 impl TargetReader<'_> {
     /// Reduces a first part of `offsets`. A retry repeats only the request, so nothing counts twice.
@@ -70,6 +78,33 @@ pub(crate) async fn reduce_records(
             let mut writer = DigestWriter::default();
             let sink = &mut |record: Record| writer.add_record(record);
             (scan_partition(access, address, scan, Some(sink)).await?, writer.output.into())
+        }
+        Reducer::Fragment { sql } => {
+            let (memory, byte_count) = (&access.admission.memory, 2 * FRAGMENT_MEMORY_BYTES);
+            let permit = memory
+                .reserve_bytes(address.principal_key, MemoryUse::QueryFragment, byte_count)
+                .await;
+            let mut buffer = RecordBuffer::new(address.source.log_id.partition, &sql);
+            let sink = &mut |Record { offset, timestamp, key, value, headers, .. }: Record| {
+                buffer.add_record(
+                    (offset, timestamp),
+                    (key, value),
+                    headers.map(|h| (h.key, h.value)),
+                )
+            };
+            let page = scan_partition(access, address, scan, Some(sink)).await?;
+            let guard = CancellationGuard::default();
+            let limits = guard.create_limits(FRAGMENT_MEMORY_BYTES);
+            let evaluation = run_sql(move || {
+                let _permit = permit;
+                evaluate_fragment(&sql, buffer, limits)
+            });
+            let output = timeout(MAX_FRAGMENT_TIME, evaluation).await.map_err(|_| {
+                RequestError::refused(format!(
+                    "one page of records took over {MAX_FRAGMENT_TIME:?}"
+                ))
+            })?;
+            (page, output?.into())
         }
     };
     Ok(ReducedPage { next_offset: page.next_offset, scanned_bytes: page.scanned_bytes, output })

@@ -87,7 +87,8 @@ async fn append_to_shard(
         });
         let item_count = fitting.count().max(1);
         let items = pending.drain(..item_count).collect();
-        let request = AppendToShard { shard_id, class, principal_key: principal.key, items, condition: None };
+        let request =
+            AppendToShard { shard_id, class, principal_key: principal.key, items, condition: None };
         for result in access.cluster.call_shard_leader(class, shard_id, request).await? {
             // Only an expired reservation or a forced recovery refuses an edit.
             result.map_err(|error| {

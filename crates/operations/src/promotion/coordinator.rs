@@ -11,8 +11,8 @@ use forklog_api::{
     PromotionStatus,
 };
 use forklog_cluster::protocol::{
-    Fencing, GetStartedPromotion, JobScope, KeyList, KeyScope, KeySearch, PartitionAnswer, PartitionCounts,
-    PartitionResult, PartitionTask, PromoteWithKeyScope, PromotionQuery,
+    Fencing, GetStartedPromotion, JobScope, KeyList, KeyScope, KeySearch, PartitionAnswer,
+    PartitionCounts, PartitionResult, PartitionTask, PromoteWithKeyScope, PromotionQuery,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, OwnEnds, StartedPromotion};
@@ -206,7 +206,8 @@ impl Coordinator<'_> {
         self.fencing = None;
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
-        self.checked_ends = Some(self.results.iter().map(|(index, r)| (*index, r.own_end)).collect());
+        self.checked_ends =
+            Some(self.results.iter().map(|(index, r)| (*index, r.own_end)).collect());
         self.checked_promoted_count = self.count_promoted_records();
         if self.checked_promoted_count > 0 {
             let query = GetStartedPromotion { fork_id: self.fork.get_id() };
@@ -292,7 +293,9 @@ impl Coordinator<'_> {
         if report.status != PromotionStatus::Incomplete {
             let command = CatalogCommand::FinishPromotionSearch {
                 fork_id: report.fork_id,
-                record_count: report.promoted_record_count + report.skipped_record_count + report.pending_record_count,
+                record_count: report.promoted_record_count
+                    + report.skipped_record_count
+                    + report.pending_record_count,
             };
             let commit = commit_command(&self.access.cluster, TrafficClass::Fork, command);
             let _ = timeout_at(Instant::now() + FINAL_STEPS_TIMEOUT, commit).await;
@@ -584,7 +587,8 @@ impl Coordinator<'_> {
             key_hashes: scope.key_hashes.as_ref().filter(|_| self.sends_key_hashes).cloned(),
             first_promotion_indexes: scope.first_promotion_indexes.clone(),
         };
-        let request = PromoteWithKeyScope { query, fencing: self.fencing, key_scope, job: self.job.clone() };
+        let request =
+            PromoteWithKeyScope { query, fencing: self.fencing, key_scope, job: self.job.clone() };
         let call = self.access.cluster.call(leader, TrafficClass::Fork, request);
         timeout_at(self.deadline + ANSWER_TIMEOUT, call).await?
     }

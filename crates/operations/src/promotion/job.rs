@@ -47,7 +47,8 @@ impl Coordinator<'_> {
             // The next promotion must not continue this job.
             if let Err(error) = self.commit_job(None).await {
                 report.status = PromotionStatus::Incomplete;
-                report.message = format!("the outcome is not recorded; repeat the request: {}", error.message);
+                report.message =
+                    format!("the outcome is not recorded; repeat the request: {}", error.message);
             }
         }
         Ok(report)

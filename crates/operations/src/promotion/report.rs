@@ -61,7 +61,8 @@ pub(crate) fn create_report(
     let count_partitions = |state| partitions.iter().filter(|p| p.state == state).count();
     let (done_count, total_count) = (count_partitions(PartitionState::Promoted), partitions.len());
     let skipped_record_count: i64 = partitions.iter().map(|p| p.skipped_record_count).sum();
-    let promoted_record_count = partitions.iter().map(|p| p.count_promoted_records()).sum::<i64>() - skipped_record_count;
+    let promoted_record_count =
+        partitions.iter().map(|p| p.count_promoted_records()).sum::<i64>() - skipped_record_count;
     let conflict_count = partitions.iter().map(|partition| partition.conflict_count).sum();
     let pending_record_count = partitions.iter().map(|p| p.pending_record_count).sum();
     let progress = format!("{done_count} of {total_count} partitions are promoted");
@@ -72,14 +73,17 @@ pub(crate) fn create_report(
         Some(cause) => describe_failure(&cause, &progress, has_appended, pending_record_count),
         None if done_count == total_count && skipped_record_count > 0 => (
             PromotionStatus::Promoted,
-            format!("{promoted_record_count} own records of the fork are in {parent_name}, and {skipped_record_count} were skipped"),
+            format!(
+                "{promoted_record_count} own records of the fork are in {parent_name}, and {skipped_record_count} were skipped"
+            ),
         ),
         None if done_count == total_count => (
             PromotionStatus::Promoted,
             format!("all {promoted_record_count} own records of the fork are in {parent_name}"),
         ),
         None if request.is_dry_run && count_partitions(PartitionState::Unchecked) == 0 => {
-            let mut message = format!("{pending_record_count} records can be promoted to {parent_name}");
+            let mut message =
+                format!("{pending_record_count} records can be promoted to {parent_name}");
             if conflict_count > 0 {
                 message += &format!(", except those of {conflict_count} keys in conflict");
             }

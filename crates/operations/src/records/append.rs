@@ -272,7 +272,12 @@ async fn attempt_append(
     let view = access.cluster.gossip.get_view().clone();
     let request_digest = u64::from_le_bytes(compute_digest(&(records, expected_offset)));
     let create_key = |partition: u32, routing| {
-        let key = create_idempotency_key(access, principal, target, (partition, idempotency_key.as_ref()?));
+        let key = create_idempotency_key(
+            access,
+            principal,
+            target,
+            (partition, idempotency_key.as_ref()?),
+        );
         Some(IdempotencyKey { request_digest, routing, ..key })
     };
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use forklog_access::{LogAccess, Permission, Principal};
+use forklog_access::{Direction, LogAccess, Permission, Principal};
 use forklog_api::{AdminError, AdminErrorKind, AppendRequest, KeyedAppendReceipt, Partitioner};
 use forklog_cluster::protocol::AppendToShard;
 use forklog_cluster::{RequestError, Result};
@@ -48,13 +48,17 @@ impl KeyedAppend<'_> {
         let routing = KeyRouting::Selected { version: router.get_version() };
         let idempotency_key = Some(self.create_key(MAPPING_SCOPE, 0, routing));
         let condition = AppendCondition { expected_offset: None, idempotency_key };
-        let check_map = |_| async { is_selection_outdated(&access.cluster, (target, 0), condition) };
+        let check_map =
+            |_| async { is_selection_outdated(&access.cluster, (target, 0), condition) };
         if retry_on_target(&access.directory, target, check_map).await? {
             return Err(convert_refusal(AppendError::KeyFenced));
         }
         let current = router.get_mapping()?;
-        let recent = router.list_recent_mappings(access.cluster.gossip.get_view().clock.get_time_ms());
-        for mapping in [current].into_iter().chain(recent.into_iter().filter(move |m| *m != current)) {
+        let recent =
+            router.list_recent_mappings(access.cluster.gossip.get_view().clock.get_time_ms());
+        for mapping in
+            [current].into_iter().chain(recent.into_iter().filter(move |m| *m != current))
+        {
             let digest = u64::from_le_bytes(compute_digest(&(self.records_digest, mapping)));
             let key = self.create_key(MAPPING_SCOPE, digest, KeyRouting::Superseded { version: 0 });
             match fence_key(access, principal, (target, 0), key).await {
@@ -74,10 +78,12 @@ impl KeyedAppend<'_> {
         shards
     }
 
-    fn check_limits(&self, batches: &BTreeMap<u32, Bytes>, max_timestamp: i64) -> Result<()> {
+    fn prepare_batches(&self, batches: &mut BTreeMap<u32, Bytes>) -> Result<()> {
         let Self { access, target, .. } = *self;
-        target.check_timestamp(&access.cluster, max_timestamp)?;
-        batches.values().try_for_each(|batch| access.directory.check_append_limits(target, batch))?;
+        for batch in batches.values_mut() {
+            *batch = access.prepare_batch(target, std::mem::take(batch))?;
+            access.directory.check_append_limits(target, batch)?;
+        }
         for partitions in self.group_by_shard(batches.keys().copied()).into_values() {
             target.check_entry_size(partitions.iter().map(|index| batches[index].len()).sum())?;
         }
@@ -99,13 +105,23 @@ impl KeyedAppend<'_> {
         let class = principal.get_class(target);
         let append_to_shard = move |target: Target, shard_id, partitions: Vec<u32>| async move {
             let create_item = |partition: &u32| {
-                let (mut source, batch) = (target.get_source(*partition), batches[partition].clone());
+                let (mut source, batch) =
+                    (target.get_source(*partition), batches[partition].clone());
                 if !source.prefix.is_resolved() {
                     source.prefix.resolve_to(inherited[partition].clone());
                 }
-                (AppendItem::new(&source, target.get_catalog_index(), &batch, &access.cluster.map.load()), batch)
+                (
+                    AppendItem::new(
+                        &source,
+                        target.get_catalog_index(),
+                        &batch,
+                        &access.cluster.map.load(),
+                    ),
+                    batch,
+                )
             };
-            let (items, principal_key) = (partitions.iter().map(create_item).collect(), principal.key);
+            let (items, principal_key) =
+                (partitions.iter().map(create_item).collect(), principal.key);
             let request = AppendToShard { shard_id, class, principal_key, items, condition };
             match access.cluster.call_shard_leader(class, shard_id, request).await?[0] {
                 Ok(_) => {
@@ -125,7 +141,9 @@ impl KeyedAppend<'_> {
         let append_pending = move |target: Target| {
             let pending = pending_partitions.lock().expect("no holder panics");
             let shards = self.group_by_shard(pending.iter().copied()).into_iter();
-            let appends = join_all(shards.map(|(id, partitions)| append_to_shard(target.clone(), id, partitions)));
+            let appends = join_all(
+                shards.map(|(id, partitions)| append_to_shard(target.clone(), id, partitions)),
+            );
             async move {
                 let results: Vec<_> = appends.await.into_iter().collect::<Result<_>>()?;
                 Ok(results.into_iter().collect())
@@ -147,7 +165,6 @@ pub(crate) async fn append_keyed_records(
     let target =
         access.names.resolve_request_target(principal, &request.name, Permission::Write).await?;
     access.guards.check_name_not_reused(principal, &target).await?;
-    target.check_writable()?;
     let append = KeyedAppend {
         access,
         principal,
@@ -169,20 +186,21 @@ pub(crate) async fn append_keyed_records(
         return append_records(access, principal, request).await.map(Into::into);
     }
 
-    let mut timestamps = request.records.iter().map(|record| record.timestamp_ms);
-    let max_timestamp = timestamps.clone().flatten().max().unwrap_or(0);
-    let is_undated = timestamps.any(|timestamp| timestamp.is_none());
+    let is_undated = request.records.iter().any(|record| record.timestamp_ms.is_none());
     let now_ms = access.cluster.read_current_time_ms(is_undated).await?;
-    let batches = partitions.into_iter().map(|(index, records)| (index, build_batch(records, now_ms)));
+    let batches =
+        partitions.into_iter().map(|(index, records)| (index, build_batch(records, now_ms)));
     let mut batches = BTreeMap::from_iter(batches);
     // A limit does not refuse the retry of a stored append.
-    let limit_error = append.check_limits(&batches, max_timestamp).err();
+    let limit_error = append.prepare_batches(&mut batches).err();
     let expected_offset = limit_error.as_ref().map(|_| AppendCondition::LOOKUP_OFFSET);
     if limit_error.is_some() {
         batches.values_mut().for_each(|batch| *batch = build_placeholder_batch());
     }
     let pending_partitions = Mutex::new(batches.keys().copied().collect());
-    if let Err(refusal) = append.append_batches(&batches, expected_offset, &pending_partitions).await? {
+    if let Err(refusal) =
+        append.append_batches(&batches, expected_offset, &pending_partitions).await?
+    {
         let mut error = limit_error.map_or_else(|| convert_refusal(refusal), Into::into);
         let pending_count = pending_partitions.into_inner().expect("no holder panics").len();
         if pending_count < batches.len() {
@@ -192,6 +210,10 @@ pub(crate) async fn append_keyed_records(
             );
         }
         return Err(error);
+    }
+    for (&partition, batch) in &batches {
+        let (meter, byte_count) = (&access.metrics.throughput, batch.len() as u64);
+        meter.add_bytes(Direction::Append, principal, (&target, partition), byte_count);
     }
     Ok(KeyedAppendReceipt {
         record_count: request.records.len() as u32,

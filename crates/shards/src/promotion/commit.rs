@@ -64,12 +64,15 @@ impl Committer<'_> {
             let turn = timeout_at(self.deadline, self.service.promotions.staging_turn.lock()).await;
             let Ok(_turn) = turn else { return Ok(None) };
             // The previous holder of the turn can have promoted the same records.
-            let fork = (command.fork_log_id, command.own_offsets.start);
+            let fork =
+                (command.fork_log_id, command.parent.get_root_id(), command.own_offsets.start);
             check_not_promoted_since(self.service, self.shard_id, fork).await?;
             let committer = Committer { deadline: self.deadline + STAGING_TIMEOUT, ..*self };
             scan.iter_mut().for_each(|scan| scan.deadline = committer.deadline);
             for _ in 0..MAX_STAGING_ATTEMPT_COUNT {
-                let Some(attempt_id) = committer.stage_batches(earlier_batches, self.deadline).await? else {
+                let Some(attempt_id) =
+                    committer.stage_batches(earlier_batches, self.deadline).await?
+                else {
                     return Ok(None);
                 };
                 command.staged = Some((attempt_id, earlier_batches.len()));
@@ -106,7 +109,11 @@ impl Committer<'_> {
     }
 
     /// Returns the attempt's ID, or `None` at the deadline.
-    async fn stage_batches(&self, batches: &[Bytes], request_deadline: Instant) -> Result<Option<u64>> {
+    async fn stage_batches(
+        &self,
+        batches: &[Bytes],
+        request_deadline: Instant,
+    ) -> Result<Option<u64>> {
         let attempt_id = self.service.cluster.environment.generate_random_u64();
         // A parent with a low size limit gets small batches, which must not take a round trip each.
         let max_size = batches.iter().map(Bytes::len).max().unwrap_or(1);

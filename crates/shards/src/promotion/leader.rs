@@ -72,7 +72,11 @@ fn read_tail(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Op
     Ok(tail.map(|pending_offsets| TailState {
         pending_offsets,
         promoted_offsets,
-        skipped_record_count: promotions.iter().flat_map(|p| &p.skipped).map(|s| s.record_count).sum(),
+        skipped_record_count: promotions
+            .iter()
+            .flat_map(|p| &p.skipped)
+            .map(|s| s.record_count)
+            .sum(),
         last_skipped: promotions.last().and_then(|promotion| promotion.skipped.clone()),
     }))
 }
@@ -96,10 +100,14 @@ pub(crate) async fn fence_promotions(
 pub(super) async fn check_not_promoted_since(
     service: &ShardService,
     shard_id: ShardId,
-    (log_id, own_offset): (LogId, i64),
+    (log_id, root_id, own_offset): (LogId, TopicId, i64),
 ) -> Result<()> {
-    let get_pending = move |machine: &mut ShardMachine| machine.shard.get_unpromoted_offsets(log_id);
-    match service.access_shard(TrafficClass::Fork.get_priority(), shard_id, get_pending).await? {
+    let get_pending = move |ShardMachine { shard, .. }: &mut ShardMachine| {
+        shard
+            .check_partition(root_id, log_id.partition)
+            .map(|()| shard.get_unpromoted_offsets(log_id))
+    };
+    match service.access_shard(TrafficClass::Fork.get_priority(), shard_id, get_pending).await?? {
         Some(offsets) if offsets.start == own_offset => Ok(()),
         Some(_) => Err(AppendError::AlreadyPromoted.into()),
         None => Err(AppendError::Dropped.into()),
@@ -161,8 +169,12 @@ pub async fn answer_promotion_query(
             }
             let Some(mut tail) = tail else { return Ok(None) };
             if let Some(own_ends) = &query.job.own_ends {
-                let (offsets, partition) = (&mut tail.pending_offsets, task.parent.log_id.partition);
-                offsets.end = own_ends.get(&partition).map_or(0, |end| *end).clamp(offsets.start, offsets.end);
+                let (offsets, partition) =
+                    (&mut tail.pending_offsets, task.parent.log_id.partition);
+                offsets.end = own_ends
+                    .get(&partition)
+                    .map_or(0, |end| *end)
+                    .clamp(offsets.start, offsets.end);
                 if tail.pending_offsets.is_empty() && tail.promoted_offsets.is_empty() {
                     return Ok(None);
                 }
@@ -242,14 +254,17 @@ impl<'a> PartitionWork<'a> {
         let mut keys = KeyList::default();
         if own_offsets.is_empty() {
             report.state = PartitionState::Promoted;
-            if let Some(skipped) = tail.last_skipped.clone().filter(|_| self.query.job.skips_conflicts) {
+            if let Some(skipped) =
+                tail.last_skipped.clone().filter(|_| self.query.job.skips_conflicts)
+            {
                 (report.conflict_count, report.conflicts) = (skipped.key_count, skipped.conflicts);
             }
         } else if let Some(_permits) = self.acquire_permits(list_reads).await {
             report.state =
                 match self.examine(&tail, own_offsets.clone(), &mut report, &mut keys).await {
                     Err(error) if error.is(ResponseError::PolicyViolation) => {
-                        check_not_promoted_since(self.service, self.shard_id, (fork_log_id, start)).await?;
+                        let position = (fork_log_id, self.task.parent.root_id, start);
+                        check_not_promoted_since(self.service, self.shard_id, position).await?;
                         report.reason = Some(error.message);
                         PartitionState::Refused
                     }
@@ -294,7 +309,8 @@ impl<'a> PartitionWork<'a> {
                         return Ok(false);
                     };
                     let records =
-                        OwnRecords::read(self.service, &fork, own_start..own_end, &target, None).await?;
+                        OwnRecords::read(self.service, &fork, own_start..own_end, &target, None)
+                            .await?;
                     let summary = summarize_records(&records);
                     resources.insert_summary(&self.service.cluster, summary_id, summary.clone());
                     summary
@@ -484,6 +500,7 @@ impl<'a> PartitionWork<'a> {
             deadline,
             fencing,
         };
+        let skipped_count = command.skipped.as_ref().map_or(0, |skipped| skipped.record_count);
         let Some(result) =
             committer.commit_promotion(command, &records.take_batches()?, scan).await?
         else {
@@ -497,6 +514,7 @@ impl<'a> PartitionWork<'a> {
         };
         let end_offset = start_offset + std::mem::take(&mut report.pending_record_count);
         report.promoted_ranges.push(OffsetRange { start_offset, end_offset });
+        report.skipped_record_count += skipped_count;
         report.pending_bytes = 0;
         Ok(PartitionState::Promoted)
     }

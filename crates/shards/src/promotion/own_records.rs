@@ -105,7 +105,13 @@ impl OwnRecords {
         Ok(records)
     }
 
-    fn add_batch(&mut self, batch: &StoredBatch, run: &OwnRun, parent: &Target, checked: Option<&ConflictFinder>) -> Result<()> {
+    fn add_batch(
+        &mut self,
+        batch: &StoredBatch,
+        run: &OwnRun,
+        parent: &Target,
+        checked: Option<&ConflictFinder>,
+    ) -> Result<()> {
         // A new CRC must not hide corruption of the source.
         batch.check_crc().map_err(convert_batch_error)?;
         let decoded = batch.decode().map_err(convert_batch_error)?;
@@ -113,7 +119,8 @@ impl OwnRecords {
         self.parent_offset.get_or_insert(parent_offset);
         for record in decoded.iter() {
             let record = record.map_err(convert_batch_error)?;
-            if record.key.zip(checked).is_some_and(|(key, finder)| !finder.writes.contains_key(key)) {
+            if record.key.zip(checked).is_some_and(|(key, finder)| !finder.writes.contains_key(key))
+            {
                 self.skipped_count += 1;
                 continue;
             }

@@ -33,16 +33,23 @@ impl PartitionWork<'_> {
         let mut needs_attempt = scan.check_committed().await?;
         while needs_attempt {
             let (finder, offsets) = (&scan.finder, own_offsets.clone());
-            let records = OwnRecords::read(self.service, fork, offsets, parent, Some(finder)).await?;
+            let records =
+                OwnRecords::read(self.service, fork, offsets, parent, Some(finder)).await?;
             command.skipped = (finder.conflict_count > 0).then(|| {
                 Box::new(SkippedRecords {
                     record_count: records.skipped_count,
                     key_count: finder.conflict_count,
-                    conflicts: finder.conflicts.iter().take(MAX_STORED_CONFLICT_COUNT).cloned().collect(),
+                    conflicts: finder
+                        .conflicts
+                        .iter()
+                        .take(MAX_STORED_CONFLICT_COUNT)
+                        .cloned()
+                        .collect(),
                 })
             });
             scan.skipped_conflict_count = finder.conflict_count;
-            check_not_promoted_since(self.service, self.shard_id, (log_id, own_offsets.start)).await?;
+            let position = (log_id, command.parent.get_root_id(), own_offsets.start);
+            check_not_promoted_since(self.service, self.shard_id, position).await?;
             state = self.promote(command.clone(), records, Some(&mut scan), report).await?;
             // A conflict that arrives before the proposal needs new batches.
             needs_attempt = scan.finder.conflict_count > scan.skipped_conflict_count

@@ -17,9 +17,11 @@ fn each_record_is_appended_once_whenever_a_node_loses_power() {
         scenario.client.create_topic("wide", 7, &[]).await?;
         scenario.create_fork(FORK, "wide").await?;
         for (index, node) in scenario.cluster.nodes.iter().cycle().take(REQUEST_COUNT).enumerate() {
-            let records = Vec::from_iter((0..30).map(|key| json!({"key": format!("{index}-{key}")})));
+            let records =
+                Vec::from_iter((0..30).map(|key| json!({"key": format!("{index}-{key}")})));
             let fields = json!({"name": FORK, "records": records, "partitioner": "crc32", "idempotency_key": index.to_string()});
-            let append = async || scenario.execute_json(json!({"append_keyed_records": fields})).await;
+            let append =
+                async || scenario.execute_json(json!({"append_keyed_records": fields})).await;
             let cut_power = async {
                 tokio::time::sleep(Duration::from_millis(3 * index as u64)).await;
                 node.host.cut_power();

@@ -154,6 +154,9 @@ pub fn build_admin_request(variant: &str, operands: &Operands) -> Option<Value> 
         "append_records" => {
             json!({"name": name, "records": [{"value": "appended"}], "idempotency_key": new_name})
         }
+        "query_records" => {
+            json!({"sql": format!("SELECT * FROM \"{name}\""), "row_limit": 9, "max_bytes": 999})
+        }
         "diff_content" => json!({"name": name, "record_limit": 9, "max_bytes": 999}),
         "diff_fork" => {
             json!({"name": name, "first_partition": 0, "partition_limit": 9, "record_limit": 9, "max_bytes": 999})

@@ -110,9 +110,7 @@ impl Shard {
     }
 
     pub(super) fn has_moved_log(&self, item: &AppendItem) -> bool {
-        let root_id =
-            item.tail_origin.as_ref().map_or(item.log_id.owner_id, |origin| origin.root_id);
-        self.check_partition(root_id, item.log_id.partition).is_err()
+        self.check_partition(item.get_root_id(), item.log_id.partition).is_err()
     }
 
     pub(super) fn write_split_state(&mut self, seal_index: u64) {

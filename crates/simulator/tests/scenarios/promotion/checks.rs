@@ -448,7 +448,8 @@ fn promotion_queues_few_bytes_on_a_link_of_low_bandwidth() {
 fn partition_is_promoted_although_its_replication_outlasts_a_request() {
     run_scenario_with(&create_staging_settings(), async |scenario| {
         create_large_tail(scenario).await?;
-        let (bytes_per_second, profile) = (Some(700_000), create_staging_settings().network_profile);
+        let (bytes_per_second, profile) =
+            (Some(700_000), create_staging_settings().network_profile);
         scenario.cluster.get_network().set_profile(NetworkProfile { bytes_per_second, ..profile });
         scenario.expect_status(FORK, Keys, Promoted).await?;
         let end = scenario.client.list_offset(&get_partition(TOPIC), OffsetQuery::Latest).await?;

@@ -18,13 +18,19 @@ fn record_is_skipped_exactly_if_the_parent_has_its_key_first() {
             }
             anyhow::Ok(())
         };
-        let client =
-            Client::new(scenario.client.get_environment().clone(), scenario.client.get_config().clone());
-        let request = PromotionRequest { skips_conflicts: true, ..create_request(FORK, ConflictCheck::Keys) };
+        let client = Client::new(
+            scenario.client.get_environment().clone(),
+            scenario.client.get_config().clone(),
+        );
+        let request =
+            PromotionRequest { skips_conflicts: true, ..create_request(FORK, ConflictCheck::Keys) };
         let (report, result) = join(client.promote_fork(&request), write_parent).await;
         let (report, ()) = (report?, result?);
         let skipped_count = report.skipped_record_count;
-        assert!(report.status == PromotionStatus::Promoted && (1..KEY_COUNT).contains(&skipped_count), "{report:?}");
+        assert!(
+            report.status == PromotionStatus::Promoted && (1..KEY_COUNT).contains(&skipped_count),
+            "{report:?}"
+        );
         assert_eq!(list_conflicts(&report).len() as i64, skipped_count);
 
         scenario.restart_cluster().await?;

@@ -175,7 +175,9 @@ impl<'a> Tree<'a, '_> {
         if run_end == index + 1
             && is_run_complete
             && let Some(next) = written.local.get(run_end)
-            && candidates.iter().all(|promotion| next.entry.latest_ns < self.get_job_start_ns(number, promotion))
+            && candidates
+                .iter()
+                .all(|promotion| next.entry.latest_ns < self.get_job_start_ns(number, promotion))
         {
             let message =
                 format!("the promotion lacks record {}, which the fork had", next.entry.id);
@@ -236,7 +238,9 @@ impl<'a> Tree<'a, '_> {
             None if promoted_count < count_earlier(&received.local, promotion.invoked_ns) => {
                 Some((promoted_count, "it lacks an earlier promotion"))
             }
-            None if promoted_count + pending_count < count_earlier(&written.local, self.get_job_start_ns(number, promotion)) => {
+            None if promoted_count + pending_count
+                < count_earlier(&written.local, self.get_job_start_ns(number, promotion)) =>
+            {
                 Some((promoted_count, "it lacks records that the fork had"))
             }
             None => None,

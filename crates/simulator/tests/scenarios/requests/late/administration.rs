@@ -14,7 +14,7 @@ use crate::scenario::*;
 const READ_ONLY_REQUESTS: &str = "cluster_status list_topics describe_topic get_traffic \
     read_records wait_for_records search_records diff_fork get_group_lag list_forks describe_fork \
     get_fork_usage list_branches describe_branch list_users describe_user list_audit_events \
-    describe_append_configs get_throughput";
+    describe_append_configs get_throughput diff_content query_records";
 /// These check their own precondition when they run, and success ends it permanently.
 const SELF_CHECKING_REQUESTS: &str = "init_cluster recover_cluster confirm_disks move_store";
 /// No request undoes these, so a late one replaces no later decision.
@@ -41,6 +41,9 @@ fn list_cases() -> Vec<(Value, Vec<Value>)> {
         let records = json!([{"value": "what if"}]);
         json!({"append_records": {"name": FORK, "records": records, "expected_offset": offset}})
     };
+    let records = json!([{"key": "a"}, {"key": "b"}]);
+    let keyed_append =
+        json!({"append_keyed_records": {"name": FORK, "records": records, "idempotency_key": "1"}});
     let renew_fork = |lease_ms| json!({"renew_fork": {"name": FORK, "lease_ms": lease_ms}});
     let renew_branch = |lease_ms| json!({"renew_branch": {"name": "storm", "lease_ms": lease_ms}});
     let share = |added: &[&str], removed: &[&str]| json!({"share_fork": {"name": FORK, "added_users": added, "removed_users": removed}});
@@ -53,6 +56,7 @@ fn list_cases() -> Vec<(Value, Vec<Value>)> {
         (create_branch.clone(), reverse(reuse_branch())),
         (create_fork("child", FORK), reuse_fork()),
         (append(0), reuse_fork()),
+        (keyed_append, reuse_fork()),
         (json!({"promote_fork": {"name": FORK}}), [reuse_fork(), vec![append(0)]].concat()),
         (renew_fork(600_000), reuse_fork()),
         (renew_fork(600_000), vec![renew_fork(900_000)]),

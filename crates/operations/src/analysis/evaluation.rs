@@ -1,0 +1,29 @@
+//! Runs SQL on the blocking threads of the current pool, which have that pool's priority.
+
+use std::sync::Arc;
+
+use forklog_cluster::{RequestError, Result};
+use forklog_query::{Limits, QueryError};
+
+/// Dropping it interrupts the statements that have its limits.
+#[derive(Default)]
+pub(super) struct CancellationGuard(Arc<()>);
+
+impl CancellationGuard {
+    pub fn create_limits(&self, memory_bytes: usize) -> Limits {
+        let guard = Arc::downgrade(&self.0);
+        Limits { memory_bytes, is_expired: Arc::new(move || guard.strong_count() == 0) }
+    }
+}
+
+pub(super) async fn run_sql<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, QueryError> + Send + 'static,
+) -> Result<T> {
+    let result = tokio::task::spawn_blocking(work).await;
+    result.map_err(|_| RequestError::timed_out("the node is stopping"))?.map_err(
+        |error| match error {
+            QueryError::Invalid(message) => RequestError::invalid_request(message),
+            QueryError::LimitExceeded(message) => RequestError::refused(message),
+        },
+    )
+}

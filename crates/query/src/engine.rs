@@ -1,0 +1,102 @@
+//! An in-memory SQLite database without access to files, and with limits on memory and time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rusqlite::config::DbConfig;
+use rusqlite::functions::FunctionFlags;
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
+use rusqlite::limits::Limit;
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, ErrorCode};
+
+use crate::allocator::{install_allocator, run_with_budget};
+
+/// Returns null, and counts its argument unless that is null.
+pub(crate) const INVALID_JSON_FUNCTION: &str = "count_invalid_json";
+const MAX_VALUE_BYTES: i32 = 2 << 20;
+const MAX_EXPRESSION_DEPTH: i32 = 100;
+const MAX_PATTERN_BYTES: i32 = 1000;
+const INSTRUCTIONS_PER_CHECK: i32 = 1000;
+
+#[derive(Debug, thiserror::Error)]
+pub enum QueryError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    LimitExceeded(String),
+}
+
+pub(crate) type Result<T> = std::result::Result<T, QueryError>;
+
+impl From<rusqlite::Error> for QueryError {
+    fn from(error: rusqlite::Error) -> Self {
+        match (error.sqlite_error_code(), error) {
+            (Some(ErrorCode::OutOfMemory), _) => Self::LimitExceeded(
+                "the query exceeds its memory limit; use fewer groups, or filter and aggregate each \
+                 log in a subquery before a join, a window or a sort"
+                    .into(),
+            ),
+            (Some(ErrorCode::OperationInterrupted), _) => {
+                Self::LimitExceeded("the query exceeds its time limit".into())
+            }
+            (Some(ErrorCode::TooBig), _) => {
+                Self::LimitExceeded(format!("a value or a row exceeds {MAX_VALUE_BYTES} bytes"))
+            }
+            // Its position is in a generated statement.
+            (_, rusqlite::Error::SqlInputError { msg, .. }) => Self::Invalid(msg),
+            (_, error) => Self::Invalid(format!("{:.500}", error.to_string())),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Limits {
+    pub memory_bytes: usize,
+    /// A statement fails soon after this returns true.
+    pub is_expired: Arc<dyn Fn() -> bool + Send + Sync>,
+}
+
+pub(crate) struct Engine {
+    connection: Connection,
+    remaining_bytes: usize,
+    invalid_json_count: Arc<AtomicU64>,
+}
+
+impl Engine {
+    pub fn open(Limits { mut memory_bytes, is_expired }: Limits) -> Result<Self> {
+        install_allocator();
+        let invalid_json_count = Arc::new(AtomicU64::new(0));
+        let counter = invalid_json_count.clone();
+        let connection = run_with_budget(&mut memory_bytes, || {
+            let mut connection = Connection::open_in_memory()?;
+            connection.execute_batch("PRAGMA temp_store = MEMORY")?;
+            connection.query_row("PRAGMA journal_mode = OFF", [], |_| Ok(()))?;
+            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
+            connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
+            connection.set_limit(Limit::SQLITE_LIMIT_EXPR_DEPTH, MAX_EXPRESSION_DEPTH)?;
+            connection.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES)?;
+            connection.progress_handler(INSTRUCTIONS_PER_CHECK, Some(move || is_expired()))?;
+            // A pragma can take effect, for the whole process, as soon as it is prepared.
+            connection.authorizer(Some(|context: AuthContext| match context.action {
+                AuthAction::Pragma { .. } | AuthAction::Attach { .. } => Authorization::Deny,
+                _ => Authorization::Allow,
+            }))?;
+            let flags = FunctionFlags::SQLITE_UTF8;
+            connection.create_scalar_function(INVALID_JSON_FUNCTION, 1, flags, move |context| {
+                counter.fetch_add((context.get_raw(0) != ValueRef::Null).into(), Ordering::Relaxed);
+                Ok(rusqlite::types::Null)
+            })?;
+            Result::Ok(connection)
+        })?;
+        Ok(Self { connection, remaining_bytes: memory_bytes, invalid_json_count })
+    }
+
+    pub fn use_connection<T>(&mut self, work: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        run_with_budget(&mut self.remaining_bytes, || work(&self.connection))
+    }
+
+    pub fn get_invalid_json_count(&self) -> u64 {
+        self.invalid_json_count.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,307 @@
+//! Moves the work of a `SELECT` from one log into its fragment.
+//!
+//! Each largest expression that depends on one record becomes a column of the fragment. If all
+//! aggregates can be combined from partial ones, the fragment groups by those columns. Its groups are
+//! then at least as fine as the query's, so the rest of the `SELECT` can stay as it is.
+
+use std::ops::ControlFlow;
+
+use sqlparser::ast::{
+    BinaryOperator, Distinct, DuplicateTreatment, Expr, Function, FunctionArguments, GroupByExpr,
+    Ident, LimitClause, OrderBy, OrderByExpr, OrderByKind, Query, Select, SelectItem,
+    UnaryOperator, VisitMut, VisitorMut,
+};
+
+use super::expressions::{
+    LogReference, get_function_name, has_expression, is_aggregate, is_random, is_subquery,
+    join_conjuncts, parse_template, split_conjuncts,
+};
+use super::{COLUMNS, Fragment, GENERATED_PREFIX, generate_name};
+
+struct Column {
+    sql: String,
+    /// It gives the column the affinity of its expression.
+    type_name: String,
+    /// The aggregate that combines its values, if it is a partial aggregate.
+    merge_function: Option<&'static str>,
+}
+
+struct Lowering<'a> {
+    log: &'a LogReference,
+    is_grouped: bool,
+    columns: Vec<Column>,
+}
+
+fn is_generated(expression: &Expr) -> bool {
+    matches!(expression, Expr::Identifier(name) if name.value.starts_with(GENERATED_PREFIX))
+}
+
+fn is_distinct(function: &Function) -> bool {
+    matches!(&function.args, FunctionArguments::List(list)
+        if list.duplicate_treatment == Some(DuplicateTreatment::Distinct))
+}
+
+/// Whether the parsed tree of `expression` can differ from SQLite's, outside any parentheses.
+fn has_uncertain_precedence(expression: &Expr) -> bool {
+    use BinaryOperator::*;
+    match expression {
+        Expr::BinaryOp { op: And | Or, .. } | Expr::UnaryOp { op: UnaryOperator::Not, .. } => false,
+        Expr::BinaryOp { op: Plus | Minus | Multiply | Divide | Modulo, left, right } => {
+            has_uncertain_precedence(left) || has_uncertain_precedence(right)
+        }
+        Expr::BinaryOp { op: Eq | NotEq | Gt | GtEq | Lt | LtEq, left, .. } => {
+            matches!(**left, Expr::BinaryOp { op: Eq | NotEq, .. })
+        }
+        Expr::UnaryOp { expr, .. } => matches!(**expr, Expr::BinaryOp { .. }),
+        Expr::BinaryOp { op, left, right } => [left, right].into_iter().any(|side| match &**side {
+            Expr::BinaryOp { op: other, .. } => other != op || has_uncertain_precedence(side),
+            _ => false,
+        }),
+        _ => false,
+    }
+}
+
+impl Lowering<'_> {
+    fn get_type_name(&self, expression: &Expr) -> String {
+        match expression {
+            Expr::Nested(inner) => self.get_type_name(inner),
+            Expr::Cast { data_type, .. } => data_type.to_string(),
+            _ => self.log.find_column(expression).map_or("", |index| COLUMNS[index].1).into(),
+        }
+    }
+
+    fn add_column(&mut self, expression: &Expr, merge_function: Option<&'static str>) -> Expr {
+        let (sql, type_name) = (expression.to_string(), self.get_type_name(expression));
+        let index = self.columns.iter().position(|column| column.sql == sql);
+        let index = index.filter(|_| !is_random(expression)).unwrap_or_else(|| {
+            self.columns.push(Column { sql, type_name, merge_function });
+            self.columns.len() - 1
+        });
+        Expr::Identifier(generate_name(index))
+    }
+
+    fn can_split(&self, function: &Function) -> bool {
+        ["count", "sum", "total", "avg", "min", "max"]
+            .contains(&get_function_name(function).as_str())
+            && !is_distinct(function)
+            && self.log.can_evaluate(&function.args)
+            && self.log.can_evaluate(&function.filter)
+    }
+
+    /// Returns the expression that combines the partial results of `function`.
+    fn split_aggregate(&mut self, function: &Function) -> Expr {
+        let mut add_partial = |name: &str, merge_function| {
+            let partial = Function { name: vec![Ident::new(name)].into(), ..function.clone() };
+            self.add_column(&Expr::Function(partial), Some(merge_function))
+        };
+        let name = get_function_name(function);
+        let (merge_function, template) = match name.as_str() {
+            "avg" => {
+                let (total, count) = (add_partial("total", "total"), add_partial("count", "sum"));
+                return parse_template("(total(x) / sum(n))", &[("x", &total), ("n", &count)]);
+            }
+            "count" => ("sum", "coalesce(sum(x), 0)"),
+            "sum" => ("sum", "sum(x)"),
+            "total" => ("total", "total(x)"),
+            "min" => ("min", "min(x)"),
+            _ => ("max", "max(x)"),
+        };
+        parse_template(template, &[("x", &add_partial(&name, merge_function))])
+    }
+
+    /// Makes `fragment` group by `keys`, or else by all columns that are no aggregates.
+    fn add_grouping(&self, fragment: &mut Fragment, keys: Option<Vec<String>>) {
+        let names = (0..).map(generate_name).zip(&self.columns);
+        let scalars = names.clone().filter(|(_, column)| column.merge_function.is_none());
+        let keys = keys.unwrap_or_else(|| scalars.map(|(name, _)| name.to_string()).collect());
+        let clause = match keys.is_empty() {
+            true => "HAVING count(*) > 0".into(),
+            false => format!("GROUP BY {}", keys.join(", ")),
+        };
+        let merged = Vec::from_iter(
+            names.map(|(name, c)| format!("{}({name})", c.merge_function.unwrap_or(""))),
+        );
+        fragment.sql += &format!(" {clause}");
+        fragment.merge_sql =
+            Some(format!("SELECT {} FROM {} {clause}", merged.join(", "), fragment.table_name));
+    }
+}
+
+impl VisitorMut for Lowering<'_> {
+    /// The statement cannot be lowered.
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<()> {
+        match &*expression {
+            Expr::Tuple(_) => {}
+            _ if self.log.can_evaluate(expression) => {
+                let is_variable = self.log.has_column(expression) || is_random(expression);
+                if is_variable {
+                    *expression = self.add_column(expression, None);
+                }
+            }
+            Expr::Function(function)
+                if self.is_grouped && is_aggregate(function) && self.can_split(function) =>
+            {
+                *expression = self.split_aggregate(function);
+            }
+            // A table does not keep the mark that tells JSON from text.
+            Expr::Function(function) if get_function_name(function).starts_with("json") => {
+                return ControlFlow::Break(());
+            }
+            _ if has_uncertain_precedence(expression) => return ControlFlow::Break(()),
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Replaces each wildcard with the columns, and gives each column its name as an alias.
+fn expand_projection(log: &LogReference, projection: Vec<SelectItem>) -> Vec<SelectItem> {
+    let create_item = |index: usize| {
+        let alias = Ident::with_quote('"', COLUMNS[index].0);
+        SelectItem::ExprWithAlias { expr: Expr::Identifier(alias.clone()), alias }
+    };
+    let expand_item = |item: SelectItem| match &item {
+        SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..) => {
+            (0..COLUMNS.len()).map(create_item).collect()
+        }
+        SelectItem::UnnamedExpr(expression) => {
+            vec![log.find_column(expression).map_or(item, create_item)]
+        }
+        _ => vec![item],
+    };
+    projection.into_iter().flat_map(expand_item).collect()
+}
+
+fn parse_count(expression: &Expr) -> Option<u32> {
+    matches!(expression, Expr::Value(_)).then(|| expression.to_string().parse().ok())?
+}
+
+/// The result column that a term of `ORDER BY` or `GROUP BY` names by its alias or its position.
+fn find_result_column<'a>(projection: &'a [SelectItem], term: &Expr) -> Option<&'a Expr> {
+    let item = match term {
+        Expr::Nested(inner) => return find_result_column(projection, inner),
+        Expr::Identifier(name) => projection.iter().find(|item| match item {
+            SelectItem::ExprWithAlias { alias, .. } => {
+                alias.value.eq_ignore_ascii_case(&name.value)
+            }
+            _ => false,
+        }),
+        _ => projection.get(parse_count(term)?.checked_sub(1)? as usize),
+    };
+    match item? {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    }
+}
+
+/// The fragment's column that the lowered `term` equals.
+fn find_fragment_column(projection: &[SelectItem], term: &Expr) -> Option<Expr> {
+    Some(find_result_column(projection, term).unwrap_or(term).clone()).filter(is_generated)
+}
+
+/// Makes `fragment` return only the rows that can be within `limit`.
+fn add_limit(
+    fragment: &mut Fragment,
+    projection: &[SelectItem],
+    order: &[OrderByExpr],
+    limit: &LimitClause,
+) -> Option<()> {
+    let LimitClause::LimitOffset { limit: Some(limit), offset, .. } = limit else { return None };
+    let skipped_count = offset.as_ref().map_or(Some(0), |offset| parse_count(&offset.value))?;
+    let row_count = u64::from(parse_count(limit)?) + u64::from(skipped_count);
+    let format_term = |term: &OrderByExpr| {
+        let expr = find_fragment_column(projection, &term.expr)?;
+        Some(OrderByExpr { expr, ..term.clone() }.to_string())
+    };
+    let terms: Vec<_> = order.iter().map(format_term).collect::<Option<_>>()?;
+    let clause = match terms.is_empty() {
+        true => format!("LIMIT {row_count}"),
+        false => format!("ORDER BY {} LIMIT {row_count}", terms.join(", ")),
+    };
+    fragment.sql += &format!(" {clause}");
+    fragment.merge_sql = Some(format!("SELECT * FROM {} {clause}", fragment.table_name));
+    fragment.sufficient_row_count = terms.is_empty().then_some(row_count);
+    Some(())
+}
+
+/// `query` has the `ORDER BY` and the `LIMIT` of `original`, if it has any. With `None`, nothing is changed.
+pub(super) fn lower_select(
+    log: &LogReference,
+    table_name: Ident,
+    original: &mut Select,
+    query: Option<&mut Query>,
+) -> Option<Fragment> {
+    let (original_order, limit) = match query {
+        Some(Query {
+            order_by: Some(OrderBy { kind: OrderByKind::Expressions(terms), .. }),
+            limit_clause,
+            ..
+        }) => (terms, limit_clause.as_ref()),
+        query => (&mut Vec::new(), query.and_then(|query| query.limit_clause.as_ref())),
+    };
+    let (mut select, mut order) = (original.clone(), original_order.clone());
+    select.projection = expand_projection(log, std::mem::take(&mut select.projection));
+    let (pushed, remaining): (Vec<_>, Vec<_>) =
+        split_conjuncts(select.selection.take()).into_iter().partition(|e| log.can_evaluate(e));
+    select.selection = join_conjuncts(&remaining);
+
+    let mut lowering = Lowering { log, is_grouped: false, columns: Vec::new() };
+    let has_part = |is_match: &dyn Fn(&Expr) -> bool| {
+        has_expression(&select, is_match) || has_expression(&order, is_match)
+    };
+    let has_function = |is_match: &dyn Fn(&Function) -> bool| {
+        has_part(&|part| matches!(part, Expr::Function(function) if is_match(function)))
+    };
+    if has_part(&|part| is_subquery(part) || matches!(part, Expr::Collate { .. })) {
+        return None;
+    }
+    let has_groups =
+        matches!(&select.group_by, GroupByExpr::Expressions(terms, _) if !terms.is_empty());
+    let (has_window, has_distinct_argument) =
+        (has_function(&|f| f.over.is_some()), has_function(&is_distinct));
+    let (is_aggregation, has_filter) =
+        (has_groups || has_function(&is_aggregate), has_function(&|f| f.filter.is_some()));
+    lowering.is_grouped = match is_aggregation {
+        true => !has_function(&|f| is_aggregate(f) && !is_distinct(f) && !lowering.can_split(f)),
+        false => select.distinct == Some(Distinct::Distinct) && !has_window,
+    };
+
+    VisitMut::visit(&mut select, &mut lowering).continue_value()?;
+    for term in
+        order.iter_mut().filter(|term| find_result_column(&select.projection, &term.expr).is_none())
+    {
+        term.visit(&mut lowering).continue_value()?;
+    }
+    if lowering.columns.is_empty() {
+        lowering.add_column(&parse_template("NULL", &[]), None);
+    }
+    let columns = (0..).map(generate_name).zip(&lowering.columns);
+    let expressions =
+        Vec::from_iter(columns.clone().map(|(name, c)| format!("{} AS {name}", c.sql)));
+    let mut fragment = Fragment::new(log, table_name, &expressions, &pushed);
+    fragment.columns = columns.map(|(name, c)| format!("{name} {}", c.type_name)).collect();
+
+    if lowering.is_grouped {
+        // Beside one `min` or `max`, SQLite takes the other columns from the row that has it. Those
+        // then need not be keys, so the last value of each key takes no memory for earlier ones.
+        let functions = Vec::from_iter(lowering.columns.iter().filter_map(|c| c.merge_function));
+        let selects_row = matches!(functions[..], ["min" | "max"])
+            && !(has_distinct_argument || has_filter || select.selection.is_some());
+        let keys = match &select.group_by {
+            GroupByExpr::Expressions(terms, _) if selects_row => terms
+                .iter()
+                .map(|term| Some(find_fragment_column(&select.projection, term)?.to_string()))
+                .collect(),
+            _ => None,
+        };
+        lowering.add_grouping(&mut fragment, keys);
+    } else if let Some(limit) =
+        limit.filter(|_| !(is_aggregation || has_window || select.selection.is_some()))
+    {
+        add_limit(&mut fragment, &select.projection, &order, limit);
+    }
+    (*original, *original_order) = (select, order);
+    Some(fragment)
+}

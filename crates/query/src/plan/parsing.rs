@@ -1,0 +1,224 @@
+//! Checks a query with SQLite, and then parses it into a tree that can be rewritten.
+
+use std::ops::ControlFlow;
+
+use rusqlite::Connection;
+use sqlparser::ast::{
+    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Statement,
+    visit_expressions_mut,
+};
+use sqlparser::dialect::SQLiteDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+
+use super::expressions::{get_function_name, parse_template};
+use super::{COLUMNS, GENERATED_PREFIX, format_record_table};
+use crate::engine::{INVALID_JSON_FUNCTION, QueryError, Result};
+
+/// These bound the recursion and the backtracking of both parsers.
+const MAX_SQL_BYTES: usize = 16 << 10;
+const MAX_PARENTHESIS_DEPTH: usize = 20;
+const MAX_SELECT_COUNT: usize = 64;
+const MAX_LOG_COUNT: usize = 16;
+const QUOTING_HINT: &str = "put a name with '-', '.' or ':' in double quotes";
+
+pub(super) struct ParsedQuery {
+    pub query: Box<Query>,
+    /// The names of the result's columns.
+    pub columns: Vec<String>,
+    pub used_columns: [bool; COLUMNS.len()],
+}
+
+fn create_error_at(Location { line, column }: Location, message: &str) -> QueryError {
+    QueryError::Invalid(format!("line {line}, column {column}: {message}"))
+}
+
+fn create_statement_error() -> QueryError {
+    create_error_at(Location::new(1, 1), "a query is exactly one SELECT, without parameters")
+}
+
+fn locate_error(sql: &str, byte_offset: usize, message: &str) -> QueryError {
+    let prefix = &sql[..sql.floor_char_boundary(byte_offset)];
+    let line = prefix.matches('\n').count() + 1;
+    let column = prefix.chars().rev().take_while(|character| *character != '\n').count() + 1;
+    let is_in_name = sql[prefix.len()..].starts_with(['-', ':']);
+    let hint = if is_in_name { format!("; {QUOTING_HINT}") } else { String::new() };
+    create_error_at(Location::new(line as u64, column as u64), &format!("{message}{hint}"))
+}
+
+/// Prepares `sql` against an empty table for each log that it names. Returns its column names.
+fn check_statement(connection: &Connection, sql: &str) -> Result<Vec<String>> {
+    for _ in 0..=MAX_LOG_COUNT {
+        let (message, byte_offset) = match connection.prepare(sql) {
+            Ok(statement) if statement.readonly() && statement.parameter_count() == 0 => {
+                return Ok(statement.column_names().map(Into::into).collect());
+            }
+            Ok(_) | Err(rusqlite::Error::MultipleStatement) => return Err(create_statement_error()),
+            Err(rusqlite::Error::SqlInputError { msg, offset, .. }) => (msg, Some(offset as usize)),
+            Err(error) => match error.into() {
+                QueryError::Invalid(message) => (message, None),
+                error => return Err(error),
+            },
+        };
+        let Some(name) = message.strip_prefix("no such table: ") else {
+            return Err(match byte_offset {
+                Some(byte_offset) => locate_error(sql, byte_offset, &message),
+                None if message == "incomplete input" => {
+                    locate_error(sql, sql.trim_end().len(), &message)
+                }
+                None if message == "not authorized" => create_statement_error(),
+                None => QueryError::Invalid(message),
+            });
+        };
+        if connection.execute(&format_record_table(name), []).is_err() {
+            return Err(QueryError::Invalid(format!("{message}; {QUOTING_HINT}")));
+        }
+    }
+    Err(QueryError::Invalid(format!("a query reads at most {MAX_LOG_COUNT} topics and forks")))
+}
+
+/// Whether it can denote something else after the query is rewritten.
+fn is_reserved_name(name: &str) -> bool {
+    ["rowid", "_rowid_"].iter().any(|other| name.eq_ignore_ascii_case(other))
+        || name.strip_prefix(GENERATED_PREFIX).is_some_and(|index| index.parse::<usize>().is_ok())
+}
+
+/// Returns the tokens without whitespace. Each prints as the text that it was read from.
+fn tokenize_query(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    let tokens =
+        Tokenizer::new(&SQLiteDialect {}, sql).with_unescape(false).tokenize_with_location();
+    let mut tokens = tokens.map_err(|error| create_error_at(error.location, &error.message))?;
+    // SQLite reads `0X1F` and `1_000` as one number, which this tokenizer splits.
+    for pair in tokens.windows(2) {
+        if let (Token::Number(..) | Token::HexStringLiteral(_), Token::Word(_)) =
+            (&pair[0].token, &pair[1].token)
+        {
+            return Err(create_error_at(
+                pair[0].span.start,
+                "write a number as 1000, 1e3 or 0x3E8",
+            ));
+        }
+    }
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let (mut depth, mut select_count) = (0_usize, 0);
+    for TokenWithSpan { token, span } in &mut tokens {
+        match token {
+            Token::LParen => depth += 1,
+            Token::RParen => depth = depth.saturating_sub(1),
+            // SQLite's limit on the depth of an expression does not count collations.
+            Token::Word(word)
+                if matches!(word.keyword, Keyword::SELECT | Keyword::VALUES | Keyword::COLLATE) =>
+            {
+                select_count += 1
+            }
+            Token::Word(word) if is_reserved_name(&word.value) => {
+                return Err(create_error_at(span.start, &format!("the name {word} is reserved")));
+            }
+            // The tokenizer takes the number `0x1F` for the blob `X'1F'`, which is longer.
+            Token::HexStringLiteral(digits)
+                if span.end.column == span.start.column + digits.len() as u64 + 2 =>
+            {
+                *token = Token::Number(format!("0x{digits}"), false);
+            }
+            _ => {}
+        }
+        if depth > MAX_PARENTHESIS_DEPTH || select_count > MAX_SELECT_COUNT {
+            let message = format!(
+                "a query has at most {MAX_PARENTHESIS_DEPTH} nested parentheses, and {MAX_SELECT_COUNT} uses of SELECT, VALUES and COLLATE"
+            );
+            return Err(create_error_at(span.start, &message));
+        }
+    }
+    Ok(tokens)
+}
+
+fn find_used_columns(sql: &str, tokens: &[TokenWithSpan]) -> [bool; COLUMNS.len()] {
+    use Keyword::{ALL, DISTINCT, NATURAL, SELECT};
+    let uses_all = tokens.windows(2).any(|pair| match (&pair[0].token, &pair[1].token) {
+        (Token::Comma | Token::Period, Token::Mul) => true,
+        (Token::Word(word), Token::Mul) => matches!(word.keyword, SELECT | DISTINCT | ALL),
+        (_, Token::Word(word)) => word.keyword == NATURAL,
+        _ => false,
+    });
+    let text = sql.to_ascii_lowercase();
+    COLUMNS.map(|(name, _)| uses_all || text.contains(name))
+}
+
+/// The document, if `expression` extracts a part of one.
+fn find_json_operand(expression: &mut Expr) -> Option<&mut Expr> {
+    use BinaryOperator::{Arrow, LongArrow, StringConcat};
+    match expression {
+        Expr::BinaryOp { left, op: Arrow | LongArrow, .. } => {
+            // In SQLite, these bind more tightly than in the parsed tree.
+            let mut operand = &mut **left;
+            while let Expr::BinaryOp { op, right, .. } = operand {
+                if matches!(op, Arrow | LongArrow | StringConcat) {
+                    return None;
+                }
+                operand = right;
+            }
+            Some(operand)
+        }
+        Expr::Function(function) if get_function_name(function) == "json_extract" => {
+            let FunctionArguments::List(list) = &mut function.args else { return None };
+            match list.args.first_mut()? {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(document)) => Some(document),
+                _ => None,
+            }
+        }
+        _ => None,
+    }
+}
+
+fn normalize_expression(expression: &mut Expr) {
+    // It would be printed as `--`, which starts a comment.
+    if let Expr::UnaryOp { expr: operand, .. } = expression
+        && matches!(**operand, Expr::UnaryOp { .. })
+    {
+        **operand = Expr::Nested(operand.clone());
+    }
+    // SQLite fails a query at the first value that is no JSON. The guard repeats its operand, so
+    // nested guards would grow exponentially.
+    if let Some(document) = find_json_operand(expression)
+        && !document.to_string().contains(INVALID_JSON_FUNCTION)
+    {
+        let template = format!("iif(json_valid(x, 2), x, {INVALID_JSON_FUNCTION}(x))");
+        *document = parse_template(&template, &[("x", document)]);
+    }
+}
+
+pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQuery> {
+    if sql.len() > MAX_SQL_BYTES {
+        return Err(QueryError::Invalid(format!(
+            "a query has at most {MAX_SQL_BYTES} bytes, not {}",
+            sql.len()
+        )));
+    }
+    let sql = sql.trim_start_matches('\u{feff}');
+    // SQLite would not check the text after it.
+    if let Some(byte_offset) = sql.find('\0') {
+        return Err(locate_error(sql, byte_offset, "a query cannot contain U+0000"));
+    }
+    let tokens = tokenize_query(sql)?;
+    let Some(Token::Word(first_word)) = tokens.first().map(|first| &first.token) else {
+        return Err(create_statement_error());
+    };
+    if !matches!(first_word.keyword, Keyword::SELECT | Keyword::WITH) {
+        return Err(create_statement_error());
+    }
+    let (columns, used_columns) =
+        (check_statement(connection, sql)?, find_used_columns(sql, &tokens));
+    let statements =
+        Parser::new(&SQLiteDialect {}).with_tokens_with_locations(tokens).parse_statements();
+    let statements =
+        statements.map_err(|error| QueryError::Invalid(format!("unsupported syntax: {error}")))?;
+    let Ok([Statement::Query(mut query)]) = <[_; 1]>::try_from(statements) else {
+        return Err(create_statement_error());
+    };
+    let _ = visit_expressions_mut(&mut query, |expression| {
+        normalize_expression(expression);
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(ParsedQuery { query, columns, used_columns })
+}

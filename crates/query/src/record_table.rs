@@ -1,0 +1,173 @@
+//! Runs a fragment on one page of records, which it sees as the virtual table `records`.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ffi::{CStr, CString, c_int};
+use std::ops::Range;
+use std::sync::Arc;
+
+use rusqlite::ffi;
+use rusqlite::types::ValueRef;
+use rusqlite::vtab::{Context, Filters, IndexInfo, Module, VTab, VTabConnection, VTabCursor};
+
+use crate::engine::{Engine, Limits, QueryError, Result};
+use crate::plan::format_record_table;
+use crate::rows::Cell;
+
+const MAX_OUTPUT_BYTES: usize = 4 * RecordBuffer::CAPACITY_BYTES;
+
+struct BufferedRecord {
+    offset: i64,
+    timestamp: i64,
+    /// Where the buffer has the key, the value and the JSON of the headers.
+    fields: [Option<Range<u32>>; 3],
+}
+
+/// Consecutive records of one partition.
+pub struct RecordBuffer {
+    partition: u32,
+    records: Vec<BufferedRecord>,
+    bytes: Vec<u8>,
+    has_values: bool,
+    has_headers: bool,
+}
+
+impl RecordBuffer {
+    /// The last record can exceed it.
+    pub const CAPACITY_BYTES: usize = 2 << 20;
+
+    /// It omits the large columns that the fragment `sql` does not name.
+    pub fn new(partition: u32, sql: &str) -> Self {
+        let text = sql.to_ascii_lowercase();
+        let (has_values, has_headers) = (text.contains("value"), text.contains("headers"));
+        Self { partition, records: Vec::new(), bytes: Vec::new(), has_values, has_headers }
+    }
+
+    /// Returns whether the buffer is full.
+    pub fn add_record<'a>(
+        &mut self,
+        (offset, timestamp): (i64, i64),
+        (key, value): (Option<&[u8]>, Option<&[u8]>),
+        headers: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> bool {
+        let headers = self.has_headers.then(|| {
+            let decode = String::from_utf8_lossy;
+            let headers = headers.map(|(name, value)| (decode(name), value.map(decode)));
+            serde_json::to_vec(&BTreeMap::from_iter(headers)).expect("the keys are strings")
+        });
+        let fields = [key, value.filter(|_| self.has_values), headers.as_deref()].map(|field| {
+            let start = self.bytes.len() as u32;
+            self.bytes.extend_from_slice(field?);
+            Some(start..self.bytes.len() as u32)
+        });
+        self.records.push(BufferedRecord { offset, timestamp, fields });
+        self.bytes.len() + size_of_val(&self.records[..]) >= Self::CAPACITY_BYTES
+    }
+
+    fn get_cell(&self, row_index: usize, column_index: usize) -> ValueRef<'_> {
+        let record = &self.records[row_index];
+        match column_index {
+            0 => ValueRef::Integer(self.partition.into()),
+            1 => ValueRef::Integer(record.offset),
+            2 => ValueRef::Integer(record.timestamp),
+            _ => record.fields[column_index - 3].as_ref().map_or(ValueRef::Null, |range| {
+                let bytes = &self.bytes[range.start as usize..range.end as usize];
+                str::from_utf8(bytes).map_or(ValueRef::Blob(bytes), |_| ValueRef::Text(bytes))
+            }),
+        }
+    }
+}
+
+#[repr(C)]
+struct RecordTable {
+    base: ffi::sqlite3_vtab,
+    buffer: Arc<RecordBuffer>,
+}
+
+#[repr(C)]
+struct RecordCursor<'a> {
+    base: ffi::sqlite3_vtab_cursor,
+    buffer: &'a RecordBuffer,
+    row_index: usize,
+}
+
+// SAFETY: only the table's connection uses the pointers in `base`.
+unsafe impl Send for RecordTable {}
+
+// SAFETY: the struct is `repr(C)`, and starts with the base that SQLite requires.
+unsafe impl VTab for RecordTable {
+    type Aux = Arc<RecordBuffer>;
+    type Cursor<'a> = RecordCursor<'a>;
+
+    fn connect(
+        _: &mut VTabConnection,
+        buffer: Option<&Self::Aux>,
+        _module_name: &str,
+        _database_name: &str,
+        _table_name: &str,
+        _arguments: &[&str],
+    ) -> rusqlite::Result<(Cow<'static, CStr>, Self)> {
+        let buffer = buffer.expect("the module has a buffer").clone();
+        let definition = CString::new(format_record_table("records"))?;
+        Ok((definition.into(), Self { base: Default::default(), buffer }))
+    }
+
+    fn best_index(&self, _: &mut IndexInfo) -> rusqlite::Result<bool> {
+        Ok(true)
+    }
+
+    fn open(&self) -> rusqlite::Result<RecordCursor<'_>> {
+        Ok(RecordCursor { base: Default::default(), buffer: &self.buffer, row_index: 0 })
+    }
+}
+
+// SAFETY: as for the table.
+unsafe impl VTabCursor for RecordCursor<'_> {
+    fn filter(&mut self, _: c_int, _: Option<&CStr>, _: &Filters) -> rusqlite::Result<()> {
+        self.row_index = 0;
+        Ok(())
+    }
+
+    fn next(&mut self) -> rusqlite::Result<()> {
+        self.row_index += 1;
+        Ok(())
+    }
+
+    fn eof(&self) -> bool {
+        self.row_index >= self.buffer.records.len()
+    }
+
+    fn column(&self, context: &mut Context, column_index: c_int) -> rusqlite::Result<()> {
+        context.set_result(self.buffer.get_cell(self.row_index, column_index as usize))
+    }
+
+    fn rowid(&self) -> rusqlite::Result<i64> {
+        Ok(self.row_index as i64)
+    }
+}
+
+/// Returns the input of [`crate::Query::add_output`].
+pub fn evaluate_fragment(sql: &str, buffer: RecordBuffer, limits: Limits) -> Result<Vec<u8>> {
+    const MODULE: Module<RecordTable> = Module::eponymous_only_module();
+    let mut engine = Engine::open(limits)?;
+    let mut output = engine.use_connection(|connection| {
+        connection.create_module(c"records", &MODULE, Some(Arc::new(buffer)))?;
+        let (mut statement, mut output) = (connection.prepare(sql)?, Vec::new());
+        let column_count = statement.column_count();
+        let mut rows = statement.raw_query();
+        while let Some(row) = rows.next()? {
+            for index in 0..column_count {
+                let cell = Cell::from(row.get_ref(index)?);
+                output = postcard::to_extend(&cell, output).expect("a cell is serializable");
+                if output.len() > MAX_OUTPUT_BYTES {
+                    return Err(QueryError::LimitExceeded(format!(
+                        "the columns computed from one page of records exceed {MAX_OUTPUT_BYTES} bytes"
+                    )));
+                }
+            }
+        }
+        Ok(output)
+    })?;
+    output.extend(engine.get_invalid_json_count().to_le_bytes());
+    Ok(output)
+}

@@ -1,0 +1,44 @@
+# Which engine runs SQL
+
+## Problem
+
+An agent that needs one average had to page through all records. The engine may lengthen the first build, about 20 minutes on two cores, by a
+third at most.
+
+## Options
+
+Each is one release build outside the workspace, on a loaded machine.
+
+| Option | Build | Assessment |
+| --- | --- | --- |
+| DataFusion 56.1 | 63 CPU-minutes, 243 crates, 99 MB of code | It has partial aggregation and a memory pool, but more than doubles the build. |
+| DuckDB | Not measured | It is a larger C++ build. |
+| SQLite with one virtual table over the network | 133 CPU-seconds, 2.3 MB | Not built. One thread would parse all JSON, all records would cross the network, and `GROUP BY` sorts its whole input. |
+| SQLite with a planner on `sqlparser` | The same, and `sqlparser` | Chosen. |
+
+The planner gives each use of a log a fragment, which the node that serves the partition runs on each page of 2 MiB. So the sort of `GROUP BY` has
+one page, pages run in parallel, and a request for a page has no state, which makes its retry exact. The coordinator merges partial
+aggregates whenever their size has doubled.
+
+## What did not work
+
+- `sqlite3-parser` 0.17 has SQLite's exact grammar, but its tree is immutable.
+- `sqlparser` differs from SQLite in precedence and in tokens: it read `0X1F` as `0` with an alias, which gave a wrong result. SQLite therefore
+  checks the text first, the planner leaves an expression of uncertain precedence whole, and a test compares split queries with plain SQLite.
+- SQLite's heap limit is for the whole process. An allocator with a budget in a thread-local variable gives each query its own.
+
+## Measurements
+
+Medians on three local nodes with the debug build, on a machine with a load of 55 to 185 on 32 cores. Each is of 3 to 5 queries for the average of one JSON field by another, in records of
+110 bytes. The slowest took 2.3 s.
+
+| Partitions | Records | HTTP | MCP | Python | CLI |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 10,000 | 58 ms | 46 ms | 56 ms | 78 ms |
+| 1 | 400,000 | 1.7 s | 1.6 s | 1.2 s | 1.0 s |
+| 2,000 | 10,000 | 0.75 s | 0.66 s | 0.62 s | 0.74 s |
+| 2,000 | 400,000 | 1.3 s | 1.2 s | 1.1 s | 0.9 s |
+
+That misses the goal of 1 s. Each page reserves 16 MiB for its worst case, and with `memory_limit_mb=1024` one principal's share of that budget is
+25 MiB, so each node evaluates one of its pages at a time. The next thing to try is to reserve about 3 MiB, and to repeat a page
+with the full amount only if it needs that.
