@@ -37,3 +37,7 @@ PYTHONPATH=tests python benchmarks/measure_faults.py --phase-s 25 throttle --ing
 
 The interval with the transfers is worse than without them: their records wait for up to 250 ms.
 In the simulator, a node with 20 ms more on its link, its disk or its CPU leads nothing after 5 s, also if it led the controller.
+
+On 12 machines at 12 MB/s, one server got 20 ms more on what it sent (one run). The p99 of each 5 s was 159, 72 and 91 ms before, and 244, 231, 88, 96 and 76 ms
+after. So the goal of 1.5 times after 5 s was met only after 10 s. The status named that node's network, and it led nothing. The status also named three nodes
+without an injected fault. Servers lost up to 3.6 of their 6 cores to other tenants, so those may have been slow too; that was not checked.

@@ -13,6 +13,7 @@ import pytest
 
 from support.clients import ConfluentClient, make_records, make_values
 from support.cluster import Cluster, run_cluster
+from support.links import open_link
 from support.waiting import TIMEOUT_S, wait_until
 
 ALERT_RULES_PATH = Path(__file__).parents[2] / "deploy/alerts.yml"
@@ -57,7 +58,7 @@ def test_added_partitions_take_records_and_a_fork_keeps_its_count(
 
 
 def test_nodes_export_the_lag_and_every_metric_of_the_alert_rules(
-    cluster: Cluster, confluent: ConfluentClient, topic: str
+    cluster: Cluster, confluent: ConfluentClient, topic: str, tmp_path: Path
 ) -> None:
     confluent.produce_values(topic, {0: make_values("read", 5)})
     with confluent.open_consumer(topic, topic) as consumer:
@@ -71,7 +72,15 @@ def test_nodes_export_the_lag_and_every_metric_of_the_alert_rules(
 
     expected_lag = f'forklog_consumer_lag_records{{group="{topic}",topic="{topic}"}} 7\n'
     wait_until(lambda: expected_lag in read_metrics(cluster), "the lag", interval_s=0.5)
-    exported_names = set(re.findall(r"^\w+", read_metrics(cluster), re.MULTILINE))
+    with (
+        run_cluster(tmp_path, ["initial_shard_count=1"], node_count=1) as source,
+        open_link(source, cluster, "linked") as link,
+    ):
+        source.create_topic("linked", 1)
+        link.create()
+        link.start_process()
+        wait_until(lambda: "forklog_link_lag_seconds{" in read_metrics(cluster), "the link's lag")
+        exported_names = set(re.findall(r"^\w+", read_metrics(cluster), re.MULTILINE))
     used_names = set(re.findall(r"\b(?:forklog|process)_\w+", ALERT_RULES_PATH.read_text()))
     assert len(used_names) > 10
     assert used_names - exported_names == set()
