@@ -37,3 +37,5 @@ Medians on three local nodes with the debug build, on a machine with a load of 5
 | 1 | 400,000 | 28 ms | 29 ms | 24 ms | 34 ms |
 | 2,000 | 10,000 | 30 ms | 34 ms | 29 ms | 35 ms |
 | 2,000 | 400,000 | 30 ms | 38 ms | 32 ms | 38 ms |
+
+With 5 million records in 12 partitions, they were 25, 28, 60 and 33 ms, and the slowest took 132 ms.

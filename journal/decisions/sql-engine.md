@@ -25,6 +25,8 @@ aggregates whenever their size has doubled.
 - `sqlite3-parser` 0.17 has SQLite's exact grammar, but its tree is immutable.
 - `sqlparser` differs from SQLite in precedence and in tokens: it read `0X1F` as `0` with an alias, which gave a wrong result. SQLite therefore
   checks the text first, the planner leaves an expression of uncertain precedence whole, and a test compares split queries with plain SQLite.
+- SQLite's limit on the depth of an expression did not protect the planner: its parser simplifies `0 AND 0 AND ...`, and 1,500 terms ended a node.
+  The planner now checks the depth of its own tree.
 - SQLite's heap limit is for the whole process. An allocator with a budget in a thread-local variable gives each query its own.
 
 ## Measurements
@@ -39,6 +41,8 @@ Medians on three local nodes with the debug build, on a machine with a load of 5
 | 2,000 | 10,000 | 0.75 s | 0.66 s | 0.62 s | 0.74 s |
 | 2,000 | 400,000 | 1.3 s | 1.2 s | 1.1 s | 0.9 s |
 
-That misses the goal of 1 s. Each page reserves 16 MiB for its worst case, and with `memory_limit_mb=1024` one principal's share of that budget is
+Over 5 million records in 12 partitions, HTTP took 4.4 s, and 5.8 s at most. A plain count took 0.39 s, so SQLite is the limit.
+
+The 400,000 records miss their goal of 1 s. Each page reserves 16 MiB for its worst case, and with `memory_limit_mb=1024` one principal's share of that budget is
 25 MiB, so each node evaluates one of its pages at a time. The next thing to try is to reserve about 3 MiB, and to repeat a page
 with the full amount only if it needs that.

@@ -15,7 +15,7 @@ use crate::allocator::{install_allocator, run_with_budget};
 /// Returns null, and counts its argument unless that is null.
 pub(crate) const INVALID_JSON_FUNCTION: &str = "count_invalid_json";
 const MAX_VALUE_BYTES: i32 = 2 << 20;
-const MAX_EXPRESSION_DEPTH: i32 = 100;
+pub(crate) const MAX_EXPRESSION_DEPTH: i32 = 100;
 const MAX_PATTERN_BYTES: i32 = 1000;
 const INSTRUCTIONS_PER_CHECK: i32 = 1000;
 

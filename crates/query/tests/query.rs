@@ -178,6 +178,8 @@ fn errors_name_their_cause() {
             "WITH RECURSIVE x(n) AS (SELECT 1 UNION SELECT printf('%0999d', n + 1) FROM x) SELECT count(*) FROM x",
             "memory limit",
         ),
+        (&format!("SELECT 1 FROM a WHERE 0{}", " AND 0".repeat(2500)), "100 uses of AND"),
+        (&format!("SELECT key{} FROM a", "  IN()".repeat(2700)), "depth of at most 100"),
         ("SELECT zeroblob(1e9)", "exceeds 2097152 bytes"),
         (&format!("SELECT 1{}", "+1".repeat(8000)), "too large"),
         (&format!("SELECT {}1{}", "(".repeat(99), ")".repeat(99)), "nested parentheses"),

@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use rusqlite::Connection;
 use sqlparser::ast::{
-    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Statement,
-    visit_expressions_mut,
+    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Statement, Visit,
+    Visitor, visit_expressions_mut,
 };
 use sqlparser::dialect::SQLiteDialect;
 use sqlparser::keywords::Keyword;
@@ -14,12 +14,14 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
 use super::expressions::{get_function_name, parse_template};
 use super::{COLUMNS, GENERATED_PREFIX, format_record_table};
-use crate::engine::{INVALID_JSON_FUNCTION, QueryError, Result};
+use crate::engine::{INVALID_JSON_FUNCTION, MAX_EXPRESSION_DEPTH, QueryError, Result};
 
 /// These bound the recursion and the backtracking of both parsers.
 const MAX_SQL_BYTES: usize = 16 << 10;
 const MAX_PARENTHESIS_DEPTH: usize = 20;
 const MAX_SELECT_COUNT: usize = 64;
+/// The planner joins all conjuncts into one chain, whatever their parentheses.
+const MAX_AND_COUNT: usize = 100;
 const MAX_LOG_COUNT: usize = 16;
 const QUOTING_HINT: &str = "put a name with '-', '.' or ':' in double quotes";
 
@@ -101,11 +103,12 @@ fn tokenize_query(sql: &str) -> Result<Vec<TokenWithSpan>> {
         }
     }
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    let (mut depth, mut select_count) = (0_usize, 0);
+    let (mut depth, mut select_count, mut and_count) = (0_usize, 0, 0);
     for TokenWithSpan { token, span } in &mut tokens {
         match token {
             Token::LParen => depth += 1,
             Token::RParen => depth = depth.saturating_sub(1),
+            Token::Word(word) if word.keyword == Keyword::AND => and_count += 1,
             // SQLite's limit on the depth of an expression does not count collations.
             Token::Word(word)
                 if matches!(word.keyword, Keyword::SELECT | Keyword::VALUES | Keyword::COLLATE) =>
@@ -123,9 +126,12 @@ fn tokenize_query(sql: &str) -> Result<Vec<TokenWithSpan>> {
             }
             _ => {}
         }
-        if depth > MAX_PARENTHESIS_DEPTH || select_count > MAX_SELECT_COUNT {
+        if depth > MAX_PARENTHESIS_DEPTH
+            || select_count > MAX_SELECT_COUNT
+            || and_count > MAX_AND_COUNT
+        {
             let message = format!(
-                "a query has at most {MAX_PARENTHESIS_DEPTH} nested parentheses, and {MAX_SELECT_COUNT} uses of SELECT, VALUES and COLLATE"
+                "a query has at most {MAX_PARENTHESIS_DEPTH} nested parentheses, {MAX_AND_COUNT} uses of AND, and {MAX_SELECT_COUNT} uses of SELECT, VALUES and COLLATE"
             );
             return Err(create_error_at(span.start, &message));
         }
@@ -188,6 +194,29 @@ fn normalize_expression(expression: &mut Expr) {
     }
 }
 
+/// SQLite's own limit misses the expressions that its parser simplifies, such as `1 IS NULL IS NULL`.
+struct DepthChecker {
+    depth: i32,
+}
+
+impl Visitor for DepthChecker {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.depth += 1;
+        if self.depth > MAX_EXPRESSION_DEPTH {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
 pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQuery> {
     if sql.len() > MAX_SQL_BYTES {
         return Err(QueryError::Invalid(format!(
@@ -216,6 +245,10 @@ pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQu
     let Ok([Statement::Query(mut query)]) = <[_; 1]>::try_from(statements) else {
         return Err(create_statement_error());
     };
+    if query.visit(&mut DepthChecker { depth: 0 }).is_break() {
+        let message = format!("an expression has a depth of at most {MAX_EXPRESSION_DEPTH}");
+        return Err(QueryError::Invalid(message));
+    }
     let _ = visit_expressions_mut(&mut query, |expression| {
         normalize_expression(expression);
         ControlFlow::<()>::Continue(())
