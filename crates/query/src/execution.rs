@@ -9,6 +9,8 @@ use crate::rows::Cell;
 
 /// A fragment's rows are merged once they have doubled, and exceed this fraction of the memory limit.
 const MERGE_THRESHOLD_DIVISOR: usize = 64;
+/// `sqlparser` recurses with large frames. Only the touched pages become resident.
+const PLANNER_STACK_BYTES: usize = 64 << 20;
 
 /// The records on which one fragment must run.
 pub struct LogScan {
@@ -82,6 +84,17 @@ pub struct Query {
 
 impl Query {
     pub fn prepare(sql: &str, limits: Limits) -> Result<(Self, Vec<LogScan>)> {
+        std::thread::scope(|scope| {
+            let builder = std::thread::Builder::new().stack_size(PLANNER_STACK_BYTES);
+            let planner =
+                builder.spawn_scoped(scope, || Self::plan_query(sql, limits)).map_err(|error| {
+                    QueryError::LimitExceeded(format!("cannot start the planner's thread: {error}"))
+                })?;
+            planner.join().expect("the planner does not panic")
+        })
+    }
+
+    fn plan_query(sql: &str, limits: Limits) -> Result<(Self, Vec<LogScan>)> {
         let Plan { columns, final_sql, fragments } = Engine::open(limits.clone())?
             .use_connection(|connection| create_plan(connection, sql))?;
         let min_merge_bytes = limits.memory_bytes / MERGE_THRESHOLD_DIVISOR;

@@ -180,6 +180,14 @@ fn errors_name_their_cause() {
         ),
         (&format!("SELECT 1 FROM a WHERE 0{}", " AND 0".repeat(2500)), "100 uses of AND"),
         (&format!("SELECT key{} FROM a", "  IN()".repeat(2700)), "depth of at most 100"),
+        (
+            &format!(
+                "SELECT {}zeroblob(1e9){}",
+                "json_extract('' || ".repeat(19),
+                ", '$')".repeat(19)
+            ),
+            "exceeds 2097152 bytes",
+        ),
         ("SELECT zeroblob(1e9)", "exceeds 2097152 bytes"),
         (&format!("SELECT 1{}", "+1".repeat(8000)), "too large"),
         (&format!("SELECT {}1{}", "(".repeat(99), ")".repeat(99)), "nested parentheses"),
