@@ -120,3 +120,14 @@ def test_starved_fork_threads_get_normal_priority(tmp_path: Path) -> None:
             return {os.sched_getscheduler(i) for i in thread_ids} == {os.SCHED_OTHER}
 
         wait_until(has_normal_priority, "normal priority of the fork threads")
+
+
+def test_fork_threads_avoid_an_idle_priority_that_they_could_not_leave(tmp_path: Path) -> None:
+    prefix = "prlimit --nice=0"
+    if os.geteuid() == 0:
+        prefix += " setpriv --bounding-set=-sys_nice --inh-caps=-sys_nice"
+    wrapper = tmp_path / "forklog"
+    wrapper.write_text(f'#!/bin/sh\nexec {prefix} "{get_binary()}" "$@"\n')
+    wrapper.chmod(0o755)
+    with run_cluster(tmp_path, binary=wrapper, node_count=1) as cluster:
+        assert {os.sched_getscheduler(i) for i in list_fork_threads(cluster)} == {os.SCHED_BATCH}

@@ -16,5 +16,7 @@ would cost production its preemption on every host.
 
 **Cost.** On a saturated host, fork threads compete with production's; the effect on its latency was not measured.
 
-**Still open.** Linux lets a thread leave `SCHED_IDLE` only with `CAP_SYS_NICE` or an `RLIMIT_NICE` of 20. The systemd unit sets that
-limit. Without either, the threads still starve, and the node logs a warning.
+**Without privilege.** Linux lets a thread leave `SCHED_IDLE` only with `CAP_SYS_NICE` or an `RLIMIT_NICE` of 20. A node tries that on a
+temporary thread. If it fails, fork threads use `SCHED_BATCH` with a slice of 10 ms. Beside 32 busy processes on one core, an append of 500 KB to a fork
+then took 0.3 s instead of 8.0 s. A nice value of 19 was rejected unmeasured: it has 15 shares, and cannot be undone either.
+The cost to production's latency was not measured. The test is `test_fork_threads_avoid_an_idle_priority_that_they_could_not_leave`.

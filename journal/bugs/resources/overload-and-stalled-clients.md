@@ -1,11 +1,19 @@
 # Overload closes connections, and stalled clients delay production
 
-**Found by** the reviews of [admission](../../decisions/admission-path.md) and [overload](../../decisions/overload.md). All are open.
+**Found by** the reviews of [admission](../../decisions/admission-path.md) and [overload](../../decisions/overload.md).
 
-**An agent's connection closes without an error** once its request has waited 4 s for memory. The node has not read the request, so it cannot name the partitions that an error must list.
-`overload_closes_agent_connection` shows it.
+**Symptoms.** An agent's connection closed without an error once its request had waited 4 s for memory. A large production request
+waited 2 s for each stalled client that preceded it in the queue: 15.5 s behind eight.
 
-**A large production request waits 2 s for each stalled client** that precedes it in the queue for memory: 15.5 s behind eight. `stalled_clients_delay_production` shows it.
+**Cause.** A request reserved its whole size as soon as its length had arrived, so 40 KB from a stalled client held up to 15 MB.
+
+**Fix.** The first half of a request is read against a separate budget, in steps that double, and nothing waits for that budget. If it is full, the
+request waits for its whole size as before, so incomplete requests cannot deadlock. The append behind eight stalled clients now takes under 0.1 s.
+An agent's request waits in its socket without a timeout, as production's does.
+
+**Test.** `test_stalled_requests_hold_no_memory_for_unsent_bytes`.
+
+**What remains.** A client that stalls in the second half of its request, or while it waits for memory, still costs the waiters up to 2 s.
 
 **Not reproduced.**
 

@@ -89,7 +89,7 @@ impl MemoryBudget {
             | MemoryUse::LargeRecord
             | MemoryUse::LargeBatch
             | MemoryUse::PartitionQuery => 5,
-            MemoryUse::AgentRequest | MemoryUse::ForkCreation => 3,
+            MemoryUse::ProductionRequestStart | MemoryUse::ForkRequestStart | MemoryUse::AgentRequest | MemoryUse::ForkCreation => 3,
         };
         self.limit * percent / 100
     }

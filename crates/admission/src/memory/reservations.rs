@@ -80,6 +80,17 @@ impl ByteBudget {
         BytePermit { total: total.expect("the semaphore is never closed"), principal_share }
     }
 
+    /// Ignores the principals' shares and turns.
+    pub fn try_reserve_bytes(&self, byte_count: usize) -> Option<BytePermit> {
+        let total = self.semaphore.clone().try_acquire_many_owned(byte_count.try_into().ok()?);
+        Some(BytePermit { total: total.ok()?, principal_share: None })
+    }
+
+    /// Takes no lock.
+    pub fn is_half_used(&self) -> bool {
+        self.get_available_bytes() < self.capacity / 2
+    }
+
     /// Takes no lock.
     pub fn has_waiters(&self) -> bool {
         Arc::strong_count(&self.waiter_token) > 1

@@ -7,6 +7,8 @@ use forklog_cluster::TrafficClass;
 /// Each has its own budget. Work that holds one may wait only for a later one, so waits form no cycle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MemoryUse {
+    /// The received part of a request that has not reserved its whole size yet. Nothing waits for it.
+    ProductionRequestStart,
     ProductionRequest,
     /// Separate, so that a flood of these does not delay requests of the clients' default size.
     LargeProductionRequest,
@@ -15,6 +17,8 @@ pub enum MemoryUse {
     ProductionHttpBody,
     /// The values of a JSON body.
     ProductionParsedBody,
+    /// The same as [`Self::ProductionRequestStart`].
+    ForkRequestStart,
     AgentRequest,
     /// From a service whose connection has carried only fork traffic. It may be for a topic, so it
     /// does not wait for agents.
@@ -43,11 +47,13 @@ pub enum MemoryUse {
 impl MemoryUse {
     /// In the order of the variants.
     pub(crate) const ALL: [Self; 17] = [
+        Self::ProductionRequestStart,
         Self::ProductionRequest,
         Self::LargeProductionRequest,
         Self::ProductionResponse,
         Self::ProductionHttpBody,
         Self::ProductionParsedBody,
+        Self::ForkRequestStart,
         Self::AgentRequest,
         Self::ServiceForkRequest,
         Self::AgentCall,

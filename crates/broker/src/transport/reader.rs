@@ -1,21 +1,21 @@
 //! Reads a connection's requests. A large request stays in the socket until the node has memory for
-//! it, so a backlog waits in its clients.
+//! it, so a backlog waits in its clients. It reserves its whole size only after its first half has
+//! arrived, so a stalled client holds memory in proportion to what it has sent.
 
 use std::io;
 
 use bytes::{Buf, Bytes};
 use forklog_access::OriginTracker;
-use forklog_admission::{MAX_UNRESERVED_BYTES, MIN_PROGRESS_BYTES, MemoryPermit, MemoryUse};
+use forklog_admission::{BytePermit, MAX_UNRESERVED_BYTES, MIN_PROGRESS_BYTES, MemoryPermit, MemoryUse};
 use forklog_cluster::TrafficClass;
 use forklog_env::Environment;
 use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
 use forklog_kafka::wire::{FrameReader, decode_request_header};
 use forklog_logs::FORK_WORK_TIMEOUT;
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, timeout};
 
 use crate::client::Client;
-use crate::deadlines::FORK_ADMISSION_TIMEOUT;
 use crate::decoding::create_protocol_error;
 
 pub(crate) const MAX_REQUEST_SIZE: usize = 64 << 20;
@@ -40,6 +40,8 @@ pub(crate) struct RequestReader {
     pub origin_tracker: OriginTracker,
     /// No request after the handshake was sent before this catalog index.
     handshake_index: Option<u64>,
+    /// The memory of the frame that is being read, until it has `permit`.
+    start_permits: Vec<BytePermit>,
     /// The memory of the frame that is being read, or of the last one until its request starts.
     pub permit: Option<MemoryPermit>,
 }
@@ -51,6 +53,7 @@ impl RequestReader {
             frames: FrameReader::new(MAX_REQUEST_SIZE),
             origin_tracker: OriginTracker::new(environment, catalog_index),
             handshake_index: None,
+            start_permits: Vec::new(),
             permit: None,
         }
     }
@@ -116,11 +119,12 @@ impl RequestReader {
         client: &mut Client,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> io::Result<RawRequest> {
-        let Self { frames, origin_tracker, permit, handshake_index } = self;
+        let Self { frames, origin_tracker, start_permits, permit, handshake_index } = self;
         // A wait for memory does not show that the socket is empty, so the tracker does not see it.
         let frame = match origin_tracker.observe_read(frames.peek_frame_size(stream)).await? {
             Some(frame_size) if frame_size > MAX_UNRESERVED_BYTES => {
-                Box::pin(read_large_frame(client, frames, frame_size, permit, stream)).await?
+                let frame = LargeFrame { client, frames, frame_size, start_permits, permit };
+Box::pin(frame.read_frame(stream)).await?
             }
             _ => origin_tracker.observe_read(frames.read_frame(stream)).await?,
         };
@@ -147,51 +151,100 @@ fn is_log_administration(header: &RequestHeader) -> bool {
     )
 }
 
-/// A request that was not read cannot be answered, so a timeout ends an agent's connection.
-async fn reserve_request_memory(client: &Client, byte_count: usize) -> io::Result<MemoryPermit> {
-    let memory_use = match client.get_class() {
-        TrafficClass::Fork if client.principal.is_agent() => MemoryUse::AgentRequest,
-        TrafficClass::Fork => MemoryUse::ServiceForkRequest,
-        _ if byte_count >= MIN_LARGE_REQUEST_SIZE => MemoryUse::LargeProductionRequest,
-        _ => MemoryUse::ProductionRequest,
-    };
-    let reservation = client.access.reserve_memory(&client.principal, memory_use, byte_count);
-    if memory_use != MemoryUse::AgentRequest {
-        return Ok(reservation.await);
-    }
-    timeout(FORK_ADMISSION_TIMEOUT, reservation).await.map_err(|_| {
-        client.refuse_for_memory(format!(
-            "a fork request of {byte_count} bytes got no memory within {FORK_ADMISSION_TIMEOUT:?}"
-        ))
-    })
+/// A frame that needs a reservation. Its state is in the [`RequestReader`], so a read is cancel-safe.
+struct LargeFrame<'a> {
+    client: &'a Client,
+    frames: &'a mut FrameReader,
+    frame_size: usize,
+    start_permits: &'a mut Vec<BytePermit>,
+    permit: &'a mut Option<MemoryPermit>,
 }
 
-async fn read_large_frame(
-    client: &Client,
-    frames: &mut FrameReader,
-    frame_size: usize,
-    permit: &mut Option<MemoryPermit>,
-    stream: &mut (impl AsyncRead + Unpin),
-) -> io::Result<Option<Bytes>> {
-    let memory_use = match permit {
-        Some(permit) => permit.memory_use,
-        None => permit.insert(reserve_request_memory(client, frame_size).await?).memory_use,
-    };
-    let _use = (client.principal.is_agent() || client.has_fork_traffic)
-        .then(|| client.access.track_own_forks(&client.principal));
-    let (start_time, interval) = (Instant::now(), memory_use.get_progress_interval());
-    loop {
-        let min_received_size = frames.get_received_size() + MIN_PROGRESS_BYTES;
-        if let Ok(result) = timeout(interval, frames.read_frame(stream)).await {
-            return result;
+impl LargeFrame<'_> {
+    /// The budgets of the frame's start and of the whole frame.
+    fn select_memory_uses(&self) -> (MemoryUse, MemoryUse) {
+        use MemoryUse::*;
+        match self.client.get_class() {
+            TrafficClass::Fork if self.client.principal.is_agent() => (ForkRequestStart, AgentRequest),
+            TrafficClass::Fork => (ForkRequestStart, ServiceForkRequest),
+            _ if self.frame_size >= MIN_LARGE_REQUEST_SIZE => (ProductionRequestStart, LargeProductionRequest),
+            _ => (ProductionRequestStart, ProductionRequest),
         }
-        let (received_size, elapsed) = (frames.get_received_size(), start_time.elapsed());
-        let is_slow = received_size < min_received_size
-            || (memory_use == MemoryUse::AgentRequest && elapsed >= FORK_WORK_TIMEOUT);
-        if is_slow && client.access.admission.memory.get_budget(memory_use).has_waiters() {
-            return Err(client.refuse_for_memory(format!(
-                "only {received_size} of a request's {frame_size} bytes arrived in {elapsed:?}, and others wait for its memory"
-            )));
+    }
+
+    async fn read_frame(mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Bytes>> {
+        let Client { access, principal, has_fork_traffic, .. } = self.client;
+        let _use = (principal.is_agent() || *has_fork_traffic).then(|| access.track_own_forks(principal));
+        let memory_use = match self.permit {
+            Some(permit) => permit.memory_use,
+            None => {
+                let (start_use, memory_use) = self.select_memory_uses();
+                let frame = self.read_start(start_use, stream).await?;
+                if frame.is_none() {
+                    *self.permit = Some(access.reserve_memory(principal, memory_use, self.frame_size).await);
+                }
+                self.start_permits.clear();
+                if frame.is_some() {
+                    return Ok(frame);
+                }
+                memory_use
+            }
+        };
+        self.read_with_timeout(memory_use, stream).await
+    }
+
+    /// Reads half of the frame, or as much as `memory_use` has room for. Each permit doubles the limit.
+    /// Returns the frame if earlier reads had buffered all of it.
+    async fn read_start(
+        &mut self,
+        memory_use: MemoryUse,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<Option<Bytes>> {
+        let budget = self.client.access.admission.memory.get_budget(memory_use);
+        while self.frames.get_received_size() < self.frame_size / 2 {
+            let reserved_size = MAX_UNRESERVED_BYTES << self.start_permits.len();
+            let end_size = reserved_size.min(self.frame_size / 2);
+            let missing_size = end_size.saturating_sub(self.frames.get_received_size());
+            if missing_size == 0 {
+                let Some(permit) = budget.try_reserve_bytes(reserved_size) else { break };
+                self.start_permits.push(permit);
+                continue;
+            }
+            let mut part = stream.take(missing_size as u64);
+            match self.read_with_timeout(memory_use, &mut part).await {
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof && part.limit() == 0 => {}
+                result => return result,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fails if the client is slow, and others need its memory.
+    async fn read_with_timeout(
+        &mut self,
+        memory_use: MemoryUse,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<Option<Bytes>> {
+        let budget = self.client.access.admission.memory.get_budget(memory_use);
+        let (start_time, interval) = (Instant::now(), memory_use.get_progress_interval());
+        loop {
+            let min_received_size = self.frames.get_received_size() + MIN_PROGRESS_BYTES;
+            if let Ok(result) = timeout(interval, self.frames.read_frame(stream)).await {
+                return result;
+            }
+            let (received_size, elapsed) = (self.frames.get_received_size(), start_time.elapsed());
+            let is_slow = received_size < min_received_size
+                || (memory_use == MemoryUse::AgentRequest && elapsed >= FORK_WORK_TIMEOUT);
+            let is_memory_needed = match self.permit {
+                Some(_) => budget.has_waiters(),
+                None => !self.start_permits.is_empty() && budget.is_half_used(),
+            };
+            if is_slow && is_memory_needed {
+                return Err(self.client.refuse_for_memory(format!(
+                    "only {received_size} of a request's {} bytes arrived in {elapsed:?}, and others wait for its memory",
+                    self.frame_size
+                )));
+            }
         }
     }
 }
