@@ -124,6 +124,11 @@ impl Admission {
             ConstGauge::new(self.pacer.get_rate() as i64),
         );
         registry.register(
+            "fork_link_limit",
+            "Bytes a second that fork work may send without congesting the node's link",
+            ConstGauge::new(self.pacer.get_link_rate() as i64),
+        );
+        registry.register(
             "fork_work_cost",
             "Cost of the fork work that has asked for admission, in response bytes",
             ConstCounter::new(self.pacer.get_admitted_cost()),

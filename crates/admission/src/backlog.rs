@@ -26,18 +26,20 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// While no node is known to have a backlog, one of this many samples is exchanged.
 const IDLE_SAMPLE_COUNT: u64 = 10;
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A backlog is long above this many replays, and above the node's limit of turns. It must keep the
-/// node busy until the forks that are admitted next start to read.
+/// A backlog is long if it has more replays than this and than the node's limit of turns, and takes
+/// more than [`MAX_DRAIN_TIME`]. It must keep the node busy until the next forks start to read.
 const MAX_SHORT_BACKLOG: usize = 8;
-/// Longer than a probe, during which all work waits.
-const MIN_LONG_WAIT: Duration = Duration::from_millis(200);
+/// Half of the time after which fork work fails.
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(4);
+/// An append or a response that waits this long shows a backlog that the node cannot serve.
+const MIN_LONG_WAIT: Duration = Duration::from_millis(500);
 /// Also the time constant of the rate of admissions.
 const RECOVERY_DURATION: Duration = Duration::from_secs(10);
 
 /// A few principals with many replays do not keep the others from creating forks.
-fn assess_backlog(QueueSample { turn_limit, waiter_counts }: QueueSample) -> ReplayBacklog {
-    let (max_count, replay_count) =
-        (turn_limit.max(MAX_SHORT_BACKLOG), waiter_counts.values().sum::<usize>());
+fn assess_backlog(QueueSample { turn_limit, drain_time, waiter_counts }: QueueSample) -> ReplayBacklog {
+    let max_count = if drain_time > MAX_DRAIN_TIME { turn_limit.max(MAX_SHORT_BACKLOG) } else { usize::MAX };
+    let replay_count = waiter_counts.values().sum::<usize>();
     let refuses_all = waiter_counts.len() > max_count;
     let refuses_some = replay_count > max_count && !refuses_all;
     let refused = waiter_counts.into_iter().filter(|&(_, count)| refuses_some && count > 1);
@@ -125,6 +127,7 @@ impl ReplayBacklogs {
         long_waits.retain(|_, count| *count > 0);
         for (&principal_key, count) in &*long_waits {
             *sample.waiter_counts.entry(principal_key).or_default() += count;
+            sample.drain_time = sample.drain_time.saturating_add(MIN_LONG_WAIT * *count as u32);
         }
         sample
     }
@@ -228,7 +231,7 @@ mod tests {
     /// Node 1 has these waiting replays, by principal key.
     fn create_backlogs(waiter_counts: impl IntoIterator<Item = (u64, usize)>) -> ReplayBacklogs {
         let sample =
-            QueueSample { turn_limit: 4, waiter_counts: BTreeMap::from_iter(waiter_counts) };
+            QueueSample { turn_limit: 4, drain_time: Duration::MAX, waiter_counts: BTreeMap::from_iter(waiter_counts) };
         let backlogs = ReplayBacklogs::default();
         backlogs.accept_backlogs(&mut Recovery::default(), [(1, assess_backlog(sample))].into());
         backlogs
@@ -248,7 +251,7 @@ mod tests {
                     .count()
             };
             assert_eq!(count_admissions(1), 50);
-            let sample = QueueSample { turn_limit: 4, waiter_counts: [(7, 9)].into() };
+            let sample = QueueSample { turn_limit: 4, drain_time: Duration::MAX, waiter_counts: [(7, 9)].into() };
             backlogs.accept_backlogs(&mut recovery, [(1, assess_backlog(sample))].into());
             assert_eq!(count_admissions(1), 0);
             backlogs.accept_backlogs(&mut recovery, BTreeMap::new());
@@ -273,6 +276,14 @@ mod tests {
                 .admit_fork(0, list_partitions(&[1]))
                 .is_ok()
         );
+    }
+
+    #[test]
+    fn backlog_that_drains_soon_refuses_nobody() {
+        let waiter_counts = BTreeMap::from_iter((0..100).map(|key| (key, 2)));
+        let backlog = assess_backlog(QueueSample { turn_limit: 4, drain_time: MAX_DRAIN_TIME, waiter_counts });
+        assert_eq!(backlog.replay_count, 200);
+        assert!(!backlog.refuses_all && backlog.refused_principal_keys.is_empty());
     }
 
     #[test]

@@ -1,12 +1,13 @@
-//! Paces all of a node's fork work by its effect on the latency of production's appends. That one
-//! signal covers the network, the cores and the WAL. See `journal/decisions/isolation-control.md`.
+//! Paces all of a node's fork work by its effect on the tail latency of production's appends, and by
+//! the capacity of the node's link. See `journal/decisions/tail-control.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use forklog_api::AdminRequest;
-use forklog_isolation::{
+use forklog_env::BulkTraffic;
+use forklog_isolation::{LinkLimit,
     FairQueue, FeedbackLimit, FeedbackOptions, LatencyMonitor, Pacer, ProbeSchedule,
 };
 use forklog_storage::SyncMonitor;
@@ -17,7 +18,6 @@ use tokio::time::{Instant, sleep_until};
 const MIN_RATE: f64 = 16e6;
 const INITIAL_RATE: f64 = 240e6;
 const MAX_RATE: f64 = 12.5e9;
-const SURPLUS_MARGIN_SHARE: f64 = 0.25;
 /// Covers a fork's creation and its first response.
 const CREDIT: u64 = 512 << 10;
 const REQUEST_COST: usize = 16 << 10;
@@ -105,6 +105,16 @@ impl ForkWork {
         }
     }
 
+    /// The bytes that the node sends for it.
+    fn count_link_bytes(self) -> u64 {
+        match self {
+            Self::Response { byte_count } => byte_count as u64,
+            // To two followers.
+            Self::Append { byte_count } => 2 * byte_count as u64,
+            _ => 0,
+        }
+    }
+
     fn get_cost(self) -> u64 {
         let cost = match self {
             Self::Request => REQUEST_COST,
@@ -125,36 +135,45 @@ fn compute_interval(cost: u64, rate: f64) -> Duration {
     Duration::from_secs_f64(cost as f64 / rate).min(MAX_PAUSE)
 }
 
+struct Pacing {
+    rate: FeedbackLimit,
+    link: LinkLimit,
+    pacer: Pacer,
+}
+
 pub struct WorkPacer {
+    read_traffic: Box<dyn Fn() -> BulkTraffic + Send + Sync>,
     sync_monitor: Arc<SyncMonitor>,
     append_latencies: LatencyMonitor,
     turns: FairQueue,
-    pacing: Mutex<(FeedbackLimit, Pacer)>,
+    pacing: Mutex<Pacing>,
     /// The unpaid cost of each principal, indexed by its key.
     charges: Box<[AtomicU64]>,
     rate: AtomicU64,
+    link_rate: AtomicU64,
     delay_us: AtomicU64,
     admitted_cost: AtomicU64,
 }
 
 impl WorkPacer {
-    pub fn new(sync_monitor: Arc<SyncMonitor>, schedule: ProbeSchedule) -> Self {
+    pub fn new(sync_monitor: Arc<SyncMonitor>, schedule: ProbeSchedule, read_traffic: impl Fn() -> BulkTraffic + Send + Sync + 'static) -> Self {
         let options = FeedbackOptions {
             min_limit: MIN_RATE,
             initial_limit: INITIAL_RATE,
             max_limit: MAX_RATE,
             margin: sync_monitor.max_fork_delay,
-            surplus_margin_share: SURPLUS_MARGIN_SHARE,
         };
         Self {
+            read_traffic: Box::new(read_traffic),
             sync_monitor,
             append_latencies: LatencyMonitor::new(schedule),
             turns: FairQueue::new(CREDIT),
             charges: (0..CHARGE_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
             rate: AtomicU64::new(INITIAL_RATE as u64),
+            link_rate: AtomicU64::new(MAX_RATE as u64),
             delay_us: AtomicU64::new(0),
             admitted_cost: AtomicU64::new(0),
-            pacing: Mutex::new((FeedbackLimit::new(options), Pacer::default())),
+            pacing: Mutex::new(Pacing { rate: FeedbackLimit::new(options), link: LinkLimit::default(), pacer: Pacer::default() }),
         }
     }
 
@@ -169,12 +188,17 @@ impl WorkPacer {
         self.append_latencies.record_latency(start_time, latency);
     }
 
-    /// The latest limit in cost a second. Takes no lock.
     /// Otherwise work is admitted at once.
     pub fn is_pacing(&self) -> bool {
         self.sync_monitor.production.is_active(Instant::now())
     }
 
+    /// The latest limit in sent bytes a second. Takes no lock.
+    pub fn get_link_rate(&self) -> u64 {
+        self.link_rate.load(Ordering::Relaxed)
+    }
+
+    /// The latest limit in cost a second. Takes no lock.
     pub fn get_rate(&self) -> u64 {
         self.rate.load(Ordering::Relaxed)
     }
@@ -203,18 +227,20 @@ impl WorkPacer {
 
     /// Waits until the principal may do `work`. Cancel-safe. Call it on the fork pool.
     pub async fn admit_work(&self, principal_key: u64, work: ForkWork) {
-        let cost = work.get_cost();
+        let (cost, link_bytes) = (work.get_cost(), work.count_link_bytes());
         self.admitted_cost.fetch_add(cost, Ordering::Relaxed);
         if !self.sync_monitor.production.is_active(Instant::now()) {
             return;
         }
         let mut early_start_time = None;
         let try_start_early = || {
-            let (rate, pacer) = &mut *self.pacing.lock();
+            let (now, Pacing { rate, link, pacer }) = (Instant::now(), &mut *self.pacing.lock());
+            let interval = compute_interval(cost, rate.get_limit()).max(compute_interval(link_bytes, link.get_limit(now)));
             // The pause after a large append can be much longer than the wait for an early start.
-            let (turn_time, interval) =
-                (pacer.get_next_start_time(), compute_interval(cost, rate.get_limit()));
-            early_start_time = pacer.reserve_early_start(Instant::now(), turn_time, interval);
+            early_start_time = pacer.reserve_early_start(now, pacer.get_next_start_time(), interval);
+            if early_start_time.is_some() {
+                link.record_bytes(now, link_bytes, &self.read_traffic);
+            }
             early_start_time.is_some()
         };
         if self.turns.try_bypass(principal_key, cost, try_start_early) {
@@ -226,7 +252,7 @@ impl WorkPacer {
         let charged_cost = self.get_charges(principal_key).swap(0, Ordering::Relaxed);
         let cost = cost + charged_cost.min(MAX_CHARGED_COST);
         let _turn = self.turns.wait_for_turn(principal_key, cost).await;
-        while let Some(start_time) = self.try_start(cost) {
+        while let Some(start_time) = self.try_start(cost, link_bytes) {
             self.delay_us
                 .fetch_add((start_time - Instant::now()).as_micros() as u64, Ordering::Relaxed);
             sleep_until(start_time).await;
@@ -234,14 +260,18 @@ impl WorkPacer {
     }
 
     /// Returns the time at which to try again, if the work cannot start.
-    fn try_start(&self, cost: u64) -> Option<Instant> {
-        let (now, (rate, pacer)) = (Instant::now(), &mut *self.pacing.lock());
+    fn try_start(&self, cost: u64, link_bytes: u64) -> Option<Instant> {
+        let (now, Pacing { rate, link, pacer }) = (Instant::now(), &mut *self.pacing.lock());
         if now < pacer.get_next_start_time() {
             return Some(pacer.get_next_start_time());
         }
         let interval = compute_interval(cost, rate.compute_limit(now, &self.append_latencies));
         self.rate.store(rate.get_limit() as u64, Ordering::Relaxed);
         rate.record_usage(cost as f64);
+        link.record_bytes(now, link_bytes, &self.read_traffic);
+        let link_rate = link.get_limit(now).min(MAX_RATE);
+        self.link_rate.store(link_rate as u64, Ordering::Relaxed);
+        let interval = interval.max(compute_interval(link_bytes, link_rate));
         pacer.record_start(now, interval, &self.append_latencies.schedule);
         None
     }
@@ -254,7 +284,7 @@ mod tests {
     #[test]
     fn periodic_small_requests_do_not_wait_for_large_appends() {
         forklog_simenv::run_test(1, async |_| {
-            let pacer = WorkPacer::new(Arc::default(), ProbeSchedule::new(500));
+            let pacer = WorkPacer::new(Arc::default(), ProbeSchedule::new(500), BulkTraffic::default);
             let append_batches = async |principal_key| loop {
                 pacer.record_production_activity();
                 pacer.admit_work(principal_key, ForkWork::Append { byte_count: 12 << 20 }).await;
@@ -283,7 +313,7 @@ mod tests {
     #[test]
     fn charge_delays_work_only_after_the_credit_is_used() {
         forklog_simenv::run_test(1, async |_| {
-            let pacer = WorkPacer::new(Arc::default(), ProbeSchedule::new(500));
+            let pacer = WorkPacer::new(Arc::default(), ProbeSchedule::new(500), BulkTraffic::default);
             pacer.record_production_activity();
             pacer.charge_work(1, ForkWork::Computation { duration: Duration::from_secs(60) });
             let start_time = Instant::now();

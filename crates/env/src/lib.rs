@@ -26,7 +26,7 @@ pub use disk::{
     ChangeTime, DESCRIPTOR_SHORTAGE, DIRECT_IO_ALIGNMENT, Disk, DiskSpace, File, HUGE_PAGE_SIZE,
     OpenMode, allocate_aligned, allocate_huge, read_file, replace_file,
 };
-pub use network::{Listener, Network, Stream, WindowMonitor};
+pub use network::{BulkTraffic, Listener, Network, Stream, WindowMonitor};
 
 pub use self::object_store::{ObjectStore, ObjectStores, STORE_THROTTLED, WriteReceipt};
 

@@ -10,6 +10,21 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub trait Network: Send + Sync {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+
+    /// Takes no lock.
+    fn get_bulk_traffic(&self) -> BulkTraffic {
+        BulkTraffic::default()
+    }
+}
+
+/// Samples that the streams of the fork pool take as they send. All totals only grow.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BulkTraffic {
+    pub sample_count: u64,
+    /// The samples that showed a queue on the path, or a retransmission.
+    pub congested_count: u64,
+    /// The sum of the samples' queueing delays.
+    pub total_delay_us: u64,
 }
 
 #[async_trait]

@@ -1,25 +1,30 @@
-//! Finds the highest limit on lower-class work at which production's latency stays near its baseline.
+//! Finds the highest limit on lower-class work at which production's tail latency stays near its
+//! baseline. See `journal/decisions/tail-control.md`.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use crate::LatencyMonitor;
+use crate::monitor::{Baseline, SLOW_WINDOW_SHARE, WINDOW_DURATION};
 
-const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(50);
-const MIN_SAMPLE_COUNT: u64 = 4;
 /// Samples from before a gap this long say nothing of the work that starts now.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(2);
-/// One adjustment multiplies the limit by `exp(GAIN * error)`. The error is the unused share of the
-/// allowance. Its bounds make the limit rise by 6% at most, and fall by 17% at most.
-const GAIN: f64 = 0.06;
-const ERROR_RANGE: (f64, f64) = (-3.0, 1.0);
-/// A low limit has a larger allowance, so that nodes that share a device converge to equal limits.
-const FAIRNESS_EXPONENT: f64 = -0.15;
-/// How fast the allowance falls to `surplus_margin_share` above the initial limit.
-const SURPLUS_EXPONENT: i32 = -2;
-/// On slow hardware the margin tends to a share of the baseline.
-const MARGIN_DOUBLING_BASELINE: Duration = Duration::from_millis(5);
+/// Work can delay production in its own window and in the next.
+const AFFECTED_WINDOW_COUNT: u64 = 2;
+/// A slow window lowers the limit by 11% at most, and another raises it by 3%. They balance at
+/// [`SLOW_WINDOW_SHARE`], whatever the speed of the machine.
+const GAIN: f64 = 0.15;
+/// A long delay counts once for each window that it spans, up to this many.
+const MAX_WINDOWS_PER_DELAY: f64 = 2.0;
+/// After this many fast windows in a row the limit is far from its balance, and rises faster.
+const FAST_RUN_LENGTH: u32 = 8;
+const FAST_RUN_FACTOR: f64 = 3.0;
+/// A low limit has a larger margin, so that nodes that share a device converge to equal limits.
+/// The exponents apply below and above the initial limit.
+const FAIRNESS_EXPONENTS: (f64, f64) = (-0.35, -0.15);
+/// Above this baseline, the margin is proportional to it.
+const PROPORTIONAL_BASELINE: Duration = Duration::from_millis(8);
 /// The share of the limit that applies during a probe.
 const PROBE_SHARE: f64 = 1.0 / 16.0;
 
@@ -27,39 +32,39 @@ const PROBE_SHARE: f64 = 1.0 / 16.0;
 pub struct FeedbackOptions {
     /// Guaranteed between probes.
     pub min_limit: f64,
-    /// The limit starts here, and passes it only while work uses half of it.
+    /// The limit starts here, and passes it only while work uses most of it.
     pub initial_limit: f64,
     pub max_limit: f64,
-    /// The mean latency may exceed its baseline by this much, and by more if the baseline is long.
+    /// The tail latency may exceed its baseline by this much, and by more if the baseline is long.
     pub margin: Duration,
-    /// The share of `margin` that applies far above `initial_limit`. Below 1, work beyond the
-    /// expected load runs only where it costs production little.
-    pub surplus_margin_share: f64,
 }
 
-impl FeedbackOptions {
-    fn compute_margin_share(&self, limit: f64) -> f64 {
-        let relative_limit = limit / self.initial_limit;
-        let surplus_share = relative_limit.powi(SURPLUS_EXPONENT).max(self.surplus_margin_share);
-        relative_limit.powf(FAIRNESS_EXPONENT).min(surplus_share)
-    }
-}
+/// The share of the limit that work must use, on average over [`USAGE_TIME_CONSTANT`], for the limit to
+/// grow. So a burst is spread over time, and only lasting demand spends the margin.
+const MIN_UTILIZATION: f64 = 0.7;
+const USAGE_TIME_CONSTANT: Duration = Duration::from_millis(500);
 
-/// An integral controller. It runs only when there is work to admit, so it needs no timer.
+/// A controller that tracks a quantile. It runs only when there is work to admit, so it needs no timer.
 pub struct FeedbackLimit {
     options: FeedbackOptions,
     limit: f64,
     adjustment_time: Instant,
-    /// The monitor's totals at `adjustment_time`.
-    totals: (u64, u64),
     /// For how long the work since `adjustment_time` would have lasted at the limit.
     usage: Duration,
+    utilization: f64,
+    fast_run_length: u32,
 }
 
 impl FeedbackLimit {
     pub fn new(options: FeedbackOptions) -> Self {
-        let (limit, adjustment_time) = (options.initial_limit, Instant::now());
-        Self { options, limit, adjustment_time, totals: (0, 0), usage: Duration::ZERO }
+        Self {
+            options,
+            limit: options.initial_limit,
+            adjustment_time: Instant::now(),
+            usage: Duration::ZERO,
+            utilization: 0.0,
+            fast_run_length: 0,
+        }
     }
 
     /// The limit between probes.
@@ -77,31 +82,50 @@ impl FeedbackLimit {
         if monitor.schedule.find_probe_end(now).is_some() {
             return self.limit * PROBE_SHARE;
         }
-        if now - self.adjustment_time >= ADJUSTMENT_INTERVAL {
-            self.adjust_limit(now, monitor);
+        let [first_window, window] = [self.adjustment_time, now].map(|time| monitor.schedule.locate_window(time));
+        if window == first_window {
+            return self.limit;
+        }
+        let elapsed = now - std::mem::replace(&mut self.adjustment_time, now);
+        let weight = 1.0 - (-elapsed.div_duration_f64(USAGE_TIME_CONSTANT)).exp();
+        self.utilization += weight * (std::mem::take(&mut self.usage).div_duration_f64(elapsed) - self.utilization);
+        if elapsed >= MAX_SAMPLE_AGE {
+            self.limit = self.options.initial_limit;
+        } else if let Some(baseline) = monitor.compute_baseline() {
+            let windows = first_window..window.min(first_window + AFFECTED_WINDOW_COUNT);
+            for peak in windows.filter_map(|window| monitor.get_peak(window)) {
+                self.adjust_limit(peak, baseline);
+            }
         }
         self.limit
     }
 
-    fn adjust_limit(&mut self, now: Instant, monitor: &LatencyMonitor) {
-        let FeedbackOptions { min_limit, initial_limit, max_limit, margin, .. } = self.options;
-        let totals = monitor.get_totals();
-        let (count, sum_us) = (totals.0 - self.totals.0, totals.1 - self.totals.1);
-        if now - self.adjustment_time >= MAX_SAMPLE_AGE {
-            self.limit = initial_limit;
-        } else if count < MIN_SAMPLE_COUNT {
-            return;
-        } else if let Some(baseline) = monitor.compute_baseline() {
-            let allowance = margin.as_secs_f64()
-                * (1.0 + baseline.div_duration_f64(MARGIN_DOUBLING_BASELINE))
-                * self.options.compute_margin_share(self.limit);
-            let excess = sum_us as f64 / count as f64 / 1e6 - baseline.as_secs_f64();
-            let error = (1.0 - excess / allowance).clamp(ERROR_RANGE.0, ERROR_RANGE.1);
-            // A limit far above the load would make probes and decreases ineffective.
-            let is_in_use = 2 * self.usage >= now - self.adjustment_time;
-            let ceiling = if is_in_use { max_limit } else { self.limit.max(initial_limit) };
-            self.limit = (self.limit * (GAIN * error).exp()).clamp(min_limit, ceiling);
-        }
-        (self.adjustment_time, self.totals, self.usage) = (now, totals, Duration::ZERO);
+    fn compute_margin(&self, baseline: Duration) -> Duration {
+        let relative_limit = self.limit / self.options.initial_limit;
+        let exponent = if relative_limit < 1.0 { FAIRNESS_EXPONENTS.0 } else { FAIRNESS_EXPONENTS.1 };
+        let scale = baseline.div_duration_f64(PROPORTIONAL_BASELINE).max(1.0);
+        self.options.margin.mul_f64(scale * relative_limit.powf(exponent))
+    }
+
+    fn adjust_limit(&mut self, peak: Duration, baseline: Baseline) {
+        let FeedbackOptions { min_limit, initial_limit, max_limit, .. } = self.options;
+        let exceeds = |latency| peak > latency + self.compute_margin(latency);
+        let step = if !exceeds(baseline.tail) {
+            self.fast_run_length = (self.fast_run_length + 1).min(FAST_RUN_LENGTH);
+            SLOW_WINDOW_SHARE * if self.fast_run_length == FAST_RUN_LENGTH { FAST_RUN_FACTOR } else { 1.0 }
+        } else if exceeds(baseline.latest_peak) {
+            self.fast_run_length = 0;
+            let window_count = (peak - baseline.tail).div_duration_f64(WINDOW_DURATION);
+            (SLOW_WINDOW_SHARE - 1.0) * window_count.clamp(1.0, MAX_WINDOWS_PER_DELAY)
+        } else {
+            // The latest probe was as slow, so the delay has another cause.
+            0.0
+        };
+        // A limit far above the load would make probes and decreases ineffective.
+        let ceiling = match self.utilization >= MIN_UTILIZATION {
+            true => max_limit,
+            false => (self.limit * (-GAIN * SLOW_WINDOW_SHARE).exp()).max(initial_limit),
+        };
+        self.limit = (self.limit * (GAIN * step).exp()).clamp(min_limit, ceiling);
     }
 }

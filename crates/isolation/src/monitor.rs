@@ -1,4 +1,5 @@
-//! What production tells the controllers: whether it is active, and its latency in and between probes.
+//! What production tells the controllers: whether it is active, and its slowest operation in
+//! each window of time.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -7,12 +8,18 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-const PROBE_PERIOD_US: u64 = 1_000_000;
-const PROBE_DURATION_US: u64 = 60_000;
-/// Work that began before a probe needs this long to finish.
+pub(crate) const WINDOW_DURATION: Duration = Duration::from_millis(50);
+const WINDOW_US: u64 = WINDOW_DURATION.as_micros() as u64;
+/// The first window of each period is a probe.
+const WINDOWS_PER_PERIOD: u64 = 20;
+const PROBE_PERIOD_US: u64 = WINDOWS_PER_PERIOD * WINDOW_US;
+/// Work that began before a probe needs this long to finish. The probe's window follows.
 const PROBE_SETTLING_US: u64 = 10_000;
-/// The baseline is the median of this many probes.
-const PROBE_COUNT: usize = 7;
+const PROBE_DURATION_US: u64 = PROBE_SETTLING_US + WINDOW_US;
+const PROBE_COUNT: usize = 15;
+/// The tail is the latency that this share of the windows exceeds. A delay affects the operations of a
+/// few milliseconds, so that is near the 99th percentile of operations.
+pub(crate) const SLOW_WINDOW_SHARE: f64 = 0.2;
 const PRODUCTION_IDLE_TIME: Duration = Duration::from_secs(5);
 
 /// Probes start at each whole second of a common time, so that nodes that share a device or a
@@ -45,6 +52,12 @@ impl ProbeSchedule {
         (time_us / PROBE_PERIOD_US, time_us % PROBE_PERIOD_US)
     }
 
+    /// Returns the number of the window that contains `time`, which is never 0.
+    pub(crate) fn locate_window(&self, time: Instant) -> u64 {
+        let (period, phase_us) = self.locate_time(time);
+        ((period + 1) * PROBE_PERIOD_US + phase_us - PROBE_SETTLING_US) / WINDOW_US
+    }
+
     /// Returns the end of the probe that contains `time`, if one does.
     pub fn find_probe_end(&self, time: Instant) -> Option<Instant> {
         let (_, phase_us) = self.locate_time(time);
@@ -53,67 +66,81 @@ impl ProbeSchedule {
     }
 }
 
-/// A count and a sum of latencies, which both only grow.
+/// The highest latency in one window.
 #[derive(Debug, Default)]
-struct Totals {
-    count: AtomicU64,
-    sum_us: AtomicU64,
+struct Peak {
+    window: AtomicU64,
+    latency_us: AtomicU64,
 }
 
-impl Totals {
-    fn add_latency(&self, latency: Duration) {
-        self.sum_us.fetch_add(latency.as_micros() as u64, Relaxed);
-        self.count.fetch_add(1, Relaxed);
+impl Peak {
+    fn record_latency(&self, window: u64, latency: Duration) {
+        let latency_us = latency.as_micros() as u64;
+        // Most samples write nothing, so the threads of production share the cache line.
+        if self.window.load(Relaxed) != window {
+            self.latency_us.store(latency_us, Relaxed);
+            self.window.store(window, Relaxed);
+        } else if self.latency_us.load(Relaxed) < latency_us {
+            self.latency_us.fetch_max(latency_us, Relaxed);
+        }
+    }
+
+    /// Returns the window and its latency, unless none was ever recorded.
+    fn load_sample(&self) -> Option<(u64, Duration)> {
+        let window = self.window.load(Relaxed);
+        (window > 0).then(|| (window, Duration::from_micros(self.latency_us.load(Relaxed))))
     }
 }
 
-#[derive(Debug, Default)]
-struct Probe {
-    period: AtomicU64,
-    totals: Totals,
+/// Production's latency without lower-class work.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Baseline {
+    /// See [`SLOW_WINDOW_SHARE`].
+    pub tail: Duration,
+    /// The peak of the latest probe.
+    pub latest_peak: Duration,
 }
 
-/// The latencies of one kind of production operation. Concurrent writers can misplace a sample,
-/// which is within the noise.
+/// The latencies of one kind of production operation. Concurrent writers can lose a sample, which is
+/// within the noise.
 #[derive(Debug)]
 pub struct LatencyMonitor {
     pub schedule: ProbeSchedule,
-    between_probes: Totals,
+    /// A ring buffer of the operations that started between probes, indexed by the window of their end.
+    windows: [Peak; WINDOWS_PER_PERIOD as usize],
     /// A ring buffer, indexed by period.
-    probes: [Probe; PROBE_COUNT],
+    probes: [Peak; PROBE_COUNT],
 }
 
 impl LatencyMonitor {
     pub fn new(schedule: ProbeSchedule) -> Self {
-        Self { schedule, between_probes: Totals::default(), probes: Default::default() }
+        Self { schedule, windows: Default::default(), probes: Default::default() }
     }
 
     pub fn record_latency(&self, start_time: Instant, latency: Duration) {
-        let (period, phase_us) = self.schedule.locate_time(start_time);
-        if !(PROBE_SETTLING_US..PROBE_DURATION_US).contains(&phase_us) {
-            return self.between_probes.add_latency(latency);
+        let window = self.schedule.locate_window(start_time);
+        if window.is_multiple_of(WINDOWS_PER_PERIOD) {
+            let period = (window / WINDOWS_PER_PERIOD) as usize;
+            return self.probes[period % PROBE_COUNT].record_latency(window, latency);
         }
-        let probe = &self.probes[period as usize % PROBE_COUNT];
-        if probe.period.swap(period, Relaxed) != period {
-            probe.totals.count.store(0, Relaxed);
-            probe.totals.sum_us.store(0, Relaxed);
-        }
-        probe.totals.add_latency(latency);
+        let window = self.schedule.locate_window(start_time + latency);
+        let window = window + u64::from(window.is_multiple_of(WINDOWS_PER_PERIOD));
+        self.windows[(window % WINDOWS_PER_PERIOD) as usize].record_latency(window, latency);
     }
 
-    /// The median of the recent probes' mean latencies.
-    pub fn compute_baseline(&self) -> Option<Duration> {
-        let get_mean = |probe: &Probe| {
-            probe.totals.sum_us.load(Relaxed).checked_div(probe.totals.count.load(Relaxed))
-        };
-        let mut means_us: Vec<_> = self.probes.iter().filter_map(get_mean).collect();
-        means_us.sort_unstable();
-        means_us.get(means_us.len() / 2).map(|&mean_us| Duration::from_micros(mean_us))
+    pub(crate) fn compute_baseline(&self) -> Option<Baseline> {
+        let mut samples = Vec::from_iter(self.probes.iter().filter_map(Peak::load_sample));
+        let &(_, latest_peak) = samples.iter().max()?;
+        samples.sort_unstable_by_key(|&(_, latency)| std::cmp::Reverse(latency));
+        // A new sample exceeds the k-th highest of n with a probability of k / (n + 1).
+        let rank = ((samples.len() + 1) as f64 * SLOW_WINDOW_SHARE) as usize;
+        Some(Baseline { tail: samples[rank.saturating_sub(1)].1, latest_peak })
     }
 
-    /// The count and the sum in microseconds of all latencies between probes.
-    pub(crate) fn get_totals(&self) -> (u64, u64) {
-        (self.between_probes.count.load(Relaxed), self.between_probes.sum_us.load(Relaxed))
+    /// Returns `None` for a probe, for a window in which no operation ended, and after a period.
+    pub(crate) fn get_peak(&self, window: u64) -> Option<Duration> {
+        let (stored_window, latency) = self.windows[(window % WINDOWS_PER_PERIOD) as usize].load_sample()?;
+        (stored_window == window).then_some(latency)
     }
 }
 

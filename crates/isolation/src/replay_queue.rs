@@ -40,6 +40,8 @@ pub struct Replay {
     principal_key: u64,
     /// Of its principal among all, and its own among the principal's replays.
     ranks: [Arc<Rank>; 2],
+    /// An estimate of the turns that it needs after the next one.
+    pub remaining_turn_count: usize,
 }
 
 /// The sequence numbers of the principal, of the replay and of the turn.
@@ -140,6 +142,8 @@ impl State {
 /// What a [`ReplayQueue`] holds at one time.
 pub struct QueueSample {
     pub turn_limit: usize,
+    /// The time in which the waiting replays would finish at the recent rate of turns.
+    pub drain_time: Duration,
     /// The number of waiting replays by principal key.
     pub waiter_counts: BTreeMap<u64, usize>,
 }
@@ -179,7 +183,7 @@ impl ReplayQueue {
         let known_rank = state.principals.get(&principal_key).and_then(Weak::upgrade);
         let principal_rank = known_rank.unwrap_or_else(|| state.create_rank());
         state.principals.insert(principal_key, Arc::downgrade(&principal_rank));
-        Replay { principal_key, ranks: [principal_rank, state.create_rank()] }
+        Replay { principal_key, ranks: [principal_rank, state.create_rank()], remaining_turn_count: 0 }
     }
 
     /// Waits until `replay` may read and send a response of `byte_count` bytes. Cancel-safe.
@@ -210,7 +214,10 @@ impl ReplayQueue {
         for waiter in state.waiters.values() {
             *waiter_counts.entry(waiter.replay.principal_key).or_default() += 1;
         }
-        QueueSample { turn_limit: state.update_turn_limit(Instant::now()), waiter_counts }
+        let turn_limit = state.update_turn_limit(Instant::now());
+        let turn_count: f64 = state.waiters.values().map(|waiter| waiter.replay.remaining_turn_count as f64 + 1.0).sum();
+        let drain_time = Duration::try_from_secs_f64(turn_count / state.turn_rate.max(1.0)).unwrap_or(Duration::MAX);
+        QueueSample { turn_limit, drain_time, waiter_counts }
     }
 }
 

@@ -13,7 +13,7 @@ const NO_SYNC_IN_PROGRESS: u64 = u64::MAX;
 pub struct SyncMonitor {
     /// The WAL also syncs for forks, so its owner reports when production appends.
     pub production: ActivityMonitor,
-    /// How much fork work may add to the mean latency of production appends.
+    /// How much fork work may add to the tail latency of production appends.
     pub max_fork_delay: Duration,
     pub(crate) latencies: LatencyMonitor,
     creation_time: Instant,

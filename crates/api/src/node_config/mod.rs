@@ -151,7 +151,7 @@ impl Default for NodeConfig {
             rack: None,
             rebuild_timeout_ms: 300_000,
             move_rate_mb: 64,
-            max_fork_delay_us: 800,
+            max_fork_delay_us: 2000,
             balancing_enabled: true,
             load_window_ms: 600_000,
             memory_limit_mb: 1024,

@@ -47,6 +47,7 @@ impl ReplayProgress {
         }
         let (queue, principal) = (&client.access.admission.replays, &client.principal);
         let replay = self.replay.get_or_insert_with(|| queue.start_replay(principal.key));
+        replay.remaining_turn_count = unread_bytes / pass.byte_count;
         let turn = async {
             // A wait for the quota must not use a turn. The timeout precedes its refusal.
             let _ =

@@ -6,8 +6,9 @@ use std::os::fd::AsRawFd;
 use async_trait::async_trait;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
+use super::bulk_stream::{BulkStream, get_bulk_traffic};
 use super::runtime::IS_FORK_THREAD;
-use crate::{Listener, Network, Stream, WindowMonitor};
+use crate::{BulkTraffic, Listener, Network, Stream, WindowMonitor};
 
 /// Thousands of agents can connect at once; the kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -25,6 +26,10 @@ impl Network for TcpNetwork {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         Ok(Box::new(stream))
+    }
+
+    fn get_bulk_traffic(&self) -> BulkTraffic {
+        get_bulk_traffic()
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
@@ -59,6 +64,7 @@ impl Stream for TcpStream {
             socket.set_priority(0)?;
             socket.set_tcp_notsent_lowat(0)?;
         }
-        Ok(Box::new(TcpStream::from_std(self.into_std()?)?))
+        let stream = TcpStream::from_std(self.into_std()?)?;
+        Ok(if IS_FORK_THREAD.get() { Box::new(BulkStream::new(stream)) } else { Box::new(stream) })
     }
 }

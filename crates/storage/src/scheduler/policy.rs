@@ -44,6 +44,6 @@ pub(super) fn get_class_limits(class: IoClass, max_fork_delay: Duration) -> Clas
         };
     let margin = max_fork_delay.mul_f64(margin_share);
     let feedback =
-        FeedbackOptions { min_limit, initial_limit, max_limit, margin, surplus_margin_share: 1.0 };
+        FeedbackOptions { min_limit, initial_limit, max_limit, margin };
     ClassLimits { max_queue_length, feedback, idle_depth }
 }
