@@ -37,8 +37,11 @@ const MIN_LONG_WAIT: Duration = Duration::from_millis(500);
 const RECOVERY_DURATION: Duration = Duration::from_secs(10);
 
 /// A few principals with many replays do not keep the others from creating forks.
-fn assess_backlog(QueueSample { turn_limit, drain_time, waiter_counts }: QueueSample) -> ReplayBacklog {
-    let max_count = if drain_time > MAX_DRAIN_TIME { turn_limit.max(MAX_SHORT_BACKLOG) } else { usize::MAX };
+fn assess_backlog(
+    QueueSample { turn_limit, drain_time, waiter_counts }: QueueSample,
+) -> ReplayBacklog {
+    let max_count =
+        if drain_time > MAX_DRAIN_TIME { turn_limit.max(MAX_SHORT_BACKLOG) } else { usize::MAX };
     let replay_count = waiter_counts.values().sum::<usize>();
     let refuses_all = waiter_counts.len() > max_count;
     let refuses_some = replay_count > max_count && !refuses_all;
@@ -230,8 +233,11 @@ mod tests {
 
     /// Node 1 has these waiting replays, by principal key.
     fn create_backlogs(waiter_counts: impl IntoIterator<Item = (u64, usize)>) -> ReplayBacklogs {
-        let sample =
-            QueueSample { turn_limit: 4, drain_time: Duration::MAX, waiter_counts: BTreeMap::from_iter(waiter_counts) };
+        let sample = QueueSample {
+            turn_limit: 4,
+            drain_time: Duration::MAX,
+            waiter_counts: BTreeMap::from_iter(waiter_counts),
+        };
         let backlogs = ReplayBacklogs::default();
         backlogs.accept_backlogs(&mut Recovery::default(), [(1, assess_backlog(sample))].into());
         backlogs
@@ -251,7 +257,11 @@ mod tests {
                     .count()
             };
             assert_eq!(count_admissions(1), 50);
-            let sample = QueueSample { turn_limit: 4, drain_time: Duration::MAX, waiter_counts: [(7, 9)].into() };
+            let sample = QueueSample {
+                turn_limit: 4,
+                drain_time: Duration::MAX,
+                waiter_counts: [(7, 9)].into(),
+            };
             backlogs.accept_backlogs(&mut recovery, [(1, assess_backlog(sample))].into());
             assert_eq!(count_admissions(1), 0);
             backlogs.accept_backlogs(&mut recovery, BTreeMap::new());
@@ -281,7 +291,11 @@ mod tests {
     #[test]
     fn backlog_that_drains_soon_refuses_nobody() {
         let waiter_counts = BTreeMap::from_iter((0..100).map(|key| (key, 2)));
-        let backlog = assess_backlog(QueueSample { turn_limit: 4, drain_time: MAX_DRAIN_TIME, waiter_counts });
+        let backlog = assess_backlog(QueueSample {
+            turn_limit: 4,
+            drain_time: MAX_DRAIN_TIME,
+            waiter_counts,
+        });
         assert_eq!(backlog.replay_count, 200);
         assert!(!backlog.refuses_all && backlog.refused_principal_keys.is_empty());
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use forklog_api::AdminRequest;
 use forklog_env::BulkTraffic;
-use forklog_isolation::{LinkLimit,
-    FairQueue, FeedbackLimit, FeedbackOptions, LatencyMonitor, Pacer, ProbeSchedule,
+use forklog_isolation::{
+    FairQueue, FeedbackLimit, FeedbackOptions, LatencyMonitor, LinkLimit, Pacer, ProbeSchedule,
 };
 use forklog_storage::SyncMonitor;
 use parking_lot::Mutex;
@@ -156,7 +156,11 @@ pub struct WorkPacer {
 }
 
 impl WorkPacer {
-    pub fn new(sync_monitor: Arc<SyncMonitor>, schedule: ProbeSchedule, read_traffic: impl Fn() -> BulkTraffic + Send + Sync + 'static) -> Self {
+    pub fn new(
+        sync_monitor: Arc<SyncMonitor>,
+        schedule: ProbeSchedule,
+        read_traffic: impl Fn() -> BulkTraffic + Send + Sync + 'static,
+    ) -> Self {
         let options = FeedbackOptions {
             min_limit: MIN_RATE,
             initial_limit: INITIAL_RATE,
@@ -173,7 +177,11 @@ impl WorkPacer {
             link_rate: AtomicU64::new(MAX_RATE as u64),
             delay_us: AtomicU64::new(0),
             admitted_cost: AtomicU64::new(0),
-            pacing: Mutex::new(Pacing { rate: FeedbackLimit::new(options), link: LinkLimit::default(), pacer: Pacer::default() }),
+            pacing: Mutex::new(Pacing {
+                rate: FeedbackLimit::new(options),
+                link: LinkLimit::default(),
+                pacer: Pacer::default(),
+            }),
         }
     }
 
@@ -235,9 +243,11 @@ impl WorkPacer {
         let mut early_start_time = None;
         let try_start_early = || {
             let (now, Pacing { rate, link, pacer }) = (Instant::now(), &mut *self.pacing.lock());
-            let interval = compute_interval(cost, rate.get_limit()).max(compute_interval(link_bytes, link.get_limit(now)));
+            let interval = compute_interval(cost, rate.get_limit())
+                .max(compute_interval(link_bytes, link.get_limit(now)));
             // The pause after a large append can be much longer than the wait for an early start.
-            early_start_time = pacer.reserve_early_start(now, pacer.get_next_start_time(), interval);
+            early_start_time =
+                pacer.reserve_early_start(now, pacer.get_next_start_time(), interval);
             if early_start_time.is_some() {
                 link.record_bytes(now, link_bytes, &self.read_traffic);
             }
@@ -284,7 +294,8 @@ mod tests {
     #[test]
     fn periodic_small_requests_do_not_wait_for_large_appends() {
         forklog_simenv::run_test(1, async |_| {
-            let pacer = WorkPacer::new(Arc::default(), ProbeSchedule::new(500), BulkTraffic::default);
+            let pacer =
+                WorkPacer::new(Arc::default(), ProbeSchedule::new(500), BulkTraffic::default);
             let append_batches = async |principal_key| loop {
                 pacer.record_production_activity();
                 pacer.admit_work(principal_key, ForkWork::Append { byte_count: 12 << 20 }).await;
@@ -313,7 +324,8 @@ mod tests {
     #[test]
     fn charge_delays_work_only_after_the_credit_is_used() {
         forklog_simenv::run_test(1, async |_| {
-            let pacer = WorkPacer::new(Arc::default(), ProbeSchedule::new(500), BulkTraffic::default);
+            let pacer =
+                WorkPacer::new(Arc::default(), ProbeSchedule::new(500), BulkTraffic::default);
             pacer.record_production_activity();
             pacer.charge_work(1, ForkWork::Computation { duration: Duration::from_secs(60) });
             let start_time = Instant::now();

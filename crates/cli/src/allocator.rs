@@ -50,9 +50,10 @@ fn release_freed_pages() {
 fn read_memory_usage() -> Option<MemoryUsage> {
     epoch::advance().ok()?;
     let used_page_bytes = stats::active::read().ok()? + stats::metadata::read().ok()?;
-    let page_count = procfs::process::Process::myself().ok()?.statm().ok()?.resident;
+    let page_counts = procfs::process::Process::myself().ok()?.statm().ok()?;
     Some(MemoryUsage {
-        resident_bytes: page_count * procfs::page_size(),
+        resident_bytes: page_counts.resident * procfs::page_size(),
+        file_bytes: page_counts.shared * procfs::page_size(),
         allocated_bytes: stats::allocated::read().ok()? as u64,
         freed_bytes: stats::resident::read().ok()?.saturating_sub(used_page_bytes) as u64,
     })

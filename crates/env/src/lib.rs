@@ -64,6 +64,8 @@ pub struct MemoryUsage {
     pub allocated_bytes: u64,
     /// Resident pages without an allocation, which the allocator reuses or returns within seconds.
     pub freed_bytes: u64,
+    /// Resident pages of the program's file, which the kernel can reclaim.
+    pub file_bytes: u64,
 }
 
 /// Threads, the wall clock and randomness.

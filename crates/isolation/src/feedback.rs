@@ -82,13 +82,15 @@ impl FeedbackLimit {
         if monitor.schedule.find_probe_end(now).is_some() {
             return self.limit * PROBE_SHARE;
         }
-        let [first_window, window] = [self.adjustment_time, now].map(|time| monitor.schedule.locate_window(time));
+        let [first_window, window] =
+            [self.adjustment_time, now].map(|time| monitor.schedule.locate_window(time));
         if window == first_window {
             return self.limit;
         }
         let elapsed = now - std::mem::replace(&mut self.adjustment_time, now);
         let weight = 1.0 - (-elapsed.div_duration_f64(USAGE_TIME_CONSTANT)).exp();
-        self.utilization += weight * (std::mem::take(&mut self.usage).div_duration_f64(elapsed) - self.utilization);
+        self.utilization +=
+            weight * (std::mem::take(&mut self.usage).div_duration_f64(elapsed) - self.utilization);
         if elapsed >= MAX_SAMPLE_AGE {
             self.limit = self.options.initial_limit;
         } else if let Some(baseline) = monitor.compute_baseline() {
@@ -102,7 +104,8 @@ impl FeedbackLimit {
 
     fn compute_margin(&self, baseline: Duration) -> Duration {
         let relative_limit = self.limit / self.options.initial_limit;
-        let exponent = if relative_limit < 1.0 { FAIRNESS_EXPONENTS.0 } else { FAIRNESS_EXPONENTS.1 };
+        let exponent =
+            if relative_limit < 1.0 { FAIRNESS_EXPONENTS.0 } else { FAIRNESS_EXPONENTS.1 };
         let scale = baseline.div_duration_f64(PROPORTIONAL_BASELINE).max(1.0);
         self.options.margin.mul_f64(scale * relative_limit.powf(exponent))
     }
@@ -112,7 +115,8 @@ impl FeedbackLimit {
         let exceeds = |latency| peak > latency + self.compute_margin(latency);
         let step = if !exceeds(baseline.tail) {
             self.fast_run_length = (self.fast_run_length + 1).min(FAST_RUN_LENGTH);
-            SLOW_WINDOW_SHARE * if self.fast_run_length == FAST_RUN_LENGTH { FAST_RUN_FACTOR } else { 1.0 }
+            SLOW_WINDOW_SHARE
+                * if self.fast_run_length == FAST_RUN_LENGTH { FAST_RUN_FACTOR } else { 1.0 }
         } else if exceeds(baseline.latest_peak) {
             self.fast_run_length = 0;
             let window_count = (peak - baseline.tail).div_duration_f64(WINDOW_DURATION);

@@ -50,7 +50,12 @@ impl LinkLimit {
     }
 
     /// Records that `byte_count` bytes are admitted at `now`.
-    pub fn record_bytes(&mut self, now: Instant, byte_count: u64, read_traffic: impl FnOnce() -> BulkTraffic) {
+    pub fn record_bytes(
+        &mut self,
+        now: Instant,
+        byte_count: u64,
+        read_traffic: impl FnOnce() -> BulkTraffic,
+    ) {
         if now - self.adjustment_time >= ADJUSTMENT_INTERVAL {
             self.adjust_limit(now, read_traffic());
         }
@@ -58,18 +63,23 @@ impl LinkLimit {
     }
 
     fn adjust_limit(&mut self, now: Instant, traffic: BulkTraffic) {
-        let (elapsed, sample_count) = (now - self.adjustment_time, traffic.sample_count - self.traffic.sample_count);
+        let (elapsed, sample_count) =
+            (now - self.adjustment_time, traffic.sample_count - self.traffic.sample_count);
         if sample_count < MIN_SAMPLE_COUNT && elapsed < MAX_INTERVAL {
             return;
         }
         // A client behind a slow link of its own has few of the samples.
         let congested_count = traffic.congested_count - self.traffic.congested_count;
-        let interval = (elapsed < MAX_INTERVAL && 2 * congested_count > sample_count.max(1)).then(|| {
-            let delay_us = (traffic.total_delay_us - self.traffic.total_delay_us) / sample_count.max(1);
-            (self.admitted_bytes as f64 / elapsed.as_secs_f64(), delay_us)
-        });
+        let interval =
+            (elapsed < MAX_INTERVAL && 2 * congested_count > sample_count.max(1)).then(|| {
+                let delay_us =
+                    (traffic.total_delay_us - self.traffic.total_delay_us) / sample_count.max(1);
+                (self.admitted_bytes as f64 / elapsed.as_secs_f64(), delay_us)
+            });
         // A queue lasts for two intervals, unlike a late acknowledgement.
-        if let Some(((rate, delay_us), (earlier_rate, earlier_delay_us))) = interval.zip(self.congested_interval) {
+        if let Some(((rate, delay_us), (earlier_rate, earlier_delay_us))) =
+            interval.zip(self.congested_interval)
+        {
             let limit = self.get_limit(now);
             let capacity = match self.congestion {
                 Some((capacity, _)) if delay_us < earlier_delay_us && limit < capacity => capacity,

@@ -139,7 +139,8 @@ impl LatencyMonitor {
 
     /// Returns `None` for a probe, for a window in which no operation ended, and after a period.
     pub(crate) fn get_peak(&self, window: u64) -> Option<Duration> {
-        let (stored_window, latency) = self.windows[(window % WINDOWS_PER_PERIOD) as usize].load_sample()?;
+        let (stored_window, latency) =
+            self.windows[(window % WINDOWS_PER_PERIOD) as usize].load_sample()?;
         (stored_window == window).then_some(latency)
     }
 }

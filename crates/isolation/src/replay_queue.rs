@@ -183,7 +183,11 @@ impl ReplayQueue {
         let known_rank = state.principals.get(&principal_key).and_then(Weak::upgrade);
         let principal_rank = known_rank.unwrap_or_else(|| state.create_rank());
         state.principals.insert(principal_key, Arc::downgrade(&principal_rank));
-        Replay { principal_key, ranks: [principal_rank, state.create_rank()], remaining_turn_count: 0 }
+        Replay {
+            principal_key,
+            ranks: [principal_rank, state.create_rank()],
+            remaining_turn_count: 0,
+        }
     }
 
     /// Waits until `replay` may read and send a response of `byte_count` bytes. Cancel-safe.
@@ -215,8 +219,13 @@ impl ReplayQueue {
             *waiter_counts.entry(waiter.replay.principal_key).or_default() += 1;
         }
         let turn_limit = state.update_turn_limit(Instant::now());
-        let turn_count: f64 = state.waiters.values().map(|waiter| waiter.replay.remaining_turn_count as f64 + 1.0).sum();
-        let drain_time = Duration::try_from_secs_f64(turn_count / state.turn_rate.max(1.0)).unwrap_or(Duration::MAX);
+        let turn_count: f64 = state
+            .waiters
+            .values()
+            .map(|waiter| waiter.replay.remaining_turn_count as f64 + 1.0)
+            .sum();
+        let drain_time = Duration::try_from_secs_f64(turn_count / state.turn_rate.max(1.0))
+            .unwrap_or(Duration::MAX);
         QueueSample { turn_limit, drain_time, waiter_counts }
     }
 }

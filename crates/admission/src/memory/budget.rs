@@ -89,7 +89,10 @@ impl MemoryBudget {
             | MemoryUse::LargeRecord
             | MemoryUse::LargeBatch
             | MemoryUse::PartitionQuery => 5,
-            MemoryUse::ProductionRequestStart | MemoryUse::ForkRequestStart | MemoryUse::AgentRequest | MemoryUse::ForkCreation => 3,
+            MemoryUse::ProductionRequestStart
+            | MemoryUse::ForkRequestStart
+            | MemoryUse::AgentRequest
+            | MemoryUse::ForkCreation => 3,
         };
         self.limit * percent / 100
     }
@@ -105,10 +108,12 @@ impl MemoryBudget {
     }
 
     /// Divides what `other_bytes` leave of the target. The replay cache shrinks first, to an eighth,
-    /// and then the write cache, to a third or to its `unflushed_bytes`.
+    /// and then the write cache, to a third or to its `unflushed_bytes`. Forks are not refused for
+    /// `reclaimable_bytes`, which are a part of `other_bytes`.
     pub(crate) fn allot_caches(
         &self,
         other_bytes: u64,
+        reclaimable_bytes: u64,
         unflushed_bytes: u64,
         was_exhausted: bool,
     ) -> Allotment {
@@ -122,7 +127,8 @@ impl MemoryBudget {
             replay_cache: available
                 .saturating_sub(write_cache)
                 .clamp(min_replay, self.replay_cache),
-            is_exhausted: other_bytes + min_write + min_replay > self.limit * max_percent / 100,
+            is_exhausted: other_bytes.saturating_sub(reclaimable_bytes) + min_write + min_replay
+                > self.limit * max_percent / 100,
         }
     }
 }
@@ -149,10 +155,11 @@ mod tests {
         ];
         for ((other, unflushed, was_exhausted), (write, replay, is_exhausted)) in cases {
             assert_eq!(
-                budget.allot_caches(other * MIB, unflushed * MIB, was_exhausted),
+                budget.allot_caches(other * MIB, 0, unflushed * MIB, was_exhausted),
                 Allotment { write_cache: write * MIB, replay_cache: replay * MIB, is_exhausted },
                 "{other} MiB of other memory"
             );
         }
+        assert!(!budget.allot_caches(760 * MIB, 40 * MIB, 120 * MIB, false).is_exhausted);
     }
 }

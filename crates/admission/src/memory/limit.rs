@@ -127,6 +127,7 @@ pub async fn enforce_memory_limit(
         let shrinkable_bytes = write_bytes.min(memory.budget.write_cache) + replay_bytes;
         let allotment = memory.budget.allot_caches(
             usage.resident_bytes.saturating_sub(usage.freed_bytes + shrinkable_bytes),
+            usage.file_bytes,
             unflushed_bytes.min(memory.budget.write_cache),
             memory.is_exhausted(),
         );

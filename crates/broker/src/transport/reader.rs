@@ -6,7 +6,9 @@ use std::io;
 
 use bytes::{Buf, Bytes};
 use forklog_access::OriginTracker;
-use forklog_admission::{BytePermit, MAX_UNRESERVED_BYTES, MIN_PROGRESS_BYTES, MemoryPermit, MemoryUse};
+use forklog_admission::{
+    BytePermit, MAX_UNRESERVED_BYTES, MIN_PROGRESS_BYTES, MemoryPermit, MemoryUse,
+};
 use forklog_cluster::TrafficClass;
 use forklog_env::Environment;
 use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
@@ -124,7 +126,7 @@ impl RequestReader {
         let frame = match origin_tracker.observe_read(frames.peek_frame_size(stream)).await? {
             Some(frame_size) if frame_size > MAX_UNRESERVED_BYTES => {
                 let frame = LargeFrame { client, frames, frame_size, start_permits, permit };
-Box::pin(frame.read_frame(stream)).await?
+                Box::pin(frame.read_frame(stream)).await?
             }
             _ => origin_tracker.observe_read(frames.read_frame(stream)).await?,
         };
@@ -165,23 +167,32 @@ impl LargeFrame<'_> {
     fn select_memory_uses(&self) -> (MemoryUse, MemoryUse) {
         use MemoryUse::*;
         match self.client.get_class() {
-            TrafficClass::Fork if self.client.principal.is_agent() => (ForkRequestStart, AgentRequest),
+            TrafficClass::Fork if self.client.principal.is_agent() => {
+                (ForkRequestStart, AgentRequest)
+            }
             TrafficClass::Fork => (ForkRequestStart, ServiceForkRequest),
-            _ if self.frame_size >= MIN_LARGE_REQUEST_SIZE => (ProductionRequestStart, LargeProductionRequest),
+            _ if self.frame_size >= MIN_LARGE_REQUEST_SIZE => {
+                (ProductionRequestStart, LargeProductionRequest)
+            }
             _ => (ProductionRequestStart, ProductionRequest),
         }
     }
 
-    async fn read_frame(mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Bytes>> {
+    async fn read_frame(
+        mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<Option<Bytes>> {
         let Client { access, principal, has_fork_traffic, .. } = self.client;
-        let _use = (principal.is_agent() || *has_fork_traffic).then(|| access.track_own_forks(principal));
+        let _use =
+            (principal.is_agent() || *has_fork_traffic).then(|| access.track_own_forks(principal));
         let memory_use = match self.permit {
             Some(permit) => permit.memory_use,
             None => {
                 let (start_use, memory_use) = self.select_memory_uses();
                 let frame = self.read_start(start_use, stream).await?;
                 if frame.is_none() {
-                    *self.permit = Some(access.reserve_memory(principal, memory_use, self.frame_size).await);
+                    *self.permit =
+                        Some(access.reserve_memory(principal, memory_use, self.frame_size).await);
                 }
                 self.start_permits.clear();
                 if frame.is_some() {
@@ -212,7 +223,8 @@ impl LargeFrame<'_> {
             }
             let mut part = stream.take(missing_size as u64);
             match self.read_with_timeout(memory_use, &mut part).await {
-                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof && part.limit() == 0 => {}
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof && part.limit() == 0 => {
+                }
                 result => return result,
             }
         }

@@ -35,7 +35,9 @@ fn read_tcp_info(stream: &TcpStream) -> libc::tcp_info {
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (pointer, mut size) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
     // SAFETY: the call writes at most `size` bytes to `info`, which outlives it.
-    unsafe { libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut size) };
+    unsafe {
+        libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut size)
+    };
     info
 }
 
@@ -53,7 +55,8 @@ impl BulkStream {
     fn take_sample(&mut self) {
         let info = read_tcp_info(&self.stream);
         let delay_us = info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt);
-        let has_loss = std::mem::replace(&mut self.retransmission_count, info.tcpi_total_retrans) != info.tcpi_total_retrans;
+        let has_loss = std::mem::replace(&mut self.retransmission_count, info.tcpi_total_retrans)
+            != info.tcpi_total_retrans;
         // The round trip of a long path varies by more.
         let has_queue = delay_us > MAX_QUEUEING_DELAY_US.max(info.tcpi_min_rtt);
         SAMPLE_COUNT.fetch_add(1, Relaxed);
@@ -63,17 +66,29 @@ impl BulkStream {
 }
 
 impl AsyncRead for BulkStream {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_read(context, buffer)
     }
 }
 
 impl AsyncWrite for BulkStream {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
-    fn poll_write_vectored(mut self: Pin<&mut Self>, context: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
         if self.unsampled_bytes >= SAMPLE_BYTES {
             self.unsampled_bytes = 0;
             self.take_sample();

@@ -43,7 +43,6 @@ pub(super) fn get_class_limits(class: IoClass, max_fork_delay: Duration) -> Clas
             IoClass::Fork => (4096, [1.0 / 64.0, 1.0, 8.0, 16.0], 0.67),
         };
     let margin = max_fork_delay.mul_f64(margin_share);
-    let feedback =
-        FeedbackOptions { min_limit, initial_limit, max_limit, margin };
+    let feedback = FeedbackOptions { min_limit, initial_limit, max_limit, margin };
     ClassLimits { max_queue_length, feedback, idle_depth }
 }
