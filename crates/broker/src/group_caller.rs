@@ -32,6 +32,11 @@ impl GroupCaller<'_> {
         principal.attempt.origin = changes_offsets.then_some(self.origin);
         RequestContext {
             namespace: principal.get_group_namespace(),
+            owner: if principal.is_agent() {
+                principal.get_owner_name().to_owned()
+            } else {
+                String::new()
+            },
             client_id: self.client_id.to_owned(),
             client_host: format!("/{host}"),
             version: self.version,

@@ -35,8 +35,12 @@ pub struct LedShard {
     pub in_sync_replicas: Vec<NodeId>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[forklog_encoding::wire_format]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct NodeReport {
+    /// The further idempotency keys for which it has memory, by traffic class.
+    #[tag(36)]
+    pub overflow_key_slots: [u32; 2],
     pub kafka_address: String,
     pub rack: Option<String>,
     /// Its next report follows within this time.
@@ -107,6 +111,15 @@ pub struct ClusterView {
 }
 
 impl ClusterView {
+    /// See [`forklog_core::shard::KeyOwner::overflow_slot_count`].
+    pub fn count_overflow_key_slots(&self, class: crate::TrafficClass) -> u32 {
+        self.live_nodes
+            .values()
+            .map(|report| report.overflow_key_slots[class as usize])
+            .min()
+            .unwrap_or(0)
+    }
+
     pub fn new(
         previous: Option<&Self>,
         live_nodes: BTreeMap<NodeId, Arc<NodeReport>>,

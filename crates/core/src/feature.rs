@@ -85,6 +85,8 @@ define_features! {
     PartitionerConfig since 6,
     /// Linked topics, whose logs have gap batches.
     Links since 6,
+    /// A shard holds more idempotency keys while the nodes report memory for them.
+    KeyOverflow since 6,
     RetiredNames since 6,
     /// A connection's earlier request never makes its later one late, and nodes exchange catalog
     /// indexes and monotonic times.

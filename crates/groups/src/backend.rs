@@ -62,6 +62,8 @@ pub struct RequestContext<P = ()> {
     pub principal: P,
     /// See [`GroupKey::namespace`].
     pub namespace: String,
+    /// Namespaces with the same owner share its quota of offsets.
+    pub owner: String,
     pub client_id: String,
     pub client_host: String,
     pub version: i16,

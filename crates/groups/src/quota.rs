@@ -1,5 +1,6 @@
 //! Bounds the offsets that agents, and consumers of forks, keep in one shard.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use kafka_protocol::ResponseError;
@@ -24,6 +25,16 @@ pub fn is_within_share(
     own_amount + added_amount <= max_amount.saturating_sub(total_amount - own_amount) / 4 * 3
 }
 
+/// The namespaces in which each owner has committed during this term.
+#[derive(Default)]
+pub struct NamespaceOwners {
+    namespaces: BTreeMap<String, BTreeSet<String>>,
+    insertion_count: usize,
+}
+
+/// After this many new namespaces, those without offsets are removed.
+const CLEANUP_INSERTION_COUNT: usize = 1024;
+
 /// Counts a commit against the quota until the store does.
 pub struct Reservation<'a> {
     reserved_bytes: &'a AtomicUsize,
@@ -37,10 +48,32 @@ impl Drop for Reservation<'_> {
 }
 
 impl<B: GroupBackend> Shard<B> {
+    /// Records that `owner` has `namespace`, and returns all its namespaces.
+    async fn list_owned_namespaces(
+        &self,
+        owner: &str,
+        namespace: &str,
+    ) -> KafkaResult<BTreeSet<String>> {
+        if self.namespace_owners.lock().insertion_count >= CLEANUP_INSERTION_COUNT {
+            let used_namespaces = self.peek_store(|store| store.list_offset_namespaces()).await?;
+            let owners = &mut *self.namespace_owners.lock();
+            owners.insertion_count = 0;
+            owners.namespaces.retain(|_, namespaces| {
+                namespaces.retain(|namespace| used_namespaces.contains(namespace));
+                !namespaces.is_empty()
+            });
+        }
+        let owners = &mut *self.namespace_owners.lock();
+        let namespaces = owners.namespaces.entry(owner.to_owned()).or_default();
+        owners.insertion_count += usize::from(namespaces.insert(namespace.to_owned()));
+        Ok(namespaces.clone())
+    }
+
     /// `offsets` are in partition order. A commit that only replaces offsets always fits.
     pub async fn reserve_offsets(
         &self,
         key: &GroupKey,
+        owner: &str,
         offsets: &[(PartitionId, CommittedOffset)],
     ) -> KafkaResult<Reservation<'_>> {
         let owned_key = key.clone();
@@ -52,9 +85,10 @@ impl<B: GroupBackend> Shard<B> {
                 return Ok(());
             }
             let backend = &self.dependencies.backend;
-            let (namespace, topic_ids) = (key.namespace.clone(), backend.list_topic_ids());
+            let namespaces = self.list_owned_namespaces(owner, &key.namespace).await?;
+            let topic_ids = backend.list_topic_ids();
             let used_bytes = self
-                .peek_store(move |store| store.count_fork_class_bytes(&namespace, &topic_ids))
+                .peek_store(move |store| store.count_fork_class_bytes(&namespaces, &topic_ids))
                 .await?;
             let has_capacity =
                 is_within_share(backend.get_quota().offset_bytes, used_bytes, added_bytes);

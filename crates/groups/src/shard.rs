@@ -14,6 +14,7 @@ use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::classic::ClassicGroup;
+use crate::quota::NamespaceOwners;
 use crate::request_history::{RequestEffects, RequestHistory};
 use crate::stored_group::Header;
 use crate::table::{GroupTable, PendingWrite, ScopeWrite};
@@ -46,6 +47,7 @@ pub struct Shard<B> {
     term_start: Instant,
     /// See [`Self::reserve_offsets`].
     pub reserved_bytes: AtomicUsize,
+    pub namespace_owners: Mutex<NamespaceOwners>,
     loaded: OnceCell<()>,
     /// `None` once the term has ended.
     table: Mutex<Option<GroupTable>>,
@@ -63,6 +65,7 @@ impl<B: GroupBackend> Shard<B> {
             id,
             term,
             reserved_bytes: AtomicUsize::new(0),
+            namespace_owners: Mutex::default(),
             loaded: OnceCell::new(),
             table: Mutex::new(Some(GroupTable::default())),
             deadline_advanced: Notify::new(),

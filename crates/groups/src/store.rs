@@ -274,20 +274,25 @@ impl GroupStore {
         }
     }
 
-    /// The bytes of all offsets and of those in `namespace`, apart from production's own: those of its
+    pub(crate) fn list_offset_namespaces(&self) -> BTreeSet<String> {
+        self.offset_bytes.by_namespace.keys().cloned().collect()
+    }
+
+    /// The bytes of all offsets and of those in `namespaces`, apart from production's own: those of its
     /// groups in `production_topic_ids`.
     pub(crate) fn count_fork_class_bytes(
         &self,
-        namespace: &str,
+        namespaces: &BTreeSet<String>,
         production_topic_ids: &[u64],
     ) -> (usize, usize) {
         let OffsetBytes { total, by_namespace, by_topic } = &self.offset_bytes;
         let exempt_bytes: usize =
             production_topic_ids.iter().filter_map(|id| by_topic.get(id)).sum();
-        let namespace_bytes = by_namespace.get(namespace).unwrap_or(&0);
+        let namespace_bytes: usize =
+            namespaces.iter().filter_map(|name| by_namespace.get(name)).sum();
         (
             total - exempt_bytes,
-            namespace_bytes - if namespace.is_empty() { exempt_bytes } else { 0 },
+            namespace_bytes - if namespaces.contains("") { exempt_bytes } else { 0 },
         )
     }
 

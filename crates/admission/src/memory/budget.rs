@@ -28,6 +28,8 @@ pub struct MemoryBudget {
     /// The offsets and the members of the groups of agents and forks.
     pub fork_offsets: u64,
     pub fork_members: u64,
+    /// The idempotency keys of one traffic class.
+    pub(crate) overflow_keys: u64,
     pub controller_log: u64,
     pub branch_points: u64,
     /// For the whole process.
@@ -66,6 +68,7 @@ impl MemoryBudget {
             fork_responses: total * 10 / 100,
             fork_offsets: total.max(MIN_ENFORCED_LIMIT) * 10 / 100,
             fork_members: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
+            overflow_keys: total.max(MIN_ENFORCED_LIMIT) * 10 / 100,
             controller_log: (total / 64).min(disk_share / 4).min(segment_share).min(32 * MIB),
             // The checkpoint has them too, and takes up to three times its size while it is rewritten.
             branch_points: (total / 16).min(disk_share / 4).min(320 * MIB),

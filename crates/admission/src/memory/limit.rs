@@ -10,6 +10,7 @@ use forklog_cluster::Cluster;
 use tokio::time::sleep;
 
 use super::budget::MemoryBudget;
+use super::key_overflow::KeyOverflow;
 use super::reservations::{ByteBudget, MemoryPermit};
 use super::uses::MemoryUse;
 
@@ -50,6 +51,7 @@ pub trait ElasticCaches: Send + Sync {
 
 pub struct Memory {
     pub budget: MemoryBudget,
+    pub key_overflow: KeyOverflow,
     /// Indexed by [`Component`].
     pub(crate) component_bytes: [AtomicU64; Component::NAMES.len()],
     pub(crate) fork_connection_bytes: AtomicU64,
@@ -63,6 +65,7 @@ impl Memory {
     pub fn new(budget: MemoryBudget) -> Self {
         Self {
             budget,
+            key_overflow: KeyOverflow::new(budget.overflow_keys),
             component_bytes: Default::default(),
             fork_connection_bytes: 0.into(),
             budgets: MemoryUse::ALL.map(|memory_use| ByteBudget::for_use(memory_use, &budget)),

@@ -3,6 +3,7 @@
 mod account;
 mod budget;
 mod connections;
+mod key_overflow;
 mod limit;
 mod reservations;
 mod uses;

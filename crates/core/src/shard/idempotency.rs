@@ -9,7 +9,7 @@ use super::AppendError;
 use super::checkpoint::Key;
 use crate::changes::ChangeList;
 
-/// The keys that one owner can hold in a shard, if no other holds any.
+/// The keys that one owner can hold in a shard, if no other holds any and there is no overflow slot.
 pub const MAX_IDEMPOTENCY_KEY_COUNT: usize = 65_536;
 /// An owner holds at most this many keys for each free slot, so it cannot fill the table.
 const KEYS_PER_FREE_SLOT: usize = 2;
@@ -30,13 +30,23 @@ pub struct IdempotencyKey {
     pub key_digest: KeyDigest,
     /// Covers all that the request would append.
     pub request_digest: u64,
-    /// Identifies the principal whose share of the table the key uses.
-    pub owner_digest: u64,
+    pub owner: KeyOwner,
     /// Fork work has a table of its own, so that it cannot displace production's keys.
     pub is_fork_work: bool,
     /// See [`Self::compute_expiry_time_ms`]. Without one, no key expires.
     pub expiry_time_ms: Option<i64>,
     pub routing: KeyRouting,
+}
+
+/// The principal whose share of the table a key uses.
+#[wire_format]
+#[derive(Clone, Copy, Debug)]
+pub struct KeyOwner {
+    /// Free slots beyond the table's capacity, for which the nodes have memory. The proposer decides
+    /// it, so that all replicas agree. It needs [`Feature::KeyOverflow`](crate::Feature::KeyOverflow).
+    #[tag(1)]
+    pub overflow_slot_count: u32,
+    pub digest: u64,
 }
 
 impl IdempotencyKey {
@@ -126,9 +136,10 @@ impl KeyTable {
         self.remove_oldest_key(owner, now_ms?.checked_sub(IDEMPOTENCY_KEY_LIFETIME_MS)?)
     }
 
-    fn has_room_for(&self, owner: u64) -> bool {
-        let free_count = TABLE_CAPACITY.saturating_sub(self.entries.len());
-        self.queues.get(&owner).map_or(0, ExpiryQueue::len) < KEYS_PER_FREE_SLOT * free_count
+    fn has_room_for(&self, owner: KeyOwner) -> bool {
+        let free_count =
+            TABLE_CAPACITY.saturating_sub(self.entries.len()) + owner.overflow_slot_count as usize;
+        self.queues.get(&owner.digest).map_or(0, ExpiryQueue::len) < KEYS_PER_FREE_SLOT * free_count
     }
 
     /// Evicts from the owner with the most keys, or else from `owner`, so shares become equal.
@@ -184,8 +195,8 @@ impl IdempotencyKeys {
         for digest in expired_keys.take(MAX_EXPIRATIONS_PER_APPEND) {
             changes.remove(&Key::Idempotency(key.is_fork_work, digest));
         }
-        if !table.has_room_for(key.owner_digest) {
-            let digest = table.evict_key_for(key.owner_digest, key.expiry_time_ms);
+        if !table.has_room_for(key.owner) {
+            let digest = table.evict_key_for(key.owner.digest, key.expiry_time_ms);
             let digest = digest.ok_or(AppendError::TooManyIdempotencyKeys)?;
             changes.remove(&Key::Idempotency(key.is_fork_work, digest));
         }
@@ -199,10 +210,16 @@ impl IdempotencyKeys {
         time_ms: i64,
         changes: &mut ChangeList,
     ) {
-        let IdempotencyKey { request_digest, owner_digest, .. } = *key;
+        let IdempotencyKey { request_digest, owner: KeyOwner { digest: owner_digest, .. }, .. } =
+            *key;
         let entry = KeyEntry { request_digest, owner_digest, state, time_ms };
         self.0[usize::from(key.is_fork_work)].insert_entry(key.key_digest, entry);
         changes.set(&Key::Idempotency(key.is_fork_work, key.key_digest), &entry);
+    }
+
+    /// Of production and of fork work.
+    pub fn count_overflow_keys(&self) -> [usize; 2] {
+        self.0.each_ref().map(|table| table.entries.len().saturating_sub(TABLE_CAPACITY))
     }
 
     pub fn restore(entries: Vec<(bool, KeyDigest, KeyEntry)>) -> Self {

@@ -45,7 +45,7 @@ pub use self::command::{
 };
 pub use self::edits::EditPosition;
 pub use self::idempotency::{
-    IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
+    IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyOwner, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
     MIN_IDEMPOTENCY_KEY_LIFETIME_MS,
 };
 pub use self::legacy_refusals::{AppendAttempt, EntryOrigin, MAX_REFUSAL_COUNT};
@@ -188,6 +188,11 @@ impl Shard {
     /// Whether an append to a topic was applied since the previous call.
     pub fn take_topic_activity(&mut self) -> bool {
         std::mem::take(&mut self.has_topic_activity)
+    }
+
+    /// The idempotency keys beyond the capacity of production's table, and of that of fork work.
+    pub fn count_overflow_keys(&self) -> [usize; 2] {
+        self.idempotency_keys.count_overflow_keys()
     }
 
     pub fn get_groups(&self) -> &GroupStore {

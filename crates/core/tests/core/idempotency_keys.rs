@@ -3,7 +3,7 @@
 use forklog_core::LogId;
 use forklog_core::shard::{
     AppendCondition, AppendError, AppendItem, IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey,
-    KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT, MIN_IDEMPOTENCY_KEY_LIFETIME_MS, ShardCommand,
+    KeyOwner, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT, MIN_IDEMPOTENCY_KEY_LIFETIME_MS, ShardCommand,
     ShardOutput, encode_with_batches,
 };
 use forklog_kafka::records::ProducerStamp;
@@ -16,7 +16,7 @@ fn create_key(index: usize, time_ms: i64) -> IdempotencyKey {
     IdempotencyKey {
         key_digest,
         request_digest: 1,
-        owner_digest: 1,
+        owner: KeyOwner { digest: 1, overflow_slot_count: 0 },
         routing: KeyRouting::Named,
         is_fork_work: true,
         expiry_time_ms: Some(time_ms),
@@ -102,8 +102,10 @@ fn refuses_a_new_key_before_it_forgets_a_recent_one() {
 #[test]
 fn owner_at_its_limit_neither_blocks_another_nor_evicts_its_keys() {
     let mut replica = Replica::new(0);
-    let create_other_key =
-        |index: usize, time_ms| IdempotencyKey { owner_digest: 2, ..create_key(!index, time_ms) };
+    let create_other_key = |index: usize, time_ms| IdempotencyKey {
+        owner: KeyOwner { digest: 2, overflow_slot_count: 0 },
+        ..create_key(!index, time_ms)
+    };
     assert_eq!(append(&mut replica, create_other_key(0, 0), None), Ok(0));
     let mut indexes = 0..;
     for round in 1..=2 {
@@ -157,4 +159,20 @@ fn full_table_evicts_no_key_within_its_lifetime() {
     );
     let new_key = create_key_at(MAX_IDEMPOTENCY_KEY_COUNT, IDEMPOTENCY_KEY_LIFETIME_MS);
     assert!(append(&mut replica, new_key, None).is_ok());
+}
+
+#[test]
+fn overflow_slots_admit_keys_beyond_the_capacity_and_small_owners_first() {
+    let mut replica = Replica::new(0);
+    let mut append_as = |digest, index, overflow_slot_count| {
+        let owner = KeyOwner { digest, overflow_slot_count };
+        append(&mut replica, IdempotencyKey { owner, ..create_key(index, 0) }, None)
+    };
+    let count = 2 * MAX_IDEMPOTENCY_KEY_COUNT;
+    for index in 0..count {
+        assert_eq!(append_as(1, index, count as u32), Ok(index as i64));
+    }
+    assert_eq!(append_as(1, count, 128), Err(AppendError::TooManyIdempotencyKeys));
+    assert_eq!((count..).take_while(|&index| append_as(2, index, 128).is_ok()).count(), 256);
+    assert_eq!(append_as(1, 0, 0), Ok(0));
 }

@@ -1,7 +1,7 @@
 //! The environment of a real process on Linux.
 
-mod checksum_receipts;
 mod bulk_stream;
+mod checksum_receipts;
 mod directory_store;
 mod disk;
 mod durable_write;

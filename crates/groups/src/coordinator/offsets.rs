@@ -139,7 +139,7 @@ impl<B: GroupBackend> Coordinator<B> {
             self.dependencies.backend.charge_write(&context.principal, byte_count);
             let admission = async {
                 permit = Some(shard.admit_commit(&key, byte_count).await?);
-                shard.reserve_offsets(&key, &fork_class_offsets).await
+                shard.reserve_offsets(&key, &context.owner, &fork_class_offsets).await
             };
             reservation = admission.await.map(Some);
         }

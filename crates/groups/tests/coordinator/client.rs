@@ -120,6 +120,7 @@ impl Client {
         RequestContext {
             principal: (),
             namespace: self.namespace.to_owned(),
+            owner: self.namespace.split('/').next().unwrap().to_owned(),
             client_id: "client".to_owned(),
             client_host: "/127.0.0.1".to_owned(),
             version,

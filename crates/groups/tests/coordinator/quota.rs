@@ -88,3 +88,18 @@ async fn one_agent_leaves_members_and_scopes_to_another() {
         assert_eq!(join_group(&Client { namespace: "agent-2", ..client }, 0).await, Ok(4));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn branches_of_one_agent_share_its_part_of_the_offset_quota() {
+    let client = Client::start_coordinator(Pool::Fork);
+    client.backend.state.lock().quota_bytes = Some(100_000);
+    let mut commit_counts = Vec::new();
+    for namespace in ["agent-1/a", "agent-1/b", "agent-1/c", "agent-1/d", "agent-2/a"] {
+        let (agent, mut count) = (Client { namespace, ..client.clone() }, 0);
+        while commit_in_group(&agent, "orders", count).await.is_ok() {
+            count += 1;
+        }
+        commit_counts.push(count);
+    }
+    assert!(matches!(commit_counts[..], [60.., 0, 0, 0, 15..]), "{commit_counts:?}");
+}

@@ -9,7 +9,7 @@ use forklog_api::{
 };
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::compute_digest;
-use forklog_core::shard::{AppendCondition, AppendError, IdempotencyKey, KeyRouting};
+use forklog_core::shard::{AppendCondition, AppendError, IdempotencyKey, KeyOwner, KeyRouting};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, RecordHeader};
 use forklog_logs::Target;
@@ -237,7 +237,7 @@ pub(super) fn create_idempotency_key(
     IdempotencyKey {
         key_digest: compute_digest(&(&principal.name, target.get_id(), partition, text)),
         request_digest: 0,
-        owner_digest: u64::from_le_bytes(compute_digest(&principal.get_owner_name())),
+        owner: KeyOwner { overflow_slot_count: access.cluster.gossip.get_view().count_overflow_key_slots(principal.get_class(target)), digest: u64::from_le_bytes(compute_digest(&principal.get_owner_name())) },
         is_fork_work: principal.get_class(target) == TrafficClass::Fork,
         expiry_time_ms: now_ms.map(IdempotencyKey::compute_expiry_time_ms),
         routing: KeyRouting::Named,

@@ -1,6 +1,7 @@
 //! The parts of a node's report that its replicas provide.
 
 use forklog_cluster::{DiskReport, LedShard, LocalNode, NodeReport};
+use forklog_core::Feature;
 
 use crate::services::Services;
 
@@ -28,5 +29,8 @@ impl LocalNode for Services {
         report.catalog_index = report.catalog_index.max(storage.shards.get_catalog_index());
         report.disk = DiskReport::clone(&storage.shards.disk_report.load());
         report.is_memory_exhausted = self.admission.memory.is_exhausted();
+        if self.cluster.supports(Feature::KeyOverflow) {
+            report.overflow_key_slots = self.admission.memory.key_overflow.count_free_slots();
+        }
     }
 }
