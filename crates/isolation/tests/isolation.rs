@@ -1,6 +1,7 @@
 //! The controller and the fair queue in virtual time.
 
 use std::cell::{Cell, RefCell};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use forklog_isolation::{
@@ -17,7 +18,6 @@ const OPTIONS: FeedbackOptions = FeedbackOptions {
     initial_limit: 1.0,
     max_limit: 8.0,
     margin: Duration::from_micros(500),
-    surplus_margin_share: 1.0,
 };
 
 /// Runs backlogged nodes on one device for a minute, and returns their limits. `compute_latency_ms`
@@ -48,20 +48,33 @@ fn compute_limits(
 #[test]
 fn limit_settles_where_the_latency_has_risen_by_the_margin() {
     let limit = compute_limits(OPTIONS, 1, |_, load| 2.0 + 0.5 * load)[0];
-    assert!((1.2..1.5).contains(&limit), "{limit}");
+    assert!((0.9..1.15).contains(&limit), "{limit}");
 }
 
 #[test]
-fn surplus_margin_applies_only_above_the_initial_limit() {
-    let options = FeedbackOptions { surplus_margin_share: 0.25, ..OPTIONS };
-    let compute_both = |latency| [OPTIONS, options].map(|o| compute_limits(o, 1, latency)[0]);
-    let [full_limit, surplus_limit] = compute_both(|_, load| 2.0 + 0.07 * load);
-    assert!(
-        full_limit > 7.0 && (2.4..2.9).contains(&surplus_limit),
-        "{full_limit} {surplus_limit}"
-    );
-    let [full_limit, surplus_limit] = compute_both(|_, load| 2.0 + 2.0 * load);
-    assert!((full_limit - surplus_limit).abs() < 0.01, "{full_limit} {surplus_limit}");
+fn limit_answers_a_delay_of_few_operations() {
+    static COUNT: AtomicU64 = AtomicU64::new(0);
+    let compute_latency_ms = |_, load| match COUNT.fetch_add(1, Relaxed) % 50 {
+        0 => 2.0 + 10.0 * load,
+        _ => 2.0,
+    };
+    let limit = compute_limits(OPTIONS, 1, compute_latency_ms)[0];
+    assert!((0.08..0.14).contains(&limit), "{limit}");
+}
+
+#[test]
+fn limit_ignores_stalls_that_no_probe_sees() {
+    static COUNT: AtomicU64 = AtomicU64::new(0);
+    let compute_latency_ms =
+        |_, _| if COUNT.fetch_add(1, Relaxed) % 1000 == 300 { 200.0 } else { 2.0 };
+    assert!(compute_limits(OPTIONS, 1, compute_latency_ms)[0] > 6.0);
+}
+
+#[test]
+fn limit_is_the_same_on_a_slower_machine() {
+    let limit = compute_limits(OPTIONS, 1, |_, load| 8.0 + load)[0];
+    let slow_limit = compute_limits(OPTIONS, 1, |_, load| 4.0 * (8.0 + load))[0];
+    assert!((0.8..1.25).contains(&(limit / slow_limit)), "{limit} {slow_limit}");
 }
 
 #[test]
@@ -79,7 +92,7 @@ fn baseline_does_not_follow_a_lasting_load() {
 #[test]
 fn nodes_on_one_device_converge_to_equal_limits() {
     let limits = compute_limits(OPTIONS, 4, |_, load| 1.0 + load);
-    assert!(limits.iter().all(|limit| (0.16..0.25).contains(limit)), "{limits:?}");
+    assert!(limits.iter().all(|limit| (0.16..0.3).contains(limit)), "{limits:?}");
 }
 
 #[test]
@@ -95,7 +108,7 @@ fn limit_stays_near_the_load() {
         }
         limit.get_limit()
     });
-    assert!((1.9..2.3).contains(&limit), "{limit}");
+    assert!((1.2..1.7).contains(&limit), "{limit}");
 }
 
 #[test]

@@ -17,6 +17,8 @@ use crate::{BulkTraffic, Stream, WindowMonitor};
 const SAMPLE_BYTES: usize = 64 << 10;
 /// A smoothed round-trip time that exceeds the socket's lowest by more than this shows a queue.
 const MAX_QUEUEING_DELAY_US: u32 = 2000;
+/// A receiver acknowledges at least every second full segment.
+const MAX_DELAYED_SEGMENT_COUNT: u32 = 3;
 
 static SAMPLE_COUNT: AtomicU64 = AtomicU64::new(0);
 static CONGESTED_COUNT: AtomicU64 = AtomicU64::new(0);
@@ -59,8 +61,21 @@ impl BulkStream {
             != info.tcpi_total_retrans;
         // The round trip of a long path varies by more.
         let has_queue = delay_us > MAX_QUEUEING_DELAY_US.max(info.tcpi_min_rtt);
+        // A receiver's delayed acknowledgement also raises the round trip and causes retransmissions.
+        let is_congested = (has_loss || has_queue) && info.tcpi_unacked > MAX_DELAYED_SEGMENT_COUNT;
+        if std::env::var("EXP_TCP").is_ok() {
+            eprintln!(
+                "TCP {is_congested} {has_loss} {has_queue} rtt {} un {} ns {} ca {} ls {}",
+                info.tcpi_rtt,
+                info.tcpi_unacked,
+                info.tcpi_notsent_bytes,
+                info.tcpi_ca_state,
+                info.tcpi_last_data_sent
+            );
+        } // EXP
+        let is_congested = is_congested && std::env::var("EXP_NOLINK").is_err(); // EXP
         SAMPLE_COUNT.fetch_add(1, Relaxed);
-        CONGESTED_COUNT.fetch_add((has_loss || has_queue).into(), Relaxed);
+        CONGESTED_COUNT.fetch_add(is_congested.into(), Relaxed);
         TOTAL_DELAY_US.fetch_add(delay_us.into(), Relaxed);
     }
 }
