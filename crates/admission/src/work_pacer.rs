@@ -142,7 +142,7 @@ struct Pacing {
 }
 
 pub struct WorkPacer {
-    read_traffic: Box<dyn Fn() -> BulkTraffic + Send + Sync>,
+    pace_traffic: Box<dyn Fn(f64) -> BulkTraffic + Send + Sync>,
     sync_monitor: Arc<SyncMonitor>,
     append_latencies: LatencyMonitor,
     turns: FairQueue,
@@ -159,7 +159,7 @@ impl WorkPacer {
     pub fn new(
         sync_monitor: Arc<SyncMonitor>,
         schedule: ProbeSchedule,
-        read_traffic: impl Fn() -> BulkTraffic + Send + Sync + 'static,
+        pace_traffic: impl Fn(f64) -> BulkTraffic + Send + Sync + 'static,
     ) -> Self {
         let options = FeedbackOptions {
             min_limit: MIN_RATE,
@@ -168,7 +168,7 @@ impl WorkPacer {
             margin: sync_monitor.max_fork_delay,
         };
         Self {
-            read_traffic: Box::new(read_traffic),
+            pace_traffic: Box::new(pace_traffic),
             sync_monitor,
             append_latencies: LatencyMonitor::new(schedule),
             turns: FairQueue::new(CREDIT),
@@ -249,7 +249,7 @@ impl WorkPacer {
             early_start_time =
                 pacer.reserve_early_start(now, pacer.get_next_start_time(), interval);
             if early_start_time.is_some() {
-                link.record_bytes(now, link_bytes, &self.read_traffic);
+                link.record_bytes(now, link_bytes, &self.pace_traffic);
             }
             early_start_time.is_some()
         };
@@ -278,7 +278,7 @@ impl WorkPacer {
         let interval = compute_interval(cost, rate.compute_limit(now, &self.append_latencies));
         self.rate.store(rate.get_limit() as u64, Ordering::Relaxed);
         rate.record_usage(cost as f64);
-        link.record_bytes(now, link_bytes, &self.read_traffic);
+        link.record_bytes(now, link_bytes, &self.pace_traffic);
         let link_rate = link.get_limit(now).min(MAX_RATE);
         self.link_rate.store(link_rate as u64, Ordering::Relaxed);
         let interval = interval.max(compute_interval(link_bytes, link_rate));
@@ -295,7 +295,7 @@ mod tests {
     fn periodic_small_requests_do_not_wait_for_large_appends() {
         forklog_simenv::run_test(1, async |_| {
             let pacer =
-                WorkPacer::new(Arc::default(), ProbeSchedule::new(500), BulkTraffic::default);
+                WorkPacer::new(Arc::default(), ProbeSchedule::new(500), |_| BulkTraffic::default());
             let append_batches = async |principal_key| loop {
                 pacer.record_production_activity();
                 pacer.admit_work(principal_key, ForkWork::Append { byte_count: 12 << 20 }).await;
@@ -325,7 +325,7 @@ mod tests {
     fn charge_delays_work_only_after_the_credit_is_used() {
         forklog_simenv::run_test(1, async |_| {
             let pacer =
-                WorkPacer::new(Arc::default(), ProbeSchedule::new(500), BulkTraffic::default);
+                WorkPacer::new(Arc::default(), ProbeSchedule::new(500), |_| BulkTraffic::default());
             pacer.record_production_activity();
             pacer.charge_work(1, ForkWork::Computation { duration: Duration::from_secs(60) });
             let start_time = Instant::now();

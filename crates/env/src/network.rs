@@ -11,8 +11,8 @@ pub trait Network: Send + Sync {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 
-    /// Takes no lock.
-    fn get_bulk_traffic(&self) -> BulkTraffic {
+    /// Spaces the packets of each stream of the fork pool at `rate` bytes a second. Takes no lock.
+    fn pace_bulk_traffic(&self, _rate: f64) -> BulkTraffic {
         BulkTraffic::default()
     }
 }
@@ -21,10 +21,8 @@ pub trait Network: Send + Sync {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BulkTraffic {
     pub sample_count: u64,
-    /// The samples that showed a queue on the path, or a retransmission.
-    pub congested_count: u64,
-    /// The sum of the samples' queueing delays.
-    pub total_delay_us: u64,
+    /// The samples that followed a burst of lost packets.
+    pub lossy_count: u64,
 }
 
 #[async_trait]

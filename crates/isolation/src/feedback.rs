@@ -21,8 +21,11 @@ const MAX_WINDOWS_PER_DELAY: f64 = 2.0;
 const FAST_RUN_LENGTH: u32 = 8;
 const FAST_RUN_FACTOR: f64 = 3.0;
 /// A low limit has a larger margin, so that nodes that share a device converge to equal limits.
-/// The exponents apply below and above the initial limit.
-const FAIRNESS_EXPONENTS: (f64, f64) = (-0.35, -0.15);
+const FAIRNESS_EXPONENT: f64 = -0.15;
+/// Below the initial limit, ordinary work would form a backlog. The margin grows by this exponent
+/// there, up to this factor.
+const SCARCITY_EXPONENT: f64 = -1.5;
+const MAX_SCARCITY_FACTOR: f64 = 2.0;
 /// Above this baseline, the margin is proportional to it.
 const PROPORTIONAL_BASELINE: Duration = Duration::from_millis(8);
 /// The share of the limit that applies during a probe.
@@ -104,16 +107,15 @@ impl FeedbackLimit {
 
     fn compute_margin(&self, baseline: Duration) -> Duration {
         let relative_limit = self.limit / self.options.initial_limit;
-        let exponent =
-            if relative_limit < 1.0 { FAIRNESS_EXPONENTS.0 } else { FAIRNESS_EXPONENTS.1 };
+        let scarcity = relative_limit.powf(SCARCITY_EXPONENT).clamp(1.0, MAX_SCARCITY_FACTOR);
         let scale = baseline.div_duration_f64(PROPORTIONAL_BASELINE).max(1.0);
-        self.options.margin.mul_f64(scale * relative_limit.powf(exponent))
+        self.options.margin.mul_f64(scale * scarcity * relative_limit.powf(FAIRNESS_EXPONENT))
     }
 
     fn adjust_limit(&mut self, peak: Duration, baseline: Baseline) {
         let FeedbackOptions { min_limit, initial_limit, max_limit, .. } = self.options;
         let exceeds = |latency| peak > latency + self.compute_margin(latency);
-        let step = if !exceeds(baseline.tail) {
+        let step = if !exceeds(baseline.tail + baseline.spread / 2) {
             self.fast_run_length = (self.fast_run_length + 1).min(FAST_RUN_LENGTH);
             SLOW_WINDOW_SHARE
                 * if self.fast_run_length == FAST_RUN_LENGTH { FAST_RUN_FACTOR } else { 1.0 }

@@ -2,7 +2,7 @@
 //!
 //! Once a second, all nodes nearly stop that work for a *probe*. A [`LatencyMonitor`] takes the
 //! tail latency of production during probes as the baseline, and a [`FeedbackLimit`] finds the most work
-//! that keeps the tail between probes near it. A [`LinkLimit`] keeps the node's link free of a queue.
+//! that keeps the tail between probes near it. A [`LinkLimit`] keeps the node's link free of loss.
 //! A [`Pacer`] applies such limits, and a [`FairQueue`] decides whose work is next.
 //!
 //! Production only writes to monitors, which take no lock. So it never waits for a thread that runs

@@ -1,21 +1,22 @@
-//! Keeps a node's bulk traffic just below the capacity of its link, so that no queue forms in which
-//! production's packets wait or are dropped. See `journal/decisions/link-limit.md`.
+//! Keeps a node's bulk traffic below the rate at which its link drops packets, since each packet that
+//! production loses costs it a retransmission timeout. See `journal/decisions/link-limit.md`.
 
 use std::time::Duration;
 
 use forklog_env::BulkTraffic;
 use tokio::time::Instant;
 
-const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(25);
-/// After a gap this long in the traffic, an interval shows neither its rate nor a queue.
-const MAX_INTERVAL: Duration = Duration::from_secs(1);
-const MIN_SAMPLE_COUNT: u64 = 4;
+const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(100);
+/// A longer interval had a gap in its traffic, and so does not show the rate that caused a loss.
+const MAX_INTERVAL: Duration = Duration::from_millis(200);
+/// An interval is congested if one of this many samples is lossy.
+const SAMPLES_PER_LOSS: u64 = 64;
 /// In bytes a second.
-const MIN_RATE: f64 = 1e6;
+const MIN_RATE: f64 = 4e6;
 /// The share of the capacity that is left free after congestion.
-const BACKOFF_SHARE: f64 = 0.2;
+const BACKOFF_SHARE: f64 = 0.3;
 /// The limit then returns to the capacity in this time, along a cubic curve, and passes it ever faster.
-const RECOVERY_DURATION: Duration = Duration::from_secs(4);
+const RECOVERY_DURATION: Duration = Duration::from_secs(30);
 
 pub struct LinkLimit {
     /// The rate in bytes a second at which the link was last congested, and that time.
@@ -25,8 +26,8 @@ pub struct LinkLimit {
     traffic: BulkTraffic,
     /// Since `adjustment_time`.
     admitted_bytes: u64,
-    /// The rate and the mean queueing delay of the last interval, if that was congested.
-    congested_interval: Option<(f64, u64)>,
+    /// The rate of the previous interval, whose losses a sample can show in this one.
+    previous_rate: f64,
 }
 
 impl Default for LinkLimit {
@@ -36,7 +37,7 @@ impl Default for LinkLimit {
             adjustment_time: Instant::now(),
             traffic: BulkTraffic::default(),
             admitted_bytes: 0,
-            congested_interval: None,
+            previous_rate: 0.0,
         }
     }
 }
@@ -49,47 +50,62 @@ impl LinkLimit {
         (capacity * (1.0 + BACKOFF_SHARE * (progress - 1.0).powi(3))).max(MIN_RATE)
     }
 
-    /// Records that `byte_count` bytes are admitted at `now`.
+    /// Records that `byte_count` bytes are admitted at `now`. `pace_traffic` is
+    /// [`Network::pace_bulk_traffic`](forklog_env::Network::pace_bulk_traffic).
     pub fn record_bytes(
         &mut self,
         now: Instant,
         byte_count: u64,
-        read_traffic: impl FnOnce() -> BulkTraffic,
+        pace_traffic: impl FnOnce(f64) -> BulkTraffic,
     ) {
         if now - self.adjustment_time >= ADJUSTMENT_INTERVAL {
-            self.adjust_limit(now, read_traffic());
+            self.adjust_limit(now, pace_traffic(self.get_limit(now)));
         }
         self.admitted_bytes += byte_count;
     }
 
     fn adjust_limit(&mut self, now: Instant, traffic: BulkTraffic) {
-        let (elapsed, sample_count) =
-            (now - self.adjustment_time, traffic.sample_count - self.traffic.sample_count);
-        if sample_count < MIN_SAMPLE_COUNT && elapsed < MAX_INTERVAL {
-            return;
+        let elapsed = now - self.adjustment_time;
+        let rate = self.admitted_bytes as f64 / elapsed.as_secs_f64();
+        let sample_count = traffic.sample_count - self.traffic.sample_count;
+        let is_congested =
+            (traffic.lossy_count - self.traffic.lossy_count) * SAMPLES_PER_LOSS > sample_count;
+        // The interval after a decrease still shows the losses from before it.
+        let follows_decrease =
+            self.congestion.is_some_and(|(_, time)| time == self.adjustment_time);
+        if is_congested && elapsed <= MAX_INTERVAL && !follows_decrease {
+            let capacity = self.get_limit(now).min(rate.max(self.previous_rate));
+            self.congestion = Some((capacity.max(MIN_RATE), now));
         }
-        // A client behind a slow link of its own has few of the samples.
-        let congested_count = traffic.congested_count - self.traffic.congested_count;
-        let interval =
-            (elapsed < MAX_INTERVAL && 2 * congested_count > sample_count.max(1)).then(|| {
-                let delay_us =
-                    (traffic.total_delay_us - self.traffic.total_delay_us) / sample_count.max(1);
-                (self.admitted_bytes as f64 / elapsed.as_secs_f64(), delay_us)
-            });
-        // A queue lasts for two intervals, unlike a late acknowledgement.
-        if let Some(((rate, delay_us), (earlier_rate, earlier_delay_us))) =
-            interval.zip(self.congested_interval)
-        {
-            let limit = self.get_limit(now);
-            let capacity = match self.congestion {
-                Some((capacity, _)) if delay_us < earlier_delay_us && limit < capacity => capacity,
-                _ => limit.min(rate.max(earlier_rate)),
-            };
-            self.congestion = Some((capacity, now));
-            self.congested_interval = None;
-        } else {
-            self.congested_interval = interval;
+        (self.adjustment_time, self.traffic, self.admitted_bytes, self.previous_rate) =
+            (now, traffic, 0, rate);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_follows_the_capacity_with_rare_losses() {
+        const STEP: Duration = Duration::from_millis(10);
+        let (mut link, mut traffic) = (LinkLimit::default(), BulkTraffic::default());
+        let mut now = Instant::now();
+        for capacity in [100e6, 20e6, 200e6] {
+            let (mut total_rate, mut loss_count) = (0.0, 0);
+            for step in 0..60_000 {
+                let rate = link.get_limit(now).min(500e6);
+                traffic.sample_count += 1;
+                traffic.lossy_count += u64::from(rate > capacity);
+                link.record_bytes(now, (rate * STEP.as_secs_f64()) as u64, |_| traffic);
+                now += STEP;
+                if step >= 30_000 {
+                    total_rate += rate;
+                    loss_count += u32::from(rate > capacity);
+                }
+            }
+            let share = total_rate / 30_000.0 / capacity;
+            assert!(share > 0.8 && loss_count < 200, "{capacity}: {share}, {loss_count} losses");
         }
-        (self.adjustment_time, self.traffic, self.admitted_bytes) = (now, traffic, 0);
     }
 }

@@ -97,6 +97,8 @@ impl Peak {
 pub(crate) struct Baseline {
     /// See [`SLOW_WINDOW_SHARE`].
     pub tail: Duration,
+    /// From the median probe to `tail`, which is the less certain the larger this is.
+    pub spread: Duration,
     /// The peak of the latest probe.
     pub latest_peak: Duration,
 }
@@ -134,7 +136,8 @@ impl LatencyMonitor {
         samples.sort_unstable_by_key(|&(_, latency)| std::cmp::Reverse(latency));
         // A new sample exceeds the k-th highest of n with a probability of k / (n + 1).
         let rank = ((samples.len() + 1) as f64 * SLOW_WINDOW_SHARE) as usize;
-        Some(Baseline { tail: samples[rank.saturating_sub(1)].1, latest_peak })
+        let tail = samples[rank.saturating_sub(1)].1;
+        Some(Baseline { tail, spread: tail - samples[samples.len() / 2].1, latest_peak })
     }
 
     /// Returns `None` for a probe, for a window in which no operation ended, and after a period.

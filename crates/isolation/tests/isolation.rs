@@ -59,7 +59,7 @@ fn limit_answers_a_delay_of_few_operations() {
         _ => 2.0,
     };
     let limit = compute_limits(OPTIONS, 1, compute_latency_ms)[0];
-    assert!((0.08..0.14).contains(&limit), "{limit}");
+    assert!((0.11..0.16).contains(&limit), "{limit}");
 }
 
 #[test]
@@ -86,13 +86,13 @@ fn limit_ignores_latency_that_the_work_does_not_cause() {
 #[test]
 fn baseline_does_not_follow_a_lasting_load() {
     let limit = compute_limits(OPTIONS, 1, |_, load| 1.0 + 20.0 * load)[0];
-    assert!((0.02..0.06).contains(&limit), "{limit}");
+    assert!((0.06..0.09).contains(&limit), "{limit}");
 }
 
 #[test]
 fn nodes_on_one_device_converge_to_equal_limits() {
     let limits = compute_limits(OPTIONS, 4, |_, load| 1.0 + load);
-    assert!(limits.iter().all(|limit| (0.16..0.3).contains(limit)), "{limits:?}");
+    assert!(limits.iter().all(|limit| (0.22..0.38).contains(limit)), "{limits:?}");
 }
 
 #[test]

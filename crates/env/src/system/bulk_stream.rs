@@ -1,11 +1,11 @@
-//! A socket of the fork pool. Its writes sample TCP's view of the path, from which the node learns that
-//! its link queues or drops packets.
+//! A socket of the fork pool. Its writes sample TCP's retransmissions, from which the node learns that
+//! its link drops packets.
 
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -15,21 +15,33 @@ use crate::{BulkTraffic, Stream, WindowMonitor};
 
 /// A socket is sampled each time that it has sent this much.
 const SAMPLE_BYTES: usize = 64 << 10;
-/// A smoothed round-trip time that exceeds the socket's lowest by more than this shows a queue.
-const MAX_QUEUEING_DELAY_US: u32 = 2000;
-/// A receiver acknowledges at least every second full segment.
-const MAX_DELAYED_SEGMENT_COUNT: u32 = 3;
+/// A full queue drops consecutive packets. Fewer come from a late acknowledgement or from random loss.
+const MIN_BURST_LOSS_COUNT: u32 = 4;
+/// A longer path has other bottlenecks than the node's link.
+const MAX_LOCAL_ROUND_TRIP_US: u32 = 5000;
 
 static SAMPLE_COUNT: AtomicU64 = AtomicU64::new(0);
-static CONGESTED_COUNT: AtomicU64 = AtomicU64::new(0);
-static TOTAL_DELAY_US: AtomicU64 = AtomicU64::new(0);
+static LOSSY_COUNT: AtomicU64 = AtomicU64::new(0);
+static PACING_RATE: AtomicU32 = AtomicU32::new(u32::MAX);
 
-pub(super) fn get_bulk_traffic() -> BulkTraffic {
-    BulkTraffic {
-        sample_count: SAMPLE_COUNT.load(Relaxed),
-        congested_count: CONGESTED_COUNT.load(Relaxed),
-        total_delay_us: TOTAL_DELAY_US.load(Relaxed),
-    }
+pub(super) fn pace_bulk_traffic(rate: f64) -> BulkTraffic {
+    // The conversion saturates, and the maximum means no limit.
+    PACING_RATE.store(rate as u32, Relaxed);
+    BulkTraffic { sample_count: SAMPLE_COUNT.load(Relaxed), lossy_count: LOSSY_COUNT.load(Relaxed) }
+}
+
+fn set_pacing_rate(stream: &TcpStream, rate: u32) {
+    let (pointer, size) = ((&raw const rate).cast(), size_of_val(&rate) as libc::socklen_t);
+    // SAFETY: the call reads `size` bytes of `rate`, which outlives it.
+    unsafe {
+        libc::setsockopt(
+            stream.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_MAX_PACING_RATE,
+            pointer,
+            size,
+        )
+    };
 }
 
 fn read_tcp_info(stream: &TcpStream) -> libc::tcp_info {
@@ -47,36 +59,28 @@ pub(super) struct BulkStream {
     stream: TcpStream,
     unsampled_bytes: usize,
     retransmission_count: u32,
+    pacing_rate: u32,
 }
 
 impl BulkStream {
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream, unsampled_bytes: 0, retransmission_count: 0 }
+        Self { stream, unsampled_bytes: 0, retransmission_count: 0, pacing_rate: u32::MAX }
+    }
+
+    fn update_pacing_rate(&mut self, rate: u32) {
+        if std::mem::replace(&mut self.pacing_rate, rate) != rate {
+            set_pacing_rate(&self.stream, rate);
+        }
     }
 
     fn take_sample(&mut self) {
         let info = read_tcp_info(&self.stream);
-        let delay_us = info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt);
-        let has_loss = std::mem::replace(&mut self.retransmission_count, info.tcpi_total_retrans)
-            != info.tcpi_total_retrans;
-        // The round trip of a long path varies by more.
-        let has_queue = delay_us > MAX_QUEUEING_DELAY_US.max(info.tcpi_min_rtt);
-        // A receiver's delayed acknowledgement also raises the round trip and causes retransmissions.
-        let is_congested = (has_loss || has_queue) && info.tcpi_unacked > MAX_DELAYED_SEGMENT_COUNT;
-        if std::env::var("EXP_TCP").is_ok() {
-            eprintln!(
-                "TCP {is_congested} {has_loss} {has_queue} rtt {} un {} ns {} ca {} ls {}",
-                info.tcpi_rtt,
-                info.tcpi_unacked,
-                info.tcpi_notsent_bytes,
-                info.tcpi_ca_state,
-                info.tcpi_last_data_sent
-            );
-        } // EXP
-        let is_congested = is_congested && std::env::var("EXP_NOLINK").is_err(); // EXP
+        let earlier_count =
+            std::mem::replace(&mut self.retransmission_count, info.tcpi_total_retrans);
+        let is_lossy = info.tcpi_total_retrans.wrapping_sub(earlier_count) >= MIN_BURST_LOSS_COUNT
+            && info.tcpi_min_rtt <= MAX_LOCAL_ROUND_TRIP_US;
         SAMPLE_COUNT.fetch_add(1, Relaxed);
-        CONGESTED_COUNT.fetch_add(is_congested.into(), Relaxed);
-        TOTAL_DELAY_US.fetch_add(delay_us.into(), Relaxed);
+        LOSSY_COUNT.fetch_add(is_lossy.into(), Relaxed);
     }
 }
 
@@ -108,6 +112,7 @@ impl AsyncWrite for BulkStream {
             self.unsampled_bytes = 0;
             self.take_sample();
         }
+        self.update_pacing_rate(PACING_RATE.load(Relaxed));
         let byte_count = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
         self.unsampled_bytes += byte_count;
         Poll::Ready(Ok(byte_count))
@@ -131,7 +136,8 @@ impl Stream for BulkStream {
         self.stream.get_window_monitor()
     }
 
-    fn move_to_current_pool(self: Box<Self>) -> io::Result<Box<dyn Stream>> {
+    fn move_to_current_pool(mut self: Box<Self>) -> io::Result<Box<dyn Stream>> {
+        self.update_pacing_rate(u32::MAX);
         Box::new(self.stream).move_to_current_pool()
     }
 }

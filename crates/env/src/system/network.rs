@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use async_trait::async_trait;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
-use super::bulk_stream::{BulkStream, get_bulk_traffic};
+use super::bulk_stream::{BulkStream, pace_bulk_traffic};
 use super::runtime::IS_FORK_THREAD;
 use crate::{BulkTraffic, Listener, Network, Stream, WindowMonitor};
 
@@ -28,8 +28,8 @@ impl Network for TcpNetwork {
         Ok(Box::new(stream))
     }
 
-    fn get_bulk_traffic(&self) -> BulkTraffic {
-        get_bulk_traffic()
+    fn pace_bulk_traffic(&self, rate: f64) -> BulkTraffic {
+        pace_bulk_traffic(rate)
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {

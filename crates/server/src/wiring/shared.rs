@@ -56,8 +56,8 @@ impl LowerLayers {
         cluster.environment.spawn(Pool::Background, alignment);
         let sync_monitor = Arc::new(SyncMonitor::new(probe_schedule.clone(), max_fork_delay));
         let network = cluster.environment.network.clone();
-        let pacer = WorkPacer::new(sync_monitor.clone(), probe_schedule, move || {
-            network.get_bulk_traffic()
+        let pacer = WorkPacer::new(sync_monitor.clone(), probe_schedule, move |rate| {
+            network.pace_bulk_traffic(rate)
         });
         let admission = Arc::new(Admission::new(pacer, budget));
         let (directory, directory_task) = LogDirectory::new(cluster.clone(), &admission.memory);
