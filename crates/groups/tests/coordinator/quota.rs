@@ -101,5 +101,5 @@ async fn branches_of_one_agent_share_its_part_of_the_offset_quota() {
         }
         commit_counts.push(count);
     }
-    assert!(matches!(commit_counts[..], [60.., 0, 0, 0, 15..]), "{commit_counts:?}");
+    assert!(matches!(commit_counts[..], [60..100, 0, 0, 0, 15..100]), "{commit_counts:?}");
 }
