@@ -68,3 +68,12 @@ A retry of a successful conditional append gets a conflict, not its first result
 offset and the body would give a friendlier retry, but two workers that append the same record at the
 same offset, to take a lock for example, would then both be told that they had won. A client that wants
 both sends both. For the same reason a node repeats a timed-out append by itself only if it has a key.
+
+## Slots beyond the table
+
+A fixed table with keys of an hour allowed one caller 18 appends a second, and 13 agents could fill it. A larger table in each of 24 replicas
+has no bound in memory. So each node counts the keys beyond the fixed capacity over all its replicas, and reports how many more fit into 10% of its
+memory. The proposer puts the lowest report into the entry, so apply stays deterministic. A full budget still reports 128 slots, which admits only owners with under 256 keys, until those take another 5%.
+
+The rates are computed, **not measured**: 49 a second with 256 MiB, 515 with 4 GiB and 2,000 with 16 GiB. Keys on disk would remove the limit,
+for a read at apply. The test is `overflow_slots_admit_keys_beyond_the_capacity_and_small_owners_first`.

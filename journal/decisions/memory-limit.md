@@ -80,3 +80,10 @@ a fourth when a compaction wrote the result. For 30,000 wide forks that is 900 M
 
 A base is now many frames of 512 KiB. A compaction counts each key's changes in the deltas, and then copies the file frame
 by frame, keeping each key's last change. It reads the deltas twice, and needs no sorted order. A snapshot is still one message.
+
+## Refusing the ordinary load
+
+`freight` with `memory_limit_mb=166`, for which a node enforces 256 MiB, refused 66 of 66 tasks with "the memory of node 1 is exhausted". That voter had
+47 MB of catalog, 9 of descriptors, 76 of other heap and 65 of overhead. A sampling heap profile found no leak: beside the caches and the catalog, the
+largest entries were 8 MB of connections, and 4 to 12 MB each of Raft log slots and open chunks. But 39 MB of the overhead were mapped pages of the program, which all nodes of a host share and the
+kernel can reclaim. They still shrink the caches, and no longer count towards refusal. Smaller descriptors, of about 950 bytes each now, are the next step.

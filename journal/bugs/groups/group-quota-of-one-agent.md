@@ -9,7 +9,8 @@
 **Fix.** For offsets, members and scopes, a namespace gets three quarters of what the others leave. A commit that cannot fit no longer reserves bytes while it is checked, which could get
 another agent's commit refused.
 
-**What remains.** Each branch is a namespace, so an agent that fills several branches leaves only a quarter of the rest each time. The store does not know a branch's owner.
+**Branches.** The store does not know a branch's owner, so the coordinator learns it from each commit, and adds up an owner's offsets (`branches_of_one_agent_share_its_part_of_the_offset_quota`).
+After a failover, an idle branch counts as another owner's. Members are still limited by namespace.
 
 **Tests.** `two_agents_leave_a_part_of_the_offset_quota_to_a_third`, `one_agent_leaves_members_and_scopes_to_another`.
 

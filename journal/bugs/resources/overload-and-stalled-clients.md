@@ -15,6 +15,10 @@ An agent's request waits in its socket without a timeout, as production's does.
 
 **What remains.** A client that stalls in the second half of its request, or while it waits for memory, still costs the waiters up to 2 s.
 
+**Stalled readers.** Deliveries once stalled for about 2 s beside a backfill. A consumer that falls out of the write cache reserves memory for its response, and
+its first read can ask for the whole budget. A backfill that does not read keeps its share for 2 s. Beside 4, 8 and 16 such readers, a fetch of 100 KB took 6.8, 15.4 and 30.2 s, against 0.02 s.
+Responses of over 2 MiB now have their own budget (`test_stalled_backfill_does_not_delay_a_consumer_of_old_records`). The original run has no trace, so this cause is probable only.
+
 **Not reproduced.**
 
 - Endless scans that keep new forks refused. With 24 to 64 scanning agents on a replay node whose link carried 40 to 800 Mbit/s, forks were refused for 11 s at most. A node that lacks CPU time was not tried.
