@@ -1,4 +1,4 @@
-"""Clients stall in the middle of large requests."""
+"""Clients stall in the middle of large requests or responses."""
 
 import os
 import struct
@@ -7,15 +7,30 @@ from pathlib import Path
 import pytest
 
 from support.cluster import run_cluster
-from support.raw import Connection, ErrorCode, build_batch, build_metadata, encode_string
+from support.raw import (
+    Connection,
+    ErrorCode,
+    build_batch,
+    build_fetch,
+    build_metadata,
+    encode_string,
+)
 
 
 @pytest.mark.parametrize(
     ("client_prefix", "log_name", "client_count", "request_size", "record_size"),
-    [("service", "orders", 8, 15_000_000, 3_000_000), ("agent", "draft", 200, 1_000_000, 1_000_000)],
+    [
+        ("service", "orders", 8, 15_000_000, 3_000_000),
+        ("agent", "draft", 200, 1_000_000, 1_000_000),
+    ],
 )
 def test_stalled_requests_hold_no_memory_for_unsent_bytes(
-    tmp_path: Path, client_prefix: str, log_name: str, client_count: int, request_size: int, record_size: int
+    tmp_path: Path,
+    client_prefix: str,
+    log_name: str,
+    client_count: int,
+    request_size: int,
+    record_size: int,
 ) -> None:
     with run_cluster(tmp_path, ["memory_limit_mb=256"], node_count=1) as cluster:
         cluster.create_topic("orders", 1, "producer.idempotence.required=false")
@@ -37,3 +52,23 @@ def test_stalled_requests_hold_no_memory_for_unsent_bytes(
             connection.socket.setblocking(False)
             with pytest.raises(BlockingIOError):
                 connection.socket.recv(1)
+
+
+def test_stalled_backfill_does_not_delay_a_consumer_of_old_records(tmp_path: Path) -> None:
+    settings = ["memory_limit_mb=256", "initial_shard_count=1"]
+    with run_cluster(tmp_path, settings, node_count=1) as cluster:
+        for name in "orders", "live":
+            cluster.create_topic(name, 1, "producer.idempotence.required=false")
+        producer, backfill, consumer = [
+            Connection(cluster.get_node().kafka_address) for _ in range(3)
+        ]
+        batch = build_batch([os.urandom(500_000)])
+        # The later batches evict the first from the write cache.
+        for name in ["live"] + ["orders"] * 300:
+            assert producer.produce_batch(name, batch, version=8).error_code == ErrorCode.NONE
+        backfill.send_requests(build_fetch("orders", 0, max_bytes=50 << 20))
+        backfill.reader.peek(1)
+        assert len(consumer.fetch_partition("live", 0).records) == len(batch)
+        # A fetch that waits for the backfill's memory gets it only when that connection is closed.
+        [partition] = backfill.receive_response().responses[0].partitions
+        assert len(partition.records) > 8 << 20

@@ -11,6 +11,8 @@ const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_INTERVAL: Duration = Duration::from_millis(200);
 /// An interval is congested if one of this many samples is lossy.
 const SAMPLES_PER_LOSS: u64 = 64;
+/// For this long after a decrease, samples still show the losses from before it.
+const SETTLING_DURATION: Duration = Duration::from_millis(500);
 /// In bytes a second.
 const MIN_RATE: f64 = 4e6;
 /// The share of the capacity that is left free after congestion.
@@ -56,10 +58,11 @@ impl LinkLimit {
         &mut self,
         now: Instant,
         byte_count: u64,
-        pace_traffic: impl FnOnce(f64) -> BulkTraffic,
+        pace_traffic: impl Fn(f64) -> BulkTraffic,
     ) {
         if now - self.adjustment_time >= ADJUSTMENT_INTERVAL {
             self.adjust_limit(now, pace_traffic(self.get_limit(now)));
+            pace_traffic(self.get_limit(now));
         }
         self.admitted_bytes += byte_count;
     }
@@ -70,9 +73,8 @@ impl LinkLimit {
         let sample_count = traffic.sample_count - self.traffic.sample_count;
         let is_congested =
             (traffic.lossy_count - self.traffic.lossy_count) * SAMPLES_PER_LOSS > sample_count;
-        // The interval after a decrease still shows the losses from before it.
         let follows_decrease =
-            self.congestion.is_some_and(|(_, time)| time == self.adjustment_time);
+            self.congestion.is_some_and(|(_, time)| now - time < SETTLING_DURATION);
         if is_congested && elapsed <= MAX_INTERVAL && !follows_decrease {
             let capacity = self.get_limit(now).min(rate.max(self.previous_rate));
             self.congestion = Some((capacity.max(MIN_RATE), now));

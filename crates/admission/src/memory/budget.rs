@@ -82,7 +82,8 @@ impl MemoryBudget {
             MemoryUse::ProductionHttpBody => return (self.limit / 32).max(16 * MIB),
             MemoryUse::Analysis => 20,
             MemoryUse::QueryFragment => 10,
-            MemoryUse::ProductionResponse | MemoryUse::PeerRequest => 8,
+            MemoryUse::LargeProductionResponse | MemoryUse::PeerRequest => 8,
+            MemoryUse::ProductionResponse => 4,
             MemoryUse::ProductionRequest
             | MemoryUse::LargeProductionRequest
             | MemoryUse::ServiceForkRequest

@@ -14,6 +14,8 @@ pub enum MemoryUse {
     LargeProductionRequest,
     /// Records that production reads from segments.
     ProductionResponse,
+    /// Separate, so that a backfill that stops reading does not delay a consumer that is slightly behind.
+    LargeProductionResponse,
     ProductionHttpBody,
     /// The values of a JSON body.
     ProductionParsedBody,
@@ -46,11 +48,12 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// In the order of the variants.
-    pub(crate) const ALL: [Self; 17] = [
+    pub(crate) const ALL: [Self; 18] = [
         Self::ProductionRequestStart,
         Self::ProductionRequest,
         Self::LargeProductionRequest,
         Self::ProductionResponse,
+        Self::LargeProductionResponse,
         Self::ProductionHttpBody,
         Self::ProductionParsedBody,
         Self::ForkRequestStart,

@@ -16,6 +16,8 @@ use crate::transport::Output;
 
 /// A production response takes this part of the memory that is free for such responses.
 const AVAILABLE_MEMORY_DIVISOR: usize = 4;
+/// Twice the clients' default limit for one partition.
+const MIN_LARGE_RESPONSE_BYTES: usize = 2 << 20;
 
 /// Reserves memory for the records of the fork class, or replaces them with a retriable error.
 pub(super) async fn admit_fork_contents(
@@ -78,7 +80,7 @@ pub(super) async fn admit_production_reads(
     plans: &mut VecDeque<(usize, ReadPlan)>,
     max_read_batch_bytes: Option<usize>,
 ) -> Option<MemoryPermit> {
-    let (access, memory_use) = (&client.access, MemoryUse::ProductionResponse);
+    let (access, memory_use) = (&client.access, MemoryUse::LargeProductionResponse);
     let max_bytes = access.admission.memory.get_budget(memory_use).get_available_bytes()
         / AVAILABLE_MEMORY_DIVISOR;
     let max_batch_bytes = max_read_batch_bytes.unwrap_or(MAX_BATCH_BYTES as usize);
@@ -90,6 +92,9 @@ pub(super) async fn admit_production_reads(
         byte_count += if is_admitted { read_bytes } else { 0 };
         is_admitted
     });
+    let is_large =
+        plans.iter().map(|(_, plan)| plan.byte_count).sum::<usize>() >= MIN_LARGE_RESPONSE_BYTES;
+    let memory_use = if is_large { memory_use } else { MemoryUse::ProductionResponse };
     access.reserve_memory_if_large(&client.principal, memory_use, byte_count).await
 }
 

@@ -19,6 +19,8 @@ const SAMPLE_BYTES: usize = 64 << 10;
 const MIN_BURST_LOSS_COUNT: u32 = 4;
 /// A longer path has other bottlenecks than the node's link.
 const MAX_LOCAL_ROUND_TRIP_US: u32 = 5000;
+/// A socket that has been idle for longer shows losses at a rate that may no longer apply.
+const MAX_LOSS_AGE_MS: u32 = 100;
 
 static SAMPLE_COUNT: AtomicU64 = AtomicU64::new(0);
 static LOSSY_COUNT: AtomicU64 = AtomicU64::new(0);
@@ -78,7 +80,8 @@ impl BulkStream {
         let earlier_count =
             std::mem::replace(&mut self.retransmission_count, info.tcpi_total_retrans);
         let is_lossy = info.tcpi_total_retrans.wrapping_sub(earlier_count) >= MIN_BURST_LOSS_COUNT
-            && info.tcpi_min_rtt <= MAX_LOCAL_ROUND_TRIP_US;
+            && info.tcpi_min_rtt <= MAX_LOCAL_ROUND_TRIP_US
+            && info.tcpi_last_data_sent <= MAX_LOSS_AGE_MS;
         SAMPLE_COUNT.fetch_add(1, Relaxed);
         LOSSY_COUNT.fetch_add(is_lossy.into(), Relaxed);
     }
