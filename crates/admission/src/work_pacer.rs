@@ -275,6 +275,9 @@ impl WorkPacer {
         if now < pacer.get_next_start_time() {
             return Some(pacer.get_next_start_time());
         }
+        if let Some(probe_end) = self.append_latencies.schedule.find_probe_end(now) {
+            return Some(probe_end);
+        }
         let interval = compute_interval(cost, rate.compute_limit(now, &self.append_latencies));
         self.rate.store(rate.get_limit() as u64, Ordering::Relaxed);
         rate.record_usage(cost as f64);

@@ -28,8 +28,6 @@ const SCARCITY_EXPONENT: f64 = -1.5;
 const MAX_SCARCITY_FACTOR: f64 = 2.0;
 /// Above this baseline, the margin is proportional to it.
 const PROPORTIONAL_BASELINE: Duration = Duration::from_millis(8);
-/// The share of the limit that applies during a probe.
-const PROBE_SHARE: f64 = 1.0 / 16.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FeedbackOptions {
@@ -80,10 +78,10 @@ impl FeedbackLimit {
         self.usage += Duration::from_secs_f64(amount / self.limit);
     }
 
-    /// The limit that applies at `now`.
+    /// The limit that applies at `now`. It is 0 during a probe, since one operation can set its peak.
     pub fn compute_limit(&mut self, now: Instant, monitor: &LatencyMonitor) -> f64 {
         if monitor.schedule.find_probe_end(now).is_some() {
-            return self.limit * PROBE_SHARE;
+            return 0.0;
         }
         let [first_window, window] =
             [self.adjustment_time, now].map(|time| monitor.schedule.locate_window(time));

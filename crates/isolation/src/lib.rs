@@ -1,6 +1,6 @@
 //! Limits lower-class work by its measured effect on production.
 //!
-//! Once a second, all nodes nearly stop that work for a *probe*. A [`LatencyMonitor`] takes the
+//! Once a second, all nodes pause that work for a *probe*. A [`LatencyMonitor`] takes the
 //! tail latency of production during probes as the baseline, and a [`FeedbackLimit`] finds the most work
 //! that keeps the tail between probes near it. A [`LinkLimit`] keeps the node's link free of loss.
 //! A [`Pacer`] applies such limits, and a [`FairQueue`] decides whose work is next.

@@ -184,6 +184,9 @@ impl IoScheduler {
         let (now, queue) = (Instant::now(), &self.queues[class as usize]);
         let pacing = &mut *queue.pacing.lock();
         let depth = self.compute_depth(class, &mut pacing.depth, now);
+        if depth == 0.0 {
+            return Err(self.monitor.latencies.schedule.find_probe_end(now).or(Some(now)));
+        }
         let is_full = queue.in_flight_count.load(Relaxed) as f64 >= depth;
         let start_time = pacing.pacer.get_next_start_time();
         if is_full || now < start_time {
