@@ -25,6 +25,8 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Consumer groups: scopes and failover](decisions/consumer-groups.md)
 - [Continuous forks](decisions/continuous-forks.md)
 - [Controlling fork work](decisions/isolation-control.md)
+- [Controlling production's tail](decisions/tail-control.md)
+- [Seeing loss on a node's own link](decisions/link-limit.md)
 - [Deduplication by content](decisions/content-deduplication.md)
 - [Deleting objects](decisions/object-deletion.md)
 - [Descriptor leases](decisions/descriptor-leases.md)
