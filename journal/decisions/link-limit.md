@@ -25,3 +25,6 @@ retransmission timeout, which outlasts a probe and so enters the baseline.
 
 After a loss the limit is 70% of the rate, and follows a cubic curve back to it in 30 s, since each test of the capacity can cost production a packet.
 The kernel spaces each socket's packets at that limit, because two slices of 128 KiB at line rate overflow a short queue. Its gain was not measured alone.
+
+The cost is replay: it gets about a third of the links. Ignoring losses for 500 ms after a decrease hardly helped. One run of 15 s on a quiet host then had
+a p99 of 3.7 and 3.8 ms, at 60 MB/s. Probably the first bursts lose packets at a low mean rate. Both runs ended before the limit had recovered, so a later test of the capacity is **not measured**.

@@ -20,3 +20,10 @@ in one run of `freight`. Most refusals of that load had [another cause](memory-l
 
 Probes first kept a sixteenth of the work, as before. One read in a probe then set its peak, and on a model disk where each read adds 4 ms the depth stayed at 0.95
 instead of falling below 0.5. Probes now pause all work that is not on credit.
+The depth then rose to 5.1, because a sync from a probe's last milliseconds met the resumed burst. The last 10 ms of a probe now give no samples.
+
+## Results
+
+One short run on a busy host, before those two fixes, with 300 agents, no idle forks and 600 MB of history, finished 51 of 51 tasks at 442 MB/s. Production's p99 was 5.2 ms, and its
+control, which had a stall, 57.5 ms. Creation p99 was 5.5 ms, and first record p99 13.1 ms. All runs of a comparison on a quiet host were cut off by a timeout of 65 s, since
+writing one-record history takes longer. So the ratio to the control, and the gain over the first controller, are **not measured**.

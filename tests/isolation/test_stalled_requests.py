@@ -2,6 +2,7 @@
 
 import os
 import struct
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ from support.raw import (
     build_metadata,
     encode_string,
 )
+from support.waiting import wait_until
 
 
 @pytest.mark.parametrize(
@@ -63,9 +65,13 @@ def test_stalled_backfill_does_not_delay_a_consumer_of_old_records(tmp_path: Pat
             Connection(cluster.get_node().kafka_address) for _ in range(3)
         ]
         batch = build_batch([os.urandom(500_000)])
+
+        def try_append(name: str) -> bool:
+            return not producer.produce_batch(name, batch, version=8).error_code
+
         # The later batches evict the first from the write cache.
         for name in ["live"] + ["orders"] * 300:
-            assert producer.produce_batch(name, batch, version=8).error_code == ErrorCode.NONE
+            wait_until(partial(try_append, name), "room in the write cache")
         backfill.send_requests(build_fetch("orders", 0, max_bytes=50 << 20))
         backfill.reader.peek(1)
         assert len(consumer.fetch_partition("live", 0).records) == len(batch)

@@ -121,7 +121,11 @@ impl LatencyMonitor {
 
     pub fn record_latency(&self, start_time: Instant, latency: Duration) {
         let window = self.schedule.locate_window(start_time);
-        if window.is_multiple_of(WINDOWS_PER_PERIOD) {
+        // An operation from the end of a probe meets the work that resumes after it.
+        let settled_time = start_time + Duration::from_micros(PROBE_SETTLING_US);
+        if window.is_multiple_of(WINDOWS_PER_PERIOD)
+            && self.schedule.locate_window(settled_time) == window
+        {
             let period = (window / WINDOWS_PER_PERIOD) as usize;
             return self.probes[period % PROBE_COUNT].record_latency(window, latency);
         }
