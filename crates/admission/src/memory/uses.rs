@@ -48,7 +48,7 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// In the order of the variants.
-    pub(crate) const ALL: [Self; 19] = [
+    pub(crate) const ALL: [Self; 20] = [
         Self::ProductionRequestStart,
         Self::ProductionRequest,
         Self::LargeProductionRequest,

@@ -237,7 +237,14 @@ pub(super) fn create_idempotency_key(
     IdempotencyKey {
         key_digest: compute_digest(&(&principal.name, target.get_id(), partition, text)),
         request_digest: 0,
-        owner: KeyOwner { overflow_slot_count: access.cluster.gossip.get_view().count_overflow_key_slots(principal.get_class(target)), digest: u64::from_le_bytes(compute_digest(&principal.get_owner_name())) },
+        owner: KeyOwner {
+            overflow_slot_count: access
+                .cluster
+                .gossip
+                .get_view()
+                .count_overflow_key_slots(principal.get_class(target)),
+            digest: u64::from_le_bytes(compute_digest(&principal.get_owner_name())),
+        },
         is_fork_work: principal.get_class(target) == TrafficClass::Fork,
         expiry_time_ms: now_ms.map(IdempotencyKey::compute_expiry_time_ms),
         routing: KeyRouting::Named,
