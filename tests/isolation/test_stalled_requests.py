@@ -61,8 +61,8 @@ def test_stalled_backfill_does_not_delay_a_consumer_of_old_records(tmp_path: Pat
     with run_cluster(tmp_path, settings, node_count=1) as cluster:
         for name in "orders", "live":
             cluster.create_topic(name, 1, "producer.idempotence.required=false")
-        producer, backfill, consumer = [
-            Connection(cluster.get_node().kafka_address) for _ in range(3)
+        producer, backfill, consumer, *later_backfills = [
+            Connection(cluster.get_node().kafka_address) for _ in range(6)
         ]
         batch = build_batch([os.urandom(500_000)])
 
@@ -74,6 +74,9 @@ def test_stalled_backfill_does_not_delay_a_consumer_of_old_records(tmp_path: Pat
             wait_until(partial(try_append, name), "room in the write cache")
         backfill.send_requests(build_fetch("orders", 0, max_bytes=50 << 20))
         backfill.reader.peek(1)
+        for connection in later_backfills:
+            connection.call(build_metadata("orders"))
+            connection.send_requests(build_fetch("orders", 0, max_bytes=50 << 20))
         assert len(consumer.fetch_partition("live", 0).records) == len(batch)
         # A fetch that waits for the backfill's memory gets it only when that connection is closed.
         [partition] = backfill.receive_response().responses[0].partitions
