@@ -29,4 +29,31 @@ Producers that use different codecs in one partition end each other's runs, so w
 
 ## Measurements
 
-The shipment JSON of `benchmarks/measure_replay.py` takes 150 bytes a record in the store, and 147 on the wire with `--compression zstd`.
+`benchmarks/measure_replay.py --set fork_threads=4`, without LTO, on a 32-core host with a load of 40 to 170, before the tables of blocks were cached.
+
+| | Shipment JSON | Text | Goal |
+| --- | --- | --- | --- |
+| Bytes a record in a segment | 1,065 | Not measured | |
+| In the store | 150 | 408 | 200 |
+| On the wire, with `zstd` | 147 | 391 | 200 |
+| Million records a second and core | 3.3, 3.5, 4.0 | 1.9 | 4 |
+| One kcat reader, MB/s of records | 678, 604, 708; from a storage node 250, 240, 189 | Not measured | 600 |
+
+The cache's files had 190 MB for 1.16 million such JSON records and an uncompressed topic of 20 MB. Many producers would add varied IDs and sequences to the store's blocks; that was not measured.
+
+## Small caches
+
+A miss decompresses a block, merges it, compresses it again if the topic says so, and writes it. With 100 MB of cache for 1 GB, and MinIO with 30 ms added, a node served 354 and
+280 MB/s, at 227 and 187 MB/s a core. It read the store's bytes about once for each miss, and its four threads were not full. The guess is the cache's one writer, for which every miss waits: it created and
+removed two files for each entry. Small caches now have larger regions, which was not measured by itself.
+
+`freight` with three storage nodes, two replay nodes, 700 MB of history in a `file://` store, a phase of 10 s and a drain of 8 s, one run each:
+
+| Cache | Replay, MB/s | Tasks done, refused and unfinished, of 84 |
+| --- | --- | --- |
+| Cold, the earlier build | 426 | 84, 0, 0 |
+| A quarter, the earlier build | 236 | 58, 2, 24 |
+| A quarter, `2b1d449d` | 340 | 2, 27, 55 |
+
+**A small cache still does not serve the load.** Why the later build replays more and finishes fewer tasks is not known; it also has other changes. Next to try: keep a missed
+entry in memory for its readers, and skip its write if the eviction policy would discard it anyway.

@@ -20,4 +20,23 @@ Merging made a second kind of fetch result unnecessary. But a storage node has n
 
 ## Measurements
 
-One run each of `benchmarks/measure_replay.py --set fork_threads=4 --topics many-1k` on an overloaded host gave 586 MB/s a core before, and 1,089 after.
+`benchmarks/measure_replay.py --set fork_threads=4 --topics many-1k --seconds 1.5`, without LTO, on a 32-core host with a load of 30 to 60. No quiet machine was available.
+
+| Three alternating runs, at protocol version 5 | MB/s a core | MB/s | Direct reads into huge pages, MB/s |
+| --- | --- | --- | --- |
+| `832f1737` | 676, 510, 737 | 1,036, 724, 1,327 | 2,459, 1,659, 2,905 |
+| `2b1d449d` | 1,313, 1,411, 1,307 | 1,619, 2,041, 1,955 | 1,601, 2,089, 2,352 |
+
+The goal of 1.5 GB/s a core is missed. That of 90% of the direct reads is met in two runs, but other work shared the disk.
+
+An earlier build read an entry's table of blocks again for each read. With temporary switches it gave these, in one run each:
+
+| All changes | Without merging | Without the ring | Pooled, in small pages | `832f1737` |
+| --- | --- | --- | --- | --- |
+| 937; 1,089 and 1,071 at other times | 907 | 952 | 995 | 593 |
+
+So these runs do not separate any one change from the noise, and **the expected gain of huge pages over a pool of small ones did not show.** Caching the tables halves the disk reads of
+merged entries, and is the only change to this path between that build and `2b1d449d`. A storage node went from 448 to 886 MB/s a core, in one run each, with a busier disk in the first.
+
+The earlier build's profile had 50% in the kernel, 14% in the checksum, which is the first to touch the bytes, and a flat 32% in other user code. Next to try: responses that
+end at an entry's boundary, so that a fetch takes one disk read instead of two.
