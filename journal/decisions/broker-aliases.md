@@ -33,3 +33,20 @@ moves the producer back until it fills a window again. Idempotence keeps its ord
 ## On twelve machines
 
 One host has neither the machines' round trip nor, in its kernel, `netem`. So the question for machines was: do aliases bring librdkafka's p99 to that of the built-in client, and what do they cost in CPU time?
+
+Twelve servers and eight generators of 6 vCPUs, 400 partitions, 32 librdkafka producers, 10 MB/s a node, and alternating phases of 10 s. The build was before replication rounds.
+In every run, the worst server lost 1.5 to 3.0 cores to other tenants, so only the differences count. No check failed.
+
+| IDs a node | Fetch coalescing | p50, ms | p99, ms | Generator's own delay, p99 | Server's cores; connections | Generator's cores; threads |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Off | 78, 75, 67 | 519, 542, 438 | 5, 15, 4 | 2.3; 305 | 2.8-3.1; 484 |
+| 8 | Off | 31 | 114 | 38 | 2.6; 528 | 3.6; 820 |
+| 8 | On | 34, 38, 35 | 209, 191, 193 | 124, 104, 66 | 2.4-2.5; 528 | 3.4-3.5; 820 |
+| 4 | On | 45 | 223 | 49 | 2.3; 401 | 3.1; 628 |
+| Relay, 1 | | 29 | 163 | | | |
+| Relay, 4 | | 27 | 176 | | | |
+
+Aliases halve p50, and bring forklog near the relay on those machines. The goal of 25 ms is not shown. The relay gained nothing from them, so it did not predict this result.
+
+Each producer gained 84 threads and connections, and the consumers none. At 60 nodes a producer would have 240 instead of 60, and a node with 160 such producers 640 connections (computed).
+The generator's own delay rose with aliases. The cause is not traced: it may be its 336 further threads, or the client's locks while it adds brokers.
