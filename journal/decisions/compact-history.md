@@ -55,5 +55,6 @@ removed two files for each entry. Small caches now have larger regions, which wa
 | A quarter, the earlier build | 236 | 58, 2, 24 |
 | A quarter, `2b1d449d` | 340 | 2, 27, 55 |
 
-**A small cache still does not serve the load.** Why the later build replays more and finishes fewer tasks is not known; it also has other changes. Next to try: keep a missed
+**A small cache still does not serve the load.** Why the later build replays more and finishes fewer tasks is not known. It finished none with a warm cache either,
+and its idle polls got `NOT_LEADER_OR_FOLLOWER`, so that cause is not the cache's size. Next to try: keep a missed
 entry in memory for its readers, and skip its write if the eviction policy would discard it anyway.
