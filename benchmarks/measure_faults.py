@@ -100,6 +100,11 @@ def churn_producers(cluster: Cluster, duration_s: float) -> None:
     print("resident MB:", *(int(count) * mmap.PAGESIZE // 10**6 for count in resident_pages))
 
 
+def remove_dead_node(cluster: Cluster, _: float) -> None:
+    cluster.kill_nodes([1])
+    cluster.run_text_command("cluster", "remove", "1", node_ids=[2])
+
+
 FAULTS: dict[str, Callable[[Cluster, float], None]] = {
     "throttle": throttle_node,
     "pause": pause_node,
@@ -111,6 +116,7 @@ FAULTS: dict[str, Callable[[Cluster, float], None]] = {
     "drain": drain_node,
     "rebuild": rebuild_node,
     "producer-churn": churn_producers,
+    "remove-dead": remove_dead_node,
 }
 
 

@@ -15,6 +15,7 @@ import pytest
 
 from support.clients import ConfluentClient, Producer, Record, make_values
 from support.cluster import Cluster, Node, get_binary, run_cluster
+from support.loads import run_loads
 from support.releases import get_release_binary
 from support.waiting import wait_until
 
@@ -209,6 +210,28 @@ def test_rolling_upgrade_from_release_0_3_starts_with_either_role(
     with run_cluster(tmp_path, settings, binary=binary, replay_node_count=1) as cluster:
         upgrade_under_load(cluster, node_ids, latest_version)
         assert any(tmp_path.glob("store/*/*/*")), "no record is uploaded"
+
+
+def test_shards_of_release_0_3_split_under_load(tmp_path: Path, latest_version: int) -> None:
+    binary, settings = get_release_binary("0.3"), list_store_settings(tmp_path / "store")
+    with run_cluster(tmp_path, settings, binary=binary) as cluster:
+        client = ConfluentClient(cluster.bootstrap_servers)
+        with run_loads(client, "shipments", "what-if") as loads:
+            cluster.run_text_command("topic", "alter", "shipments", "--config=local.retention.ms=0")
+            wait_until(lambda: any(tmp_path.glob("store/*/*/*")), "an upload")
+            for node_id, node in cluster.nodes.items():
+                cluster.stop_nodes([node_id])
+                node.command[0] = str(get_binary())
+                cluster.restart_nodes([node_id])
+            wait_until(lambda: get_protocol_version(cluster) == latest_version, "the upgrade")
+            cluster.binary = get_binary()
+            for shard_id in "012":
+                cluster.run_text_command("cluster", "split-shard", shard_id, "--first-partition=3")
+            wait_until(lambda: not cluster.get_status()["moves"], "the end of the splits")
+            result = cluster.attempt_command("cluster", "split-shard", "0", "--first-partition=3")
+            assert "shard 0 holds no partition of a topic with the number 3" in result.stderr
+        for load in loads:
+            load.check_records(client.read_topic(load.topic))
 
 
 def test_stopped_cluster_at_protocol_version_4_starts_on_this_release(
