@@ -27,6 +27,8 @@ pub(super) struct Sender {
     nodes: BTreeMap<i32, Node>,
     router: Router<usize>,
     events: FuturesUnordered<BoxFuture<'static, Event>>,
+    /// The result of the last lookup.
+    metadata: Option<Arc<TopicMetadata>>,
 }
 
 struct PartitionState {
@@ -76,6 +78,7 @@ impl Sender {
             shared,
             partitions: Vec::new(),
             nodes: BTreeMap::new(),
+            metadata: None,
             events: FuturesUnordered::new(),
         }
     }
@@ -98,6 +101,7 @@ impl Sender {
                                 shared.accumulator.lock().end_linger(); }
             Some(event) = self.events.next() => self.handle_event(event),
                             (indexes, metadata) = self.router.wait_for_lookup() => {
+                                self.update_idle_routes(indexes[0], &metadata);
                                 indexes.into_iter().for_each(|index| self.route_partition(index, &metadata));
                             }
                             () = shared.accumulator_changed.notified() => {}
@@ -136,6 +140,26 @@ impl Sender {
         let state = &mut self.partitions[index];
         state.route = Route::Pending;
         self.router.add_item(&state.partition.topic, index, has_failed);
+    }
+
+    /// Applies new `metadata` to the idle partitions of the topic of the partition at `index`. Each would
+    /// otherwise fail once at its old leader, which keeps the topic's backoff at its maximum for minutes.
+    fn update_idle_routes(&mut self, index: usize, metadata: &Result<Arc<TopicMetadata>>) {
+        let Ok(metadata) = metadata else { return };
+        if self.metadata.replace(metadata.clone()).is_some_and(|last| Arc::ptr_eq(&last, metadata))
+        {
+            return;
+        }
+        let topic = self.partitions[index].partition.topic.clone();
+        for PartitionState { partition, route, window, .. } in &mut self.partitions {
+            if let Route::Leader { node_id, is_scheduled: false } = route
+                && partition.topic == topic
+                && window.is_empty()
+                && let Ok(leader) = metadata.get_leader(partition.partition)
+            {
+                *node_id = leader;
+            }
+        }
     }
 
     fn route_partition(&mut self, index: usize, metadata: &Result<Arc<TopicMetadata>>) {
