@@ -12,7 +12,6 @@ use forklog_core::shard::{PinnedRanges, Shard, ShardCommand, ShardOutput};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_groups::GroupCommand;
 use forklog_replication::Priority;
-use tokio::time::sleep;
 
 use crate::fork_stops::get_stops;
 use crate::machine::ShardMachine;
@@ -29,7 +28,7 @@ pub(crate) async fn collect_garbage(service: Arc<ShardService>) {
     // The pin table and the shard's version at each shard's last complete pass.
     let mut collected_versions = BTreeMap::new();
     loop {
-        sleep(PASS_INTERVAL).await;
+        service.wait_for_deletion_pass(PASS_INTERVAL).await;
         let shard_ids = service.list_led_shards();
         collected_versions.retain(|shard_id, _| shard_ids.contains(shard_id));
         if shard_ids.is_empty() {

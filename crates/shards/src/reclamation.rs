@@ -155,7 +155,7 @@ async fn reconcile_shard(service: Arc<ShardService>, shard_id: ShardId) {
 
 pub(crate) async fn free_dead_chunks(service: Arc<ShardService>) {
     loop {
-        sleep(PASS_INTERVAL).await;
+        service.wait_for_deletion_pass(PASS_INTERVAL).await;
         let take_work = |machine: &mut ShardMachine| {
             let seal_indexes: Vec<_> =
                 std::iter::from_fn(|| machine.shard.pop_shrunk_segment(machine.durable_index))

@@ -15,7 +15,6 @@ use forklog_logs::NewStarts;
 use forklog_replication::Priority;
 use forklog_storage::{ChunkId, ReadClass, SegmentId};
 use futures::FutureExt;
-use tokio::time::sleep;
 
 use crate::segment_identity::CommittedChunk;
 use crate::service::ShardService;
@@ -127,7 +126,7 @@ async fn refine_start(
 pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
     let mut boundary_times = BoundaryTimes::new();
     loop {
-        sleep(PASS_INTERVAL).await;
+        service.wait_for_deletion_pass(PASS_INTERVAL).await;
         let Some(now_ms) = service.cluster.gossip.get_view().clock.get_expiry_time_ms() else {
             continue;
         };

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use forklog_admission::Admission;
@@ -57,6 +58,13 @@ impl ShardService {
             .map(|(shard_id, _)| *shard_id)
             .filter(|&shard_id| map.topology.find_pending_parent(shard_id).is_none())
             .collect()
+    }
+
+    /// Waits for the next pass of a step of deletion. The steps' waits add up to seconds of appends,
+    /// which a disk without room for forks may not hold.
+    pub(crate) async fn wait_for_deletion_pass(&self, interval: Duration) {
+        let divisor = if self.disk_report.load().is_over_fork_budget { 4 } else { 1 };
+        tokio::time::sleep(interval / divisor).await;
     }
 
     pub fn count_damaged_segments(&self) -> u32 {
