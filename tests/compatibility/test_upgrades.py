@@ -229,7 +229,7 @@ def test_shards_of_release_0_3_split_under_load(tmp_path: Path, latest_version: 
                 cluster.run_text_command("cluster", "split-shard", shard_id, "--first-partition=3")
             wait_until(lambda: not cluster.get_status()["moves"], "the end of the splits")
             result = cluster.attempt_command("cluster", "split-shard", "0", "--first-partition=3")
-            assert "shard 0 holds no partition of a topic with the number 3" in result.stderr
+            assert "shard 0 was already split at partition 3" in result.stderr
         for load in loads:
             load.check_records(client.read_topic(load.topic))
 

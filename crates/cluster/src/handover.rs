@@ -12,6 +12,8 @@ use crate::traffic_class::TrafficClass;
 
 /// Several times a transfer, and not above the first retry backoff of stock clients.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(100);
+/// Active clients learn of a split within this time.
+const SPLIT_DISCOVERY_DURATION: Duration = Duration::from_secs(5);
 
 impl Cluster {
     /// Delays a NOT_LEADER_OR_FOLLOWER until the response can name the new leader. A client that is
@@ -25,6 +27,16 @@ impl Cluster {
         error: &RequestError,
     ) {
         if class == TrafficClass::Fork || !error.is(ResponseError::NotLeaderOrFollower) {
+            return;
+        }
+        // After a split, the parent's leader has no successor. The connection's other partitions must not wait.
+        let map = self.map.load_full();
+        let is_split_recent = self
+            .get_last_split_time()
+            .is_some_and(|time| time.elapsed() < SPLIT_DISCOVERY_DURATION);
+        if map.topology.pending_splits.contains_key(&shard_id)
+            || is_split_recent && map.shard_table.count_splits(shard_id) > 0
+        {
             return;
         }
         let wait_for_successor = async {

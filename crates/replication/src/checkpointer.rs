@@ -199,11 +199,7 @@ impl<M: StateMachine> Checkpointer<M> {
                         positions
                             .into_iter()
                             .for_each(|position| replica.handle_durable_checkpoint(position));
-                        while replica.get_machine().has_entry_with_files()
-                            && replica.get_oldest_evictable_time().is_some()
-                        {
-                            replica.evict_oldest_entries(&environment);
-                        }
+                        replica.evict_entries_with_files(&environment);
                     });
                 }
                 Err(error) => self.handle_error(&error),

@@ -15,6 +15,11 @@ impl Catalog {
             return Err(TopologyError::SplitInProgress(parent_id).into());
         }
         let table = &self.map.shard_table;
+        // So a late or repeated request has no effect, also after new topics have filled the shard.
+        if table.get_splits(parent_id).iter().any(|split| split.first_partition == first_partition)
+        {
+            return Err(TopologyError::AlreadySplit { shard_id: parent_id, first_partition }.into());
+        }
         let has_partition = self.map.iter_topics().any(|topic| {
             table
                 .iter_partitions(topic.placement, parent_id, first_partition..u32::MAX)

@@ -122,6 +122,8 @@ pub enum TopologyError {
     NothingToSplit { shard_id: ShardId, first_partition: u32 } = 120,
     #[error("shard {0} is already being split")]
     SplitInProgress(ShardId) = 121,
+    #[error("shard {shard_id} was already split at partition {first_partition}")]
+    AlreadySplit { shard_id: ShardId, first_partition: u32 } = 122,
 }
 
 impl Topology {

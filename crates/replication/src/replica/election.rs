@@ -80,6 +80,7 @@ impl<M: StateMachine> Replica<M> {
         self.update_leadership(context);
         self.send_recovery_queries(context);
         self.repair_checkpoint(context);
+        self.evict_entries_with_files(&context.environment);
         if self.leadership.is_some() {
             self.update_in_sync_followers(context);
             self.update_windows(context);

@@ -331,6 +331,14 @@ impl<M: StateMachine> Replica<M> {
         })
     }
 
+    /// See [`StateMachine::has_entry_with_files`]. After a restart, a checkpoint can be durable before
+    /// it is evictable, so each tick calls this too.
+    pub(crate) fn evict_entries_with_files(&mut self, environment: &forklog_env::Environment) {
+        while self.machine.has_entry_with_files() && self.get_oldest_evictable_time().is_some() {
+            self.evict_oldest_entries(environment);
+        }
+    }
+
     pub(crate) fn evict_oldest_entries(&mut self, environment: &forklog_env::Environment) {
         if let Some((_, position, _)) = self.checkpoints.evictable.pop_front() {
             let garbage = (

@@ -58,7 +58,7 @@ impl Nemesis<'_> {
                         .await;
                     if !result
                         .as_ref()
-                        .is_err_and(|error| error.to_string().contains("holds no partition"))
+                        .is_err_and(|error| error.to_string().contains(" partition "))
                     {
                         tracing::warn!(shard_id, first_partition, ?result, "requested a split");
                         break;

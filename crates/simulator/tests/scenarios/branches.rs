@@ -336,7 +336,9 @@ fn branches_are_atomic_and_private_under_faults() {
         }
         // The injected membership changes are audited too.
         events.retain(|(action, _)| {
-            !action.starts_with("node.") && action != "cluster.confirm_disks"
+            !action.starts_with("node.")
+                && action != "cluster.confirm_disks"
+                && action != "shard.split"
         });
         events.sort();
         let names = (0..life_count.get())

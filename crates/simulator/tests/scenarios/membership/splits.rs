@@ -111,7 +111,9 @@ fn parent_takes_the_partitions_of_later_topics_and_their_forks() {
             scenario.create_fork(&fork, name).await?;
             scenario.append_records(&fork, 50..100).await?;
         }
-        scenario.split_shard(0, 0).await?;
+        let error = scenario.split_shard(0, 0).await.unwrap_err();
+        assert!(error.to_string().contains("was already split"), "{error}");
+        scenario.restart_cluster().await?;
         scenario.check_records("first-fork", 0..100).await?;
         scenario.check_records("second-fork", 0..100).await
     });

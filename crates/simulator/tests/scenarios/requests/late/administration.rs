@@ -16,7 +16,8 @@ const READ_ONLY_REQUESTS: &str = "cluster_status list_topics describe_topic get_
     get_fork_usage list_branches describe_branch list_users describe_user list_audit_events \
     describe_append_configs get_throughput diff_content query_records";
 /// These check their own precondition when they run, and success ends it permanently.
-const SELF_CHECKING_REQUESTS: &str = "init_cluster recover_cluster confirm_disks move_store";
+const SELF_CHECKING_REQUESTS: &str =
+    "init_cluster recover_cluster confirm_disks move_store split_shard";
 /// No request undoes these, so a late one replaces no later decision.
 const IRREVOCABLE_REQUESTS: &str = "claim_objects";
 
