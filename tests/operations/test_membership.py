@@ -131,7 +131,8 @@ def test_growing_restarting_and_shrinking_cause_no_client_error(
             for node_id in [4, 5, 6]:
                 add_node(cluster, node_id)
             wait_until_balanced(cluster, 6)
-            assert len(get_status(cluster)["shards"]) == 2 * SHARD_COUNT
+            # A topic that `forklog verify` creates later can still cause a split.
+            assert 2 * SHARD_COUNT <= len(get_status(cluster)["shards"]) <= 4 * SHARD_COUNT
 
             for node_id in cluster.nodes:
                 cluster.kill_nodes([node_id], signal.SIGTERM)

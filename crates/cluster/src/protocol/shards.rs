@@ -156,8 +156,8 @@ define_requests! {
         /// The seal indexes of the receiver's files, sorted.
         ListSegmentFiles { shard_id: ShardId } -> Vec<u64> = 121;
         /// Has the receiver copy `chunks`, which are of one segment of the pending child's parent.
-        /// Returns `false` while the copy is running.
-        CopyParentSegment { child_id: ShardId, chunks: Vec<Chunk>, class: TransferClass } -> bool = 122;
+        /// Returns `None` while the copy is running, and `false` if the parent has since deleted or uploaded one.
+        CopyParentSegment { child_id: ShardId, chunks: Vec<Chunk>, class: TransferClass } -> Option<bool> = 122;
         /// What the shard refers to, for the sweep of an ancestor.
         ListObjectUses { shard_id: ShardId } -> ObjectUses = 123;
     }

@@ -186,7 +186,8 @@ impl<'a> SplitDriver<'a> {
             .map(drop)
     }
 
-    /// Returns the bytes that `node_id` lacked. It goes on after a segment that fails.
+    /// Returns the bytes that `node_id` lacked. Before the freeze, a segment that has lost a chunk is
+    /// left to the next round.
     async fn copy_to_node(
         &self,
         node_id: NodeId,
@@ -204,9 +205,19 @@ impl<'a> SplitDriver<'a> {
         let copy_segment = |(seal_index, chunks): (u64, Vec<Chunk>)| async move {
             let create_request =
                 || CopyParentSegment { child_id: self.child_id, chunks: chunks.clone(), class };
-            while !self.call_node(node_id, create_request()).await? {}
+            let is_copied = loop {
+                if let Some(is_copied) = self.call_node(node_id, create_request()).await? {
+                    break is_copied;
+                }
+            };
             let byte_count = chunks.iter().map(|chunk| u64::from(chunk.byte_count)).sum::<u64>();
-            self.copied_chunks.lock().insert((node_id, seal_index), chunks);
+            if is_copied {
+                self.copied_chunks.lock().insert((node_id, seal_index), chunks);
+            } else if export.is_final {
+                return Err(RequestError::timed_out(
+                    "the parent has lost a chunk since its export",
+                ));
+            }
             Ok(byte_count)
         };
         let missing = Vec::from_iter(export.segments.clone().into_iter().filter(is_missing));

@@ -1,7 +1,6 @@
 //! Copies chunks from a parent's segments to those of its pending child on this node.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::time::Duration;
 
 use forklog_cluster::protocol::{CopyParentSegment, DescribeSegment, ListSegmentFiles};
@@ -22,7 +21,7 @@ use crate::service::ShardService;
 /// A paced copy can take longer than a call may.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 
-type RunningCopy = Shared<RemoteHandle<Result<()>>>;
+type RunningCopy = Shared<RemoteHandle<Result<bool>>>;
 
 /// By the child's segment. A repeated request joins the running copy.
 #[derive(Default)]
@@ -49,33 +48,28 @@ impl SegmentCopy {
             .await
     }
 
-    async fn copy_from(&self, source: NodeId) -> Result<(), SegmentError> {
+    /// Returns `false` if one of the chunks is no longer live.
+    async fn copy_from(&self, source: NodeId) -> Result<bool, SegmentError> {
         let Self { ref files, segment_id, class, .. } = *self;
         let source_id = SegmentId { shard_id: self.parent_id, ..segment_id };
-        let create_error = || io::Error::other(format!("{source_id} has since lost a chunk"));
         let manifest = files.call(source, DescribeSegment { segment_id: source_id, class }).await?;
-        let manifest = manifest.ok_or_else(create_error)?;
+        let Some(manifest) = manifest else { return Ok(false) };
         let manifest =
             manifest.select_chunks(source_id, segment_id.shard_id, self.chunks.get_ordinals())?;
+        let Some(manifest) = manifest else { return Ok(false) };
+        let is_paced = class == TransferClass::Repair;
         let read_range = |position, length| {
-            files.read_range(
-                (source, source_id),
-                (position, length),
-                class,
-                class == TransferClass::Repair,
-            )
+            files.read_range((source, source_id), (position, length), class, is_paced)
         };
-        files
-            .segments
-            .import_segment(class, segment_id, manifest.ok_or_else(create_error)?, read_range)
-            .await?;
-        self.check_identity().await
+        files.segments.import_segment(class, segment_id, manifest, read_range).await?;
+        self.check_identity().await.map(|()| true)
     }
 
     /// A segment only loses chunks, and a copy has all that were requested. So a file from an earlier
     /// request has these too.
-    async fn run(self) -> Result<()> {
-        let (cluster, mut result) = (&self.files.cluster, self.check_identity().await);
+    async fn run(self) -> Result<bool> {
+        let (cluster, mut result) =
+            (&self.files.cluster, self.check_identity().await.map(|()| true));
         let mut sources = cluster.map.load().topology.get_replicas(self.parent_id).to_vec();
         let rotation = self.segment_id.seal_index as usize % sources.len().max(1);
         sources.rotate_left(rotation);
@@ -92,7 +86,7 @@ impl SegmentCopy {
 pub(crate) async fn copy_parent_segment(
     service: &ShardService,
     request: CopyParentSegment,
-) -> Result<bool> {
+) -> Result<Option<bool>> {
     let CopyParentSegment { child_id, chunks: mut listed_chunks, class } = request;
     let parent_id = service.cluster.map.load().topology.find_pending_parent(child_id);
     let (Some(parent_id), Some(first), true) =
@@ -116,5 +110,5 @@ pub(crate) async fn copy_parent_segment(
         copies.retain(|_, copy| copy.clone().now_or_never().is_none());
         copies.entry(segment_id).or_insert_with(start_copy).clone()
     };
-    timeout(RESPONSE_TIMEOUT, copy).await.map_or(Ok(false), |result| result.map(|()| true))
+    timeout(RESPONSE_TIMEOUT, copy).await.ok().transpose()
 }

@@ -125,6 +125,7 @@ pub fn build_admin_request(variant: &str, operands: &Operands) -> Option<Value> 
             return Some(variant.into());
         }
         "drain_node" | "resume_node" | "remove_node" => json!({"node_id": 99}),
+        "split_shard" => json!({"shard_id": 999, "first_partition": 0}),
         "move_store" => json!({"url": "file:///missing"}),
         "recover_cluster" => json!({"lost_node_ids": [99], "accepts_data_loss": false}),
         "list_topics" | "list_forks" | "list_branches" | "get_fork_usage" => json!({"limit": 1000}),

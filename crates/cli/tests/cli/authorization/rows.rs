@@ -89,6 +89,7 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Operation::Admin("drain_node"), Admin),
     (Operation::Admin("resume_node"), Admin),
     (Operation::Admin("remove_node"), Admin),
+    (Operation::Admin("split_shard"), Admin),
     (Operation::Admin("init_cluster"), Admin),
     (Operation::Admin("claim_objects"), Admin),
     (Operation::Admin("confirm_disks"), Admin),
