@@ -1,4 +1,4 @@
-"""Grows a local cluster from three nodes under the `freight` load, and prints how its topic spreads.
+"""Grows a cluster from three nodes under the `freight` load, and prints how its topic spreads.
 
 The generator checks every record. The nodes join at the start of the third interval.
 """
