@@ -37,3 +37,23 @@ Only the last was built. The others were reasoned about, and not measured.
 - After growth to 9 nodes, one led 6 partitions and two led 3. Its followers were all at the mean, so no single transfer helped. Leaderships now pass along chains.
 - With `segment_size_kb`, the write cache is sized for the initial replicas. Fourteen shards that were each below their checkpoint interval filled it
   for good (simulator seed 15 with `--faults Split`). The interval is now capped by the cache.
+
+## Growth under load
+
+```sh
+PYTHONPATH=tests python benchmarks/measure_growth.py --phase-s 65 --object-store -- --ingest-mb-s 5 --producers 32
+```
+
+Three nodes grew to 60 on 32 cores, with 2,000 partitions and 500 MB of history. No run had an error or a wrong record. The build also had a planner that limits each node to about four Raft peers.
+
+| Run | Duration, s | Partitions that a node leads; the mean is 33.4 | Worst p99 of 5 s, ms | Slowest delivery, ms |
+| --- | --- | --- | --- | --- |
+| 1 | 39 | 32 to 37 | 345 | 660 |
+| 2 | 43 | 28 to 37 | 369 | 848 |
+| 3 | 63 | Not read before the load deleted its topic | 328 | 822 |
+
+p99 then stayed near 195 ms, as it did after ordinary moves before this change. The built-in producer found each partition's new leader by a failure of its
+own, which held its backoff at 200 ms. It now applies new metadata to idle partitions. The table was not measured again.
+
+Two later faults: a restart could make the import's checkpoint durable before it was evictable, and the split then waited for ever. And a chunk that retention
+deleted restarted the copy's rounds, so a split of 15 MB took over 77 s.
