@@ -87,3 +87,6 @@ by frame, keeping each key's last change. It reads the deltas twice, and needs n
 47 MB of catalog, 9 of descriptors, 76 of other heap and 65 of overhead. A sampling heap profile found no leak: beside the caches and the catalog, the
 largest entries were 8 MB of connections, and 4 to 12 MB each of Raft log slots and open chunks. But 39 MB of the overhead were mapped pages of the program, which all nodes of a host share and the
 kernel can reclaim. They still shrink the caches, and no longer count towards refusal. Smaller descriptors, of about 950 bytes each now, are the next step.
+
+With that change and the [tail controller](tail-control.md), one run of the same load finished 66 of 66 tasks at 443 MB/s. Production's p99 was 6.7 ms without
+agents and 89.9 ms with them: 7.2 ms in one interval and 120 ms in the other. The host also compiled, and that stall is not traced.
