@@ -73,6 +73,8 @@ impl LogAccess {
             certificates_pem: String::new(),
             authorities_pem: String::new(),
         };
+        let messages = self.reader.list_problems().into_iter();
+        health.problems.extend(messages.map(|message| create_problem(Health::Degraded, message)));
         if let Some(tls) = &self.security.tls {
             let certificate = tls.get_certificate();
             health.problems.extend(find_tls_problems(tls, &self.cluster.config));

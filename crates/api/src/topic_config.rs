@@ -34,6 +34,8 @@ pub const DELETE_RETENTION_MS: &str = "delete.retention.ms";
 pub const MIN_COMPACTION_LAG_MS: &str = "min.compaction.lag.ms";
 pub const MAX_COMPACTION_LAG_MS: &str = "max.compaction.lag.ms";
 pub const MIN_CLEANABLE_DIRTY_RATIO: &str = "min.cleanable.dirty.ratio";
+pub const SEGMENT_BYTES: &str = "segment.bytes";
+pub const SEGMENT_MS: &str = "segment.ms";
 pub const PARTITIONER: &str = "partitioner";
 pub const PRODUCER_IDEMPOTENCE_REQUIRED: &str = "producer.idempotence.required";
 /// A config of a creation alone, which no topic or fork keeps.

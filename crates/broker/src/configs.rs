@@ -151,7 +151,7 @@ async fn describe_topic(
             let config = &topic.config;
             entries.push(create_entry(
                 RETENTION_MS,
-                config.get_retention_ms().unwrap_or(-1),
+                config.get_configured_retention_ms(),
                 config.retention_ms.is_none(),
                 false,
             ));

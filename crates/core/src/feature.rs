@@ -91,7 +91,7 @@ define_features! {
     /// A connection's earlier request never makes its later one late, and nodes exchange catalog
     /// indexes and monotonic times.
     RequestOrder since 6,
-    /// Topics store Kafka's configs as text, and an append returns its `LogAppendTime`.
+    /// Topics store Kafka's configs as text. Those enable `LogAppendTime` and compaction.
     KafkaConfigs since 6,
     /// A shard can pass partitions and consumer groups to a new one.
     ShardSplits since 6,

@@ -26,6 +26,11 @@ pub type ShardQuery = Box<dyn FnOnce(ShardAccess<'_>) + Send>;
 /// Only the methods that say so confirm leadership. The others describe committed records, which never change.
 #[async_trait]
 pub trait LogReader: Send + Sync {
+    /// What keeps this node from maintaining its logs, for the cluster's status.
+    fn list_problems(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Whether this node answers fetches for `shard_id`. It is only a hint.
     fn serves_shard(&self, shard_id: ShardId) -> bool;
 

@@ -14,6 +14,7 @@ use forklog_cluster::{
 };
 use forklog_controller::CONTROLLER_GROUP_ID;
 use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
+use forklog_core::fork::is_base_id;
 use forklog_core::membership::{
     Assignment, Group, TERM_AND_VERSION_STEP, TopologyCommand, TopologyError,
 };
@@ -60,7 +61,8 @@ async fn find_last_id(host: &Host<ShardMachine>) -> TopicId {
     for group_id in group_ids {
         let read = host.call(Priority::High, move |replicas| {
             let replica = replicas.get_mut(group_id).ok()?;
-            let last_owner = replica.get_machine().shard.iter_owners(0).next_back();
+            let last_owner =
+                replica.get_machine().shard.iter_owners(0).rfind(|(id, _)| !is_base_id(*id));
             let page = replica.list_commands_after(replica.get_applied_index(), usize::MAX);
             Some((last_owner.map(|(id, _)| id), page.map_or(Vec::new(), |page| page.commands)))
         });

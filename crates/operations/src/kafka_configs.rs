@@ -3,7 +3,7 @@
 use forklog_api::{
     CLEANUP_POLICY, COMPRESSION_TYPE, DELETE_RETENTION_MS, LOG_APPEND_TIME, MAX_COMPACTION_LAG_MS,
     MESSAGE_TIMESTAMP_BEFORE_MAX_MS, MESSAGE_TIMESTAMP_TYPE, MIN_CLEANABLE_DIRTY_RATIO,
-    MIN_COMPACTION_LAG_MS,
+    MIN_COMPACTION_LAG_MS, SEGMENT_BYTES, SEGMENT_MS,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::catalog::TopicConfig;
@@ -29,7 +29,7 @@ enum ValueType {
 
 /// Name, type and default. [`TopicConfig`] has the defaults that are empty here.
 const DEFINITIONS: &[(&str, ValueType, &str)] = &[
-    (CLEANUP_POLICY, List(&["delete"]), "delete"),
+    (CLEANUP_POLICY, List(&["compact", "delete"]), "delete"),
     (
         COMPRESSION_TYPE,
         Choice(&["producer", "uncompressed", "gzip", "snappy", "lz4", "zstd"]),
@@ -44,7 +44,7 @@ const DEFINITIONS: &[(&str, ValueType, &str)] = &[
     (MESSAGE_TIMESTAMP_BEFORE_MAX_MS, Integer(0, i64::MAX), UNLIMITED),
     (MIN_CLEANABLE_DIRTY_RATIO, Ratio, ""),
     (MIN_COMPACTION_LAG_MS, Integer(0, i64::MAX), ""),
-    // The others tune Kafka's files and codecs, and have no effect.
+    // The others tune Kafka's files and codecs. Two of them can make compaction more frequent.
     ("compression.gzip.level", Integer(-1, 9), "-1"),
     ("compression.lz4.level", Integer(1, 17), "9"),
     ("compression.zstd.level", Integer(-131_072, 22), "3"),
@@ -54,10 +54,10 @@ const DEFINITIONS: &[(&str, ValueType, &str)] = &[
     ("index.interval.bytes", Integer(0, MAX_INT), "4096"),
     ("message.downconversion.enable", Boolean, "true"),
     ("preallocate", Boolean, "false"),
-    ("segment.bytes", Integer(14, MAX_INT), "1073741824"),
+    (SEGMENT_BYTES, Integer(14, MAX_INT), ""),
     ("segment.index.bytes", Integer(4, MAX_INT), "10485760"),
     ("segment.jitter.ms", Integer(0, i64::MAX), "0"),
-    ("segment.ms", Integer(1, i64::MAX), "604800000"),
+    (SEGMENT_MS, Integer(1, i64::MAX), ""),
 ];
 /// Protocol version 5 accepts the defaults of this many leading definitions.
 const LEGACY_DEFINITION_COUNT: usize = 5;
@@ -117,6 +117,8 @@ pub fn list_kafka_configs(
             MAX_COMPACTION_LAG_MS => config.get_max_compaction_lag_ms().to_string(),
             MIN_CLEANABLE_DIRTY_RATIO => config.get_min_dirty_ratio().to_string(),
             MIN_COMPACTION_LAG_MS => config.get_min_compaction_lag_ms().to_string(),
+            SEGMENT_BYTES => config.get_segment_bytes().to_string(),
+            SEGMENT_MS => config.get_segment_ms().to_string(),
             _ => default.into(),
         };
         (name, value.cloned().unwrap_or_else(get_default), value.is_some())

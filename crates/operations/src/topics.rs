@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_access::{AuditedAction, LogAccess, Permission, Principal, check_reference};
-use forklog_api::{MESSAGE_TIMESTAMP_AFTER_MAX_MS, NAME_REUSE, RETENTION_BYTES, RETENTION_MS};
+use forklog_api::{
+    CLEANUP_POLICY, MESSAGE_TIMESTAMP_AFTER_MAX_MS, NAME_REUSE, RETENTION_BYTES, RETENTION_MS,
+};
 use forklog_cluster::protocol::TopicKey;
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, enforce_map,
@@ -172,7 +174,9 @@ pub async fn alter_topic(
         let (topic_id, expected) = (topic.placement.root_id, topic.config.clone());
         let action = AuditedAction::new("topic.alter", name).with_detail(format!("{config:?}"));
         let sets_retention = !is_incremental
-            || changes.iter().any(|(name, _)| [RETENTION_MS, RETENTION_BYTES].contains(name));
+            || changes
+                .iter()
+                .any(|(name, _)| [RETENTION_MS, RETENTION_BYTES, CLEANUP_POLICY].contains(name));
         // The retry of a rise finds its own configs.
         let may_raise_retention = sets_retention && !is_retention_lowered(&expected, &config);
         let command = CatalogCommand::AlterTopic { topic_id, expected, config };

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use forklog_cluster::protocol::{HistoryId, LogSubscription, ShardDelta, SubscriptionChanges};
+use forklog_core::fork::is_base_id;
 use forklog_core::shard::{LogCursor, LogDelta, LogSource, Shard};
 use forklog_core::{LogId, NodeId, ShardId};
 use forklog_env::HashMap;
@@ -152,8 +153,10 @@ impl ShardCache {
     /// Subscribes to the logs of `source`, and returns whether they can be read. `next` is the round
     /// that would start now.
     pub fn demand_logs(&mut self, source: &LogSource, next: Round) -> bool {
-        source.iter_log_ids().fold(true, |are_readable, log_id| {
-            let log = self.subscribe_log(log_id, log_id.owner_id == source.root_id, next);
+        let base_log_id = self.shard.get_base(source.log_id).get_log_id(source.log_id.partition);
+        source.iter_log_ids().chain(base_log_id).fold(true, |are_readable, log_id| {
+            let is_topic = log_id.owner_id == source.root_id || is_base_id(log_id.owner_id);
+            let log = self.subscribe_log(log_id, is_topic, next);
             log.use_time = next.start_time;
             let ticket = log.subscription_ticket.filter(|_| log.is_current);
             are_readable & ticket.is_some_and(|ticket| self.is_fresh(Freshness::Lease(ticket)))

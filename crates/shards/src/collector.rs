@@ -8,11 +8,13 @@ use std::time::Duration;
 use forklog_cluster::protocol::{GetExactPins, GetPinTableIndex, Pins};
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::catalog::{MergedPin, add_pinned_range};
+use forklog_core::fork::is_base_id;
 use forklog_core::shard::{PinnedRanges, Shard, ShardCommand, ShardOutput};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_groups::GroupCommand;
 use forklog_replication::Priority;
 
+use crate::compaction::collect_bases;
 use crate::fork_stops::get_stops;
 use crate::machine::ShardMachine;
 use crate::paging::list_ids_in_pages;
@@ -88,7 +90,7 @@ async fn sweep_watchers(service: &ShardService, shard_id: ShardId) -> Result<()>
 }
 
 /// Splits `pins` into lists of bounded length, which together leave the same offsets unpinned.
-fn split_pins(pins: PinnedRanges) -> Vec<PinnedRanges> {
+pub(crate) fn split_pins(pins: PinnedRanges) -> Vec<PinnedRanges> {
     if pins.len() <= ITEMS_PER_ENTRY {
         return vec![pins];
     }
@@ -172,7 +174,7 @@ fn is_trim_required(
 }
 
 /// One entry deletes a bounded amount, so the command is repeated until nothing is left.
-async fn commit_deletion(
+pub(crate) async fn commit_deletion(
     service: &ShardService,
     shard_id: ShardId,
     command: ShardCommand,
@@ -253,9 +255,13 @@ async fn collect_shard(service: &ShardService, shard_id: ShardId) -> Result<()> 
                 .iter()
                 .map(move |(partition, _)| LogId { owner_id, partition: *partition })
         };
-        owner_ids.flat_map(list_logs).collect()
+        let compacted_logs = Vec::from_iter(machine.shard.iter_compactions().map(|(id, _)| id));
+        let log_ids =
+            BTreeSet::from_iter(owner_ids.flat_map(list_logs).chain(compacted_logs.clone()));
+        (Vec::from_iter(log_ids), compacted_logs)
     };
-    let topic_logs = service.access_shard(Priority::Low, shard_id, list_topic_logs).await?;
+    let (topic_logs, compacted_logs) =
+        service.access_shard(Priority::Low, shard_id, list_topic_logs).await?;
     let list_owners = |shard: &Shard, first_id| {
         shard.iter_owners(first_id).take(OWNERS_PER_PAGE).map(|(owner_id, _)| owner_id).collect()
     };
@@ -265,8 +271,11 @@ async fn collect_shard(service: &ShardService, shard_id: ShardId) -> Result<()> 
     let group_topic_ids = list_ids(service, shard_id, list_group_topics).await?;
     let mut owner_ids = BTreeSet::from_iter(list_ids(service, shard_id, list_owners).await?);
     owner_ids.extend(&group_topic_ids);
-    let Pins { catalog_index, topic_logs, dropped_owners } =
-        fetch_pins(service, shard_id, topic_logs, Vec::from_iter(owner_ids)).await?;
+    owner_ids.extend(compacted_logs.iter().map(|log_id| log_id.owner_id));
+    owner_ids.retain(|&owner_id| !is_base_id(owner_id));
+    let pins = fetch_pins(service, shard_id, topic_logs, Vec::from_iter(owner_ids)).await?;
+    collect_bases(service, shard_id, compacted_logs, &pins).await?;
+    let Pins { catalog_index, topic_logs, dropped_owners, .. } = pins;
     trim_logs(service, shard_id, topic_logs).await?;
     let dropped_ids = dropped_owners.iter().map(|(owner_id, _)| *owner_id);
     let consumed_ids =

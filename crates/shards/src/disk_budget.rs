@@ -156,7 +156,10 @@ impl DiskMeter {
             DiskForecast { limit_bytes, free_bytes, held_bytes, ..Default::default() };
         for (&topic_id, usage) in &mut self.topics {
             let config = &map.get_topic_by_id(topic_id).expect("the topic was sampled").config;
-            if config.get_retention_ms().is_some() || config.get_retention_bytes().is_some() {
+            if config.get_retention_ms().is_some()
+                || config.get_retention_bytes().is_some()
+                || config.is_compacted()
+            {
                 forecast.retained_bytes.insert(topic_id, usage.retained_bytes);
                 forecast.growth_bytes +=
                     usage.estimate_full_bytes(config, limit_bytes, now) - usage.retained_bytes;

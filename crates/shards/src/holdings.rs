@@ -1,10 +1,12 @@
 //! Measures logs, and lists what a shard stores only for forks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forklog_cluster::Result;
 use forklog_core::catalog::ShardHoldings;
+use forklog_core::fork::is_base_id;
+use forklog_core::shard::Log;
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_replication::Priority;
 
@@ -27,7 +29,16 @@ pub(crate) async fn get_holdings(
         let map = service.cluster.map.load_full();
         let list_page = move |ShardMachine { shard, .. }: &mut ShardMachine| {
             let (mut budget, mut held_logs) = (ITEMS_PER_CALL, Vec::new());
+            let held_bases = shard.iter_compactions().flat_map(|(log_id, state)| {
+                let is_live = map.get_topic_by_id(log_id.owner_id).is_some();
+                state.iter_bases().filter(move |base| !is_live || base.id < state.current.id)
+            });
+            let held_base_ids = BTreeSet::from_iter(held_bases.map(|base| base.id));
             for (owner_id, is_dropped) in shard.iter_owners(first_log_id.owner_id) {
+                let is_dropped = is_dropped || held_base_ids.contains(&owner_id);
+                if is_base_id(owner_id) && !is_dropped {
+                    continue;
+                }
                 if budget == 0 {
                     return (tail_bytes, held_logs, Some((LogId { owner_id, partition: 0 }, 0)));
                 }
@@ -45,8 +56,11 @@ pub(crate) async fn get_holdings(
                     logs.iter().map(|&(partition, ref log)| (LogId { owner_id, partition }, log));
                 for (log_id, log) in logs.skip_while(|(log_id, _)| *log_id < first_log_id) {
                     let start = if log_id == first_log_id { first_offset } else { 0 };
-                    let mut offsets =
-                        start..if is_dropped { i64::MAX } else { log.get_start_offset() };
+                    let mut offsets = start..if is_dropped {
+                        i64::MAX
+                    } else {
+                        shard.get_retained_start(log_id, log)
+                    };
                     budget = budget.saturating_sub(1);
                     let chunks = log.list_held_chunks(&mut offsets, &mut budget);
                     let remainder =
@@ -85,8 +99,14 @@ pub async fn measure_logs(
             let owner_ids = page.to_vec();
             let shard_sizes = service.access_shard(Priority::Low, shard_id, move |machine| {
                 Vec::from_iter(owner_ids.iter().flat_map(|&owner_id| {
-                    let logs = machine.shard.get_logs(owner_id).iter();
-                    logs.map(move |(partition, log)| ((owner_id, *partition), log.count_bytes()))
+                    let shard = &machine.shard;
+                    shard.get_logs(owner_id).iter().map(move |&(partition, ref log)| {
+                        let base = shard.get_base_log(LogId { owner_id, partition });
+                        (
+                            (owner_id, partition),
+                            log.count_bytes() + base.map_or(0, Log::count_bytes),
+                        )
+                    })
                 }))
             });
             // A replica that has just left this node has no bytes here.

@@ -4,6 +4,7 @@
 mod activity;
 mod appender;
 mod collector;
+mod compaction;
 mod directory_size;
 mod disk_budget;
 mod disk_forecast;

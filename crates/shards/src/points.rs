@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use forklog_admission::CallMeter;
+use forklog_api::MIN_COMPACTION_LAG_MS;
 use forklog_cluster::protocol::{PartitionAddress, PartitionQuery, PointRequest, QueryPoints};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
@@ -52,6 +53,13 @@ impl Cut {
         };
         let mut prefix = contents.clone();
         if let Some(time_ms) = end_time_ms {
+            if contents.base.id != 0
+                && shard
+                    .find_timestamp_candidate(source, contents, contents.start, time_ms)?
+                    .is_some_and(|(offsets, _)| offsets.start < contents.base.horizon)
+            {
+                return Ok(None);
+            }
             prefix.end_at_timestamp(time_ms);
         }
         if let Some(time_ms) = self.get_start_time(end_time_ms) {
@@ -98,6 +106,12 @@ impl Cut {
             _ if self.history_ms.is_none() => return Ok(prefix),
             _ => (end, None),
         };
+        let horizon = prefix.base.horizon;
+        if start < end_offset && end_offset < horizon {
+            return Err(RequestError::invalid_config(format!(
+                "the fork point {end_offset} of partition {partition} is below {horizon}, up to which the parent is compacted, so the fork would lack keys; choose a later point, or raise {MIN_COMPACTION_LAG_MS} for later forks"
+            )));
+        }
         let start_offset = match self.get_start_time(point_time_ms) {
             Some(time_ms) => search.find_offset(time_ms).await?.min(end_offset),
             None => start,

@@ -37,6 +37,10 @@ impl LogReader for ShardService {
         confirm_follower(self, shard_id).await
     }
 
+    fn list_problems(&self) -> Vec<String> {
+        self.compaction.problems.load().to_vec()
+    }
+
     async fn read_slots(
         &self,
         class: TrafficClass,

@@ -21,7 +21,7 @@ use crate::service::ShardService;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
 /// Clock reports are delayed by the network, so an append time can be slightly early.
-const CLOCK_SLACK_MS: i64 = 1000;
+pub(crate) const CLOCK_SLACK_MS: i64 = 1000;
 const PRODUCER_EXPIRY_MS: i64 = 24 * 3_600_000;
 /// Producers are expired in batches, once the oldest is this far past its expiry.
 const PRODUCER_EXPIRY_SLACK_MS: i64 = 3_600_000;

@@ -16,6 +16,7 @@ use forklog_replication::Priority;
 use forklog_storage::{SegmentError, SegmentId, SegmentStore};
 use prometheus_client::metrics::counter::Counter;
 
+use crate::compaction::CompactionStatus;
 use crate::end_leases::EndLeases;
 use crate::files::ShardFiles;
 use crate::follower_reads::FollowerConfirmations;
@@ -38,6 +39,7 @@ pub struct ShardService {
     /// Present with `object_store_url`.
     pub(crate) tiering: Option<Arc<Tiering>>,
     pub(crate) promotions: PromotionResources,
+    pub(crate) compaction: CompactionStatus,
     pub(crate) notifier: WatchNotifier,
     pub(crate) end_leases: Arc<EndLeases>,
     pub(crate) follower_confirmations: FollowerConfirmations,

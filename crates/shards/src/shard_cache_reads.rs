@@ -43,7 +43,7 @@ pub(crate) async fn read_records(
     request: ReadRecords,
 ) -> Result<Bytes> {
     let ReadRecords { shard_id, log_id, byte_count, .. } = request;
-    let source = Arc::new(LogSource::from_log(log_id, log_id.owner_id));
+    let source = Arc::new(LogSource::from_stored_log(log_id));
     let (class, principal_key) = (TrafficClass::Fork, get_principal_key(peer, log_id));
     let address = PartitionAddress { class, principal_key, shard_id, source, catalog_index: 0 };
     let (reader, is_local_only) = (service.open_partition(address), is_storage_node(service, peer));

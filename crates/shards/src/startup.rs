@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 
 use crate::activity::watch_production_activity;
 use crate::collector::collect_garbage;
+use crate::compaction::{CompactionStatus, compact_logs};
 use crate::disk_budget::measure_disk;
 use crate::end_leases::EndLeases;
 use crate::files::{NewSegment, ShardFiles};
@@ -74,6 +75,7 @@ impl ShardService {
             disk_report: ArcSwap::default(),
             parent_copies: Default::default(),
             promotions: PromotionResources::default(),
+            compaction: CompactionStatus::default(),
             catalog_index: AtomicU64::new(0),
             repaired_segments: Counter::default(),
             segments,
@@ -104,6 +106,7 @@ impl ShardTasks {
         environment.spawn(Pool::Fork, summarize_segments(service.clone(), self.new_segments));
         environment.spawn(Pool::Fork, self.tail_reporter.report_usage(service.cluster.clone()));
         environment.spawn(Pool::Background, drive_splits(service.clone()));
+        environment.spawn(Pool::Fork, compact_logs(service.clone()));
         spawn_tiering_tasks(service);
     }
 }

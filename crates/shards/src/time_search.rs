@@ -42,6 +42,21 @@ struct Window {
     records: Vec<RecordTime>,
 }
 
+/// The marks have the offsets that the reader sees.
+pub(crate) async fn read_append_marks(
+    reader: &PartitionReader<'_>,
+    log_id: LogId,
+    chunk: Chunk,
+    shift: i64,
+) -> Result<Vec<AppendMark>> {
+    let (logs, chunk) = (reader.logs, reader.address.locate_chunk(log_id, chunk, shift));
+    let (reader, source) = logs.open_chunk(reader.get_read_class(), chunk);
+    let index = reader.read_index(&*source).await;
+    let mut marks = index.map_err(|error| logs.report_chunk_error(chunk, error))?.marks.clone();
+    marks.iter_mut().for_each(|mark| mark.end_offset += shift);
+    Ok(marks)
+}
+
 pub(crate) struct TimeSearch<'a> {
     reader: &'a PartitionReader<'a>,
     prefix: &'a Prefix,
@@ -142,7 +157,8 @@ impl<'a> TimeSearch<'a> {
             offset = offsets.start;
             match candidate {
                 Some((Location::Sealed { chunk, shift, log_id }, _)) => {
-                    let marks = self.read_marks(log_id, chunk, shift).await?.into_iter();
+                    let marks =
+                        read_append_marks(self.reader, log_id, chunk, shift).await?.into_iter();
                     let earlier = marks.take_while(|mark| mark.max_append_time_ms < time_ms);
                     offset =
                         earlier.map(|mark| mark.end_offset).fold(offset, i64::max).min(offsets.end);
@@ -154,17 +170,6 @@ impl<'a> TimeSearch<'a> {
                 _ => return Ok(offset),
             }
         }
-    }
-
-    /// The marks have the offsets that the reader sees.
-    async fn read_marks(&self, log_id: LogId, chunk: Chunk, shift: i64) -> Result<Vec<AppendMark>> {
-        let (logs, chunk) =
-            (self.reader.logs, self.reader.address.locate_chunk(log_id, chunk, shift));
-        let (reader, source) = logs.open_chunk(self.reader.get_read_class(), chunk);
-        let index = reader.read_index(&*source).await;
-        let mut marks = index.map_err(|error| logs.report_chunk_error(chunk, error))?.marks.clone();
-        marks.iter_mut().for_each(|mark| mark.end_offset += shift);
-        Ok(marks)
     }
 
     /// Returns the first record of the prefix from `offset`.
@@ -213,7 +218,7 @@ impl<'a> TimeSearch<'a> {
         let (location, last_append_time_ms) = candidate.ok_or(ReadError::Unavailable)?;
         let marks = match &location {
             Location::Sealed { chunk, shift, log_id } => {
-                self.read_marks(*log_id, *chunk, *shift).await?
+                read_append_marks(self.reader, *log_id, *chunk, *shift).await?
             }
             Location::Cached(_) => Vec::new(),
         };

@@ -93,7 +93,8 @@ async fn select_candidates(
         let mut candidates = Vec::new();
         for stored in batches {
             let mut prefix = shard.get_contents(&log.source, log.catalog_index)?;
-            if stored.offsets.end <= prefix.start {
+            // Compaction can have removed the records below the horizon.
+            if stored.offsets.end <= prefix.start.max(prefix.base.horizon) {
                 return Err(create_unchecked_error());
             }
             // The search by timestamp would skip a deleted leading part.

@@ -145,12 +145,15 @@ pub struct Committed {
     pub has_superseded_requests: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[forklog_encoding::wire_format]
 pub struct Pins {
     pub catalog_index: u64,
     /// For each live topic log: its committed start, and the pins below it.
     pub topic_logs: Vec<(LogId, i64, PinnedRanges)>,
     pub dropped_owners: Vec<(TopicId, Vec<(u32, PinnedRanges)>)>,
+    /// Of the requested topic logs that are compacted, also if their topic is dropped.
+    #[tag(120)]
+    pub bases: std::collections::BTreeMap<LogId, forklog_core::catalog::BasePins>,
 }
 
 /// The replays that wait on one node, and whose new forks it has no capacity for.

@@ -50,9 +50,12 @@ fn collect_pins(
 ) -> Pins {
     let get_topic_pins =
         |log_id| table.get_topic_pins(log_id).map(|(start, pins)| (log_id, start, pins));
-    let dropped_ids = owner_ids.into_iter().filter(|&owner_id| table.is_dropped(owner_id));
+    let dropped_ids = owner_ids
+        .into_iter()
+        .filter(|&owner_id| table.is_dropped(owner_id) || table.is_superseded_base(owner_id));
     Pins {
         catalog_index: table.catalog_index,
+        bases: topic_logs.iter().filter_map(|&id| Some((id, table.get_base_pins(id)?))).collect(),
         topic_logs: topic_logs.into_iter().filter_map(get_topic_pins).collect(),
         dropped_owners: dropped_ids
             .map(|owner_id| (owner_id, table.get_dropped_pins(shard_id, owner_id)))

@@ -105,6 +105,7 @@ impl Catalog {
             CatalogCommand::ExpireRecords { configs, starts } => {
                 self.expire_records(&configs, starts)?
             }
+            CatalogCommand::SetBaseFences(changes) => self.set_base_fences(changes),
 
             // Forks
             CatalogCommand::CreateFork(fork) => return self.create_fork(*fork),

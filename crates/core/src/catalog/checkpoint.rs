@@ -53,6 +53,7 @@ pub(super) enum Key {
     TreeParent(TopicId) = 100,
     EditReservation(TopicId) = 116,
     PromotionJob(super::PromotionJobId) = 117,
+    BaseFences(TopicId) = 120,
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -94,6 +95,7 @@ impl Catalog {
                 Key::PromotionJob(id) => self.promotion_jobs.get(id).map(encode),
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
+                Key::BaseFences(topic_id) => self.base_fences.0.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
                 Key::Lease(id) => {
                     let fork_lease = self.forks.get(id).map(|fork| &fork.lease);
@@ -152,6 +154,7 @@ impl Catalog {
                 Key::StartOffsets(topic_id) => {
                     drop(catalog.start_offsets.insert(topic_id, decode(&value)?))
                 }
+                Key::BaseFences(id) => catalog.base_fences.0.extend([(id, decode(&value)?)]),
                 Key::EpochFloor(bucket) => catalog.epoch_floors.extend([(bucket, decode(&value)?)]),
                 Key::Lease(fork_id) => leases.extend([(fork_id, decode(&value)?)]),
                 Key::Baseline(key) => catalog.baselines.extend([(key, (decode(&value)?, 0))]),

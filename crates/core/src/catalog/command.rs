@@ -257,6 +257,8 @@ pub enum CatalogCommand {
         fork_id: TopicId,
         scope: super::ForkScope,
     } = 100,
+    /// For each compacted log: the ID of its present fence, and the base that replaces it.
+    SetBaseFences(Vec<(LogId, TopicId, crate::fork::Base)>) = 93,
 }
 
 impl CatalogCommand {

@@ -56,6 +56,7 @@ impl CatalogCommand {
             | Self::FinishForkClosure { .. }
             | Self::AdvanceStarts { .. }
             | Self::ExpireRecords { .. }
+            | Self::SetBaseFences(_)
             | Self::CreateFork(_)
             | Self::WithForkPointBounds { .. }
             | Self::CreateBranch(_)

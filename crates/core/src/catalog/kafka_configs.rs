@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use forklog_api::{
     CLEANUP_POLICY, COMPRESSION_TYPE, DELETE_RETENTION_MS, MAX_COMPACTION_LAG_MS,
-    MIN_CLEANABLE_DIRTY_RATIO, MIN_COMPACTION_LAG_MS,
+    MIN_CLEANABLE_DIRTY_RATIO, MIN_COMPACTION_LAG_MS, SEGMENT_BYTES, SEGMENT_MS,
 };
 use forklog_kafka::records::Compression;
 
@@ -50,6 +50,14 @@ impl TopicConfig {
 
     pub fn get_delete_retention_ms(&self) -> i64 {
         self.parse_kafka_config(DELETE_RETENTION_MS).unwrap_or(DAY_MS)
+    }
+
+    pub fn get_segment_bytes(&self) -> u64 {
+        self.parse_kafka_config(SEGMENT_BYTES).unwrap_or(1 << 30)
+    }
+
+    pub fn get_segment_ms(&self) -> i64 {
+        self.parse_kafka_config(SEGMENT_MS).unwrap_or(7 * DAY_MS)
     }
 
     pub fn get_min_dirty_ratio(&self) -> f64 {

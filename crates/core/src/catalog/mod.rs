@@ -3,6 +3,7 @@
 
 mod apply;
 mod audit;
+mod base_fences;
 mod baselines;
 mod branch_points;
 mod branches;
@@ -63,8 +64,10 @@ pub use self::leases::MAX_TICK_MS;
 pub use self::links::{LinkCommand, LinkedTopicUpdate, NewLink};
 pub use self::names::{ClosingFork, NameGrant, NameHistory, NameRequest, NameReuse};
 pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand, StoreMove};
-pub use self::pins::{CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range};
 pub use self::promotion_jobs::{OwnEnds, PromotionJobId};
+pub use self::pins::{
+    BasePins, CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range,
+};
 pub use self::promotions::{PromotionStart, StartedPromotion};
 pub use self::quotas::TailUsage;
 pub use self::request_history::{ExchangeId, RequestOrigin, Subject};
@@ -102,6 +105,7 @@ pub struct Catalog {
     map: Arc<ClusterMap>,
     /// Each partition's committed log start. No later fork of the topic reads below it.
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
+    base_fences: base_fences::BaseFences,
     forks: BTreeMap<TopicId, ForkEntry>,
     fork_ids: BTreeMap<String, TopicId>,
     tree: fork_tree::ForkTree,
@@ -319,6 +323,7 @@ impl Catalog {
         self.raise_epoch_floor(&topic.name, topic_id, topic.epoch_base);
         self.release_topic_name(&topic, end_offset);
         self.start_offsets.remove(&topic_id);
+        self.remove_base_fences(topic_id);
         self.dirty_keys.insert(Key::StartOffsets(topic_id));
         self.release_index = self.counters.index;
         self.reserve_name(topic.name.clone());

@@ -1,6 +1,6 @@
 //! Derives from the live forks which offsets of expired and dropped logs must stay.
 //!
-//! Below a committed start, and in a dropped log, a new fork can only read what its parent already
+//! Below a committed start, behind a base fence, and in a dropped log, a new fork can only read what its parent already
 //! pins. So the pinned set there never grows, and a table of any age is safe to act on.
 
 use std::collections::BTreeMap;
@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Catalog;
+use super::base_fences::BaseFences;
 use super::stops::ForkStops;
-use crate::fork::{Extent, ForkDescriptor, Prefix};
+use crate::fork::{Base, Extent, ForkDescriptor, Prefix, is_base_id};
 use crate::shard::{PinnedRanges, Shard, StopTable};
 use crate::{LogId, Placement, ShardId, ShardTable, TopicId};
 
@@ -28,6 +29,7 @@ pub struct CatalogSnapshot {
     last_id: TopicId,
     shard_table: ShardTable,
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
+    base_fences: BaseFences,
     stops: ForkStops,
     /// Their logs stay until the shards have reported their end offsets.
     closing_forks: Vec<Arc<ForkDescriptor>>,
@@ -49,6 +51,7 @@ impl Catalog {
             last_id: self.counters.last_id,
             shard_table: self.map.shard_table.clone(),
             start_offsets: self.start_offsets.clone(),
+            base_fences: self.base_fences.clone(),
             stops: self.stops.clone(),
             closing_forks: self.iter_closing_forks().map(|fork| fork.descriptor.clone()).collect(),
             reserved_layer_ids: self.edit_reservations.keys().copied().collect(),
@@ -75,6 +78,17 @@ pub struct PinTable {
     stopped_pins: BTreeMap<ShardId, BTreeMap<(LogId, TopicId), i64>>,
     /// By the log of the continuous ancestor.
     merged_pins: BTreeMap<(ShardId, LogId), MergedPins>,
+    base_fences: BaseFences,
+    fence_ids: HashSet<TopicId>,
+    /// By topic log and base.
+    base_pins: BTreeMap<(LogId, TopicId), RangeSet>,
+}
+
+/// The fence of a compacted log, and what forks read of its bases.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct BasePins {
+    pub fence: Base,
+    pub ranges: BTreeMap<TopicId, PinnedRanges>,
 }
 
 /// What forks read of a continuous ancestor that has own records. Only the shard knows which logs
@@ -92,6 +106,7 @@ impl MergedPin {
     fn has_same_logs(&self, prefix: &Prefix) -> bool {
         let merge_ids = prefix.merges.iter().map(|merge| merge.owner_id);
         self.prefix.tails == prefix.tails
+            && self.prefix.base == prefix.base
             && self.prefix.merges.iter().map(|merge| merge.owner_id).eq(merge_ids)
     }
 
@@ -197,6 +212,7 @@ impl PinTable {
             last_id,
             shard_table,
             start_offsets,
+            base_fences,
             stops,
             closing_forks,
             reserved_layer_ids,
@@ -218,6 +234,9 @@ impl PinTable {
                 stops,
                 stopped_pins,
                 merged_pins: BTreeMap::new(),
+                fence_ids: base_fences.0.values().flatten().map(|base| base.id).collect(),
+                base_fences,
+                base_pins: BTreeMap::new(),
             },
             forks,
         )
@@ -231,11 +250,17 @@ impl PinTable {
         let start_offsets = self.start_offsets.get(&root_id);
         let root_pins = self.root_pins.entry(root_id).or_default();
         let get_shard_id = |partition| self.shard_table.get_shard_id(&placement, partition);
+        let fences = self.base_fences.0.get(&root_id).map_or(&[][..], Vec::as_slice);
+        // Below it, only pins keep the topic's own log.
+        let get_retained_start = |partition: u32| {
+            let horizon = fences.get(partition as usize).map_or(0, |fence| fence.horizon);
+            start_offsets.map_or(i64::MAX, |starts| starts[partition as usize].max(horizon))
+        };
         let is_collectable = |partition: u32, Extent { owner_id, offsets }: &Extent| {
             if *owner_id == root_id {
-                start_offsets.is_none_or(|starts| offsets.start < starts[partition as usize])
+                offsets.start < get_retained_start(partition)
             } else {
-                !self.fork_ids.contains(owner_id)
+                !self.fork_ids.contains(owner_id) && !is_base_id(*owner_id)
             }
         };
         // The logs that must stay, although the table has no range for them.
@@ -249,14 +274,15 @@ impl PinTable {
                     pins.entry((LogId { owner_id, partition }, stop_id)).or_insert(i64::MAX);
                 *start = offsets.start.min(*start);
             } else if owner_id == root_id {
-                let index = partition as usize;
-                let end =
-                    start_offsets.map_or(offsets.end, |starts| offsets.end.min(starts[index]));
+                let end = offsets.end.min(get_retained_start(partition));
                 if offsets.start < end {
                     let create_entry = || (get_shard_id(partition), RangeSet::new());
                     let (_, ranges) = root_pins.entry(partition).or_insert_with(create_entry);
                     add_range(ranges, offsets.start..end);
                 }
+            } else if is_base_id(owner_id) {
+                let key = (LogId { owner_id: root_id, partition }, owner_id);
+                add_range(self.base_pins.entry(key).or_default(), offsets);
             } else if self.fork_ids.contains(&owner_id) {
                 // A live fork keeps its whole tail.
             } else if offsets == (0..i64::MAX) {
@@ -313,6 +339,8 @@ impl PinTable {
         let root_bytes = root_count * size_of::<(u32, (ShardId, RangeSet))>();
         let tail_bytes = self.tail_pins.len() * size_of::<((ShardId, LogId), RangeSet)>()
             + self.whole_tail_pins.len() * size_of::<(TopicId, (Placement, RangeSet))>();
+        let tail_bytes =
+            tail_bytes + self.base_pins.len() * size_of::<((LogId, TopicId), RangeSet)>();
         let id_bytes = self.fork_ids.capacity() * size_of::<TopicId>();
         let merged_pins = self.merged_pins.values().flatten();
         let measure_pin = |MergedPin { prefix, ranges, .. }: &MergedPin| {
@@ -351,7 +379,20 @@ impl PinTable {
         pins.flat_map(|(_, pins)| pins)
     }
 
-    /// The committed start of a live topic's log, and the pins below it.
+    /// Returns `None` if the topic's log `log_id` has neither a fence nor a pinned base.
+    pub fn get_base_pins(&self, log_id: LogId) -> Option<BasePins> {
+        let ranges = self.base_pins.range((log_id, 0)..=(log_id, TopicId::MAX));
+        let ranges = ranges.map(|((_, base_id), ranges)| (*base_id, ranges.to_vec())).collect();
+        Some(BasePins { fence: self.base_fences.get_fence(log_id), ranges })
+            .filter(|pins| *pins != BasePins::default())
+    }
+
+    /// Whether `owner_id` is a base that no live topic is known to show. A cache can drop its records.
+    pub fn is_superseded_base(&self, owner_id: TopicId) -> bool {
+        is_base_id(owner_id) && !self.fence_ids.contains(&owner_id)
+    }
+
+    /// The committed start of a live topic's log, and the pins below it or below its fence's horizon.
     pub fn get_topic_pins(&self, log_id: LogId) -> Option<(i64, PinnedRanges)> {
         let start_offset =
             *self.start_offsets.get(&log_id.owner_id)?.get(log_id.partition as usize)?;

@@ -53,12 +53,17 @@ type BaseFields = (Option<i64>, Option<i64>, Option<bool>, u8, Option<u32>);
 type LaterFields = (Option<i64>,);
 
 impl TopicConfig {
+    /// `retention.ms`, also if `cleanup.policy` lacks `delete`.
+    pub fn get_configured_retention_ms(&self) -> i64 {
+        self.retention_ms.unwrap_or(DEFAULT_RETENTION_MS)
+    }
+
     pub fn get_retention_ms(&self) -> Option<i64> {
-        Some(self.retention_ms.unwrap_or(DEFAULT_RETENTION_MS)).filter(|&limit| limit >= 0)
+        Some(self.get_configured_retention_ms()).filter(|&limit| limit >= 0 && self.has_retention())
     }
 
     pub fn get_retention_bytes(&self) -> Option<u64> {
-        self.retention_bytes?.try_into().ok()
+        self.retention_bytes.filter(|_| self.has_retention())?.try_into().ok()
     }
 
     /// Returns `None` if local copies stay for as long as the topic retains their records.

@@ -58,6 +58,7 @@ impl Prefix {
             tails: self.tails[..tail_count].to_vec(),
             merges: self.merges[..=index].to_vec(),
             is_continuous: self.is_continuous && next_offset.is_none(),
+            base: self.base,
             ..Prefix::default()
         })
     }
@@ -79,6 +80,9 @@ impl Prefix {
                     split_merge(merge, offsets).unwrap_or((0..i64::MAX, bounds));
                 extents.push(Extent { owner_id: merge.owner_id, offsets: own_offsets });
             }
+            if owner_id == root_id {
+                extents.extend(self.base.split_off_extent(&mut offsets));
+            }
             extents
                 .push(Extent { owner_id, offsets: offsets.start.max(first_offset)..offsets.end });
             offsets.end = offsets.end.min(first_offset);
@@ -99,7 +103,10 @@ impl Prefix {
         let mut extents = Vec::from_iter(self.merges.iter().map(pin_all));
         let mut end = if self.is_continuous { i64::MAX } else { self.end };
         for &(first_offset, owner_id) in self.tails.iter().rev().chain(&[(0, root_id)]) {
-            let offsets = self.get_lowest_offset(owner_id).max(first_offset)..end;
+            let mut offsets = self.get_lowest_offset(owner_id).max(first_offset)..end;
+            if owner_id == root_id {
+                extents.extend(self.base.split_off_extent(&mut offsets));
+            }
             extents.extend((!offsets.is_empty()).then_some(Extent { owner_id, offsets }));
             end = end.min(first_offset);
         }

@@ -1,6 +1,7 @@
 //! What a fork inherits. A descriptor names every log that it reads, so it stays whole when its
 //! ancestors are dropped, and a read never climbs a chain of parents.
 
+mod base;
 mod column;
 mod edits;
 mod merges;
@@ -9,6 +10,7 @@ mod prefix;
 use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
+pub use self::base::{Base, is_base_id};
 pub(crate) use self::column::{Baseline, Column};
 pub use self::edits::{EditedPartition, ForkEdits};
 pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
+use super::base::BaseColumns;
 use super::merges::MergeColumns;
-use super::{Column, Merge};
+use super::{Base, Column, Merge};
 use crate::{Placement, ShardId, ShardTable, TopicId};
 
 /// Offsets that one log holds.
@@ -16,11 +18,12 @@ pub struct Extent {
     pub offsets: Range<i64>,
 }
 
-/// An immutable run of records with dense offsets, spread over the root topic and ancestors' tails.
+/// An immutable run of records, spread over the root topic and ancestors' tails.
 ///
 /// A timestamp stands for an offset that is looked up on first use, since creation must not read
 /// history. `start..end` then bounds the run, and is what the fork pins.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Prefix {
     pub start: i64,
     pub end: i64,
@@ -35,6 +38,9 @@ pub struct Prefix {
     /// The run goes on past `end`, as its last tail, or else the root topic, and the merges above
     /// that grow. It has no timestamps.
     pub is_continuous: bool,
+    /// It holds the root topic's offsets below its horizon.
+    #[tag(121)]
+    pub base: Base,
 }
 
 impl Prefix {
@@ -56,6 +62,9 @@ impl Prefix {
             }
             self.tails.truncate(self.tails.partition_point(|(offset, _)| *offset < offsets.end));
             self.merges.retain(|merge| merge.record_count > 0);
+        }
+        if self.get_lowest_offset(0) >= self.base.horizon {
+            self.base = Base::default();
         }
         let has_started = |&(offset, id): &(i64, TopicId)| offset <= self.get_lowest_offset(id);
         if let Some(index) = self.tails.iter().rposition(has_started) {
@@ -86,7 +95,8 @@ impl Prefix {
 
 /// The prefixes of all partitions, by column. A fork of 2,000 partitions takes about 5 bytes for
 /// each start and each end, until the catalog encodes them against those of similar forks.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, Default)]
 pub struct PrefixTable {
     row_count: u32,
     /// The partition minus the row index, which is constant for a contiguous range.
@@ -102,6 +112,8 @@ pub struct PrefixTable {
     tail_distances: Column,
     tail_owners: Column,
     merges: Option<Box<MergeColumns>>,
+    #[tag(122)]
+    bases: Option<Box<BaseColumns>>,
 }
 
 /// A fork's timestamps are never negative.
@@ -144,6 +156,7 @@ impl PrefixTable {
                 prefixes.clone().map(|p| p.end_timestamp.unwrap_or(NO_TIMESTAMP)),
             ),
             merges: MergeColumns::new(prefixes.clone()),
+            bases: BaseColumns::new(prefixes.clone()),
             tail_count,
             tail_ends: Column::new(prefixes.enumerate().scan(0, count_tails)),
             tail_distances: Column::new(tail_distances),
@@ -212,6 +225,7 @@ impl PrefixTable {
             tail_distances,
             tail_owners,
             merges,
+            bases,
         } = self;
         [
             partition_gaps,
@@ -227,6 +241,7 @@ impl PrefixTable {
         .iter()
         .sum::<usize>()
             + merges.as_ref().map_or(0, |merges| merges.get_heap_size())
+            + bases.as_ref().map_or(0, |bases| bases.get_heap_size())
     }
 
     /// The baselines, which only the catalog shares among forks.
@@ -251,6 +266,9 @@ impl PrefixTable {
         prefix.tails.extend(tails.map(|index| self.get_tail(index, end)));
         if let Some(merges) = &self.merges {
             merges.read_row(row, prefix);
+        }
+        if let Some(bases) = &self.bases {
+            prefix.base = bases.get_base(row);
         }
     }
 
@@ -348,7 +366,7 @@ impl PrefixTable {
         rows: impl Iterator<Item = usize>,
         mut visit: impl FnMut(u32, Extent),
     ) {
-        if self.has_merges() {
+        if self.has_merges() || self.bases.is_some() {
             let mut prefix = Prefix::default();
             return rows.for_each(|row| {
                 self.read_row(row, &mut prefix);

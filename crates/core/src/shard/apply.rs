@@ -122,6 +122,10 @@ impl Shard {
                 return self.apply_link_entry(*link_entry, batches, time_ms, on_change);
             }
             ShardCommand::Object(command) => self.apply_object_command(command),
+            ShardCommand::Compaction { log_id, command } => {
+                let batches = (term, entry.slice_ref(rest));
+                return self.apply_compaction_command((log_id, command), batches, on_change);
+            }
         }
         ShardOutput::None
     }

@@ -49,6 +49,8 @@ pub(super) enum Key<'a> {
     SplitState = 120,
     ImportPage(u32) = 121,
     SharedEpoch = 122,
+    /// By the topic's log.
+    Compaction(LogId) = 90,
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -186,6 +188,7 @@ impl Shard {
                 Key::MergePage(log_id, index) => {
                     merge_pages.extend([((log_id, index), decode(&value)?)])
                 }
+                Key::Compaction(log_id) => shard.compactions.extend([(log_id, decode(&value)?)]),
                 Key::Stops(topic_id) => shard.stops.0.extend([(topic_id, decode(&value)?)]),
                 Key::Promotions(log_id) => shard.promotions.extend([(log_id, decode(&value)?)]),
                 Key::PromotionFence(log_id) => {

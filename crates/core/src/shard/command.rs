@@ -213,6 +213,11 @@ pub enum ShardCommand {
         drop_index: u64,
     } = 50,
     Split(SplitCommand) = 120,
+    /// Changes the bases of the topic's log `log_id`.
+    Compaction {
+        log_id: LogId,
+        command: super::CompactionCommand,
+    } = 90,
 }
 
 #[wire_format]

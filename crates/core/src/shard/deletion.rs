@@ -6,15 +6,16 @@ use super::checkpoint::Key;
 use super::producer::ProducerTable;
 use super::{Chunk, PinnedRanges, Shard, ShardOutput, find_log_mut};
 use crate::changes::ChangeList;
+use crate::fork::is_base_id;
 use crate::{LogId, TopicId};
 
 const MAX_CLOSED_FORK_COUNT: usize = 1024;
 
 /// How many more chunks and producers an entry may delete. All of a topic's would stall the thread.
-struct Budget(usize);
+pub(super) struct Budget(usize);
 
 impl Budget {
-    fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self(1024)
     }
 }
@@ -89,7 +90,7 @@ impl Shard {
         }
     }
 
-    fn delete_chunks(
+    pub(super) fn delete_chunks(
         &mut self,
         log_id: LogId,
         start: i64,
@@ -143,7 +144,7 @@ impl Shard {
             .collect()
     }
 
-    fn finish_deletion(&mut self, budget: Budget) -> ShardOutput {
+    pub(super) fn finish_deletion(&mut self, budget: Budget) -> ShardOutput {
         if budget.0 > 0 {
             return ShardOutput::None;
         }
@@ -172,7 +173,7 @@ impl Shard {
     }
 
     /// Returns whether the log itself is deleted.
-    fn drop_log(
+    pub(super) fn drop_log(
         &mut self,
         log_id: LogId,
         pins: Option<&[Range<i64>]>,
@@ -224,7 +225,8 @@ impl Shard {
         self.groups
             .remove_topics(&owners.iter().map(|(owner_id, _)| *owner_id).collect::<Vec<_>>());
         let mut budget = Budget::new();
-        for (owner_id, pins) in owners {
+        // The catalog does not know which bases are in use.
+        for (owner_id, pins) in owners.into_iter().filter(|(id, _)| !is_base_id(*id)) {
             let mut kept_ids = self.list_log_ids(owner_id);
             kept_ids.retain(|&id| !self.drop_log(id, find_pins(&pins, id.partition), &mut budget));
             let Some(owner) = self.owners.get_mut(&owner_id) else { continue };

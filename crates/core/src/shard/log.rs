@@ -223,7 +223,7 @@ impl Log {
 
     pub(super) fn append(
         &mut self,
-        mut batch: StoredBatch,
+        batch: StoredBatch,
         produced: ProducedBatch,
         append_time_ms: i64,
     ) -> AppendResult {
@@ -248,6 +248,14 @@ impl Log {
             let (base_offset, is_unverified) = (original.base_offset, original.digest.is_none());
             return Ok(Appended { base_offset, is_retry: true, is_unverified, ..appended });
         }
+        self.push_batch(batch, append_time_ms);
+        Ok(appended)
+    }
+
+    /// Gives `batch` the next offsets.
+    #[inline]
+    pub(super) fn push_batch(&mut self, mut batch: StoredBatch, append_time_ms: i64) {
+        let (base_offset, state) = (self.end_offset, self.get_state_mut());
         if !state.open_chunk.batches.is_empty() {
             assert_eq!(state.open_chunk.end_offset, base_offset, "a log's batches are contiguous");
         }
@@ -259,6 +267,5 @@ impl Log {
         if has_postdated_record {
             self.postdated_offsets.get_or_insert_default().add_range(base_offset..self.end_offset);
         }
-        Ok(appended)
     }
 }

@@ -8,6 +8,7 @@ mod cache;
 mod checkpoint;
 mod chunks;
 mod command;
+mod compaction;
 mod deletion;
 mod edits;
 mod idempotency;
@@ -44,6 +45,7 @@ pub use self::command::{
     find_topic_batches,
 };
 pub use self::edits::EditPosition;
+pub use self::compaction::{CompactionCommand, CompactionState, PassCompletion};
 pub use self::idempotency::{
     IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyOwner, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
     MIN_IDEMPOTENCY_KEY_LIFETIME_MS,
@@ -117,6 +119,8 @@ pub struct Shard {
     idempotency_keys: idempotency::IdempotencyKeys,
     refusals: legacy_refusals::Refusals,
     merge_lists: MergeLists,
+    /// By the topic's log.
+    compactions: BTreeMap<LogId, CompactionState>,
     stops: StopTable,
     split_state: split::SplitState,
     /// Since the shard was restored.

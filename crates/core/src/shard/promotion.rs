@@ -103,6 +103,7 @@ pub fn list_appended_batches(
         ShardCommand::Link { .. } => Vec::new(),
         // A new command that appends must be handled above, or promotions would miss conflicts.
         ShardCommand::Promote(_)
+        | ShardCommand::Compaction { .. }
         | ShardCommand::PromoteUnlessFenced { .. }
         | ShardCommand::FencePromotions { .. }
         | ShardCommand::Object(_)

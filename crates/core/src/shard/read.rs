@@ -88,7 +88,13 @@ fn shift_batch(batch: &StoredBatch, shift: i64) -> StoredBatch {
 }
 
 impl LogSource {
-    /// Reads the records that the log `log_id` itself holds.
+    /// Reads what the log `log_id` itself holds, also where a base replaces it.
+    pub fn from_stored_log(log_id: LogId) -> Self {
+        // No topic has the ID 0.
+        Self::from_log(log_id, 0)
+    }
+
+    /// Reads a topic, or a tail without its prefix.
     pub fn from_log(log_id: LogId, root_id: TopicId) -> Self {
         Self { log_id, root_id, prefix: Prefix::default(), first_offset: 0 }
     }
@@ -234,6 +240,8 @@ impl Shard {
             if source.is_fork() {
                 contents.resolve_to(log.get_inherited_offsets());
                 contents.tails.push((log.base_offset, source.log_id.owner_id));
+            } else {
+                contents.base = self.get_base(source.log_id);
             }
             contents.restrict(log.start_offset..log.end_offset);
         }

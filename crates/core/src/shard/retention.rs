@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::cache::get_batches_from;
 use super::deletion::{find_pins, iter_unpinned_ranges};
 use super::{Chunk, Log, PinnedRanges, Shard};
-use crate::TopicId;
+use crate::{LogId, TopicId};
 
 /// A packed tail with one producer and one chunk takes their sum.
 const LOG_BYTES: u64 = 41;
@@ -49,6 +49,13 @@ impl Log {
     /// The bytes of the readable chunks.
     pub fn count_retained_bytes(&self) -> u64 {
         self.get_state().chunks.count_bytes_from(self.start_offset)
+    }
+
+    /// The bytes from `offset`, above which no chunk is deleted, if a chunk's offsets have equal sizes.
+    pub fn estimate_bytes_from(&self, offset: i64) -> u64 {
+        let byte_count =
+            self.get_state().chunks.count_bytes_from(offset) + self.count_unsealed_bytes();
+        byte_count - self.find_held_remainder(offset).map_or(0, |part| part.byte_count.into())
     }
 
     pub fn count_unsealed_bytes(&self) -> u64 {
@@ -131,6 +138,11 @@ impl Shard {
         let mut batches = get_batches_from(batches, log.start_offset).iter();
         let kept = batches.find(|cached| cached.append_time_ms >= cutoff_ms);
         create_point(kept.map_or(end_offset, |cached| cached.batch.base_offset), None)
+    }
+
+    /// The first offset of its own log `log` that a topic shows.
+    pub fn get_retained_start(&self, log_id: LogId, log: &Log) -> i64 {
+        log.start_offset.max(self.get_base(log_id).horizon)
     }
 
     /// While this value and the catalog's pins stay the same, a collection pass finds nothing new.

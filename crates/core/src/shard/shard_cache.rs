@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use forklog_encoding::wire_format;
 use forklog_kafka::records::{StoredBatch, split_batches};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -16,6 +17,7 @@ use super::log::LogState;
 use super::merge_list::Run;
 use super::{CachedBatch, Chunk, Log, LogSource, Shard, StopTable, find_log_mut};
 use crate::LogId;
+use crate::fork::Base;
 
 /// In the `seal_index` of a provisional chunk. The other bits are its first offset.
 const PROVISIONAL_FLAG: u64 = 1 << 63;
@@ -44,6 +46,7 @@ impl LogSource {
             .chain(tail_ids)
             .chain(merged_ids)
             .map(|owner_id| LogId { owner_id, ..self.log_id })
+            .chain(self.prefix.base.get_log_id(self.log_id.partition))
     }
 }
 
@@ -79,7 +82,7 @@ struct DeltaBatch {
     bytes: Bytes,
 }
 
-#[derive(Serialize, Deserialize)]
+#[wire_format]
 struct LogContent {
     inherited_offsets: Range<i64>,
     end_offset: i64,
@@ -89,6 +92,8 @@ struct LogContent {
     chunks: Vec<Chunk>,
     provisional_chunks: Vec<Chunk>,
     batches: Vec<DeltaBatch>,
+    #[tag(120)]
+    base: Base,
 }
 
 /// What has changed in a log since a cursor.
@@ -245,6 +250,7 @@ impl Shard {
             chunks: durable_chunks.take(MAX_DELTA_CHUNK_COUNT).copied().collect(),
             provisional_chunks: Vec::new(),
             batches: Vec::new(),
+            base: self.get_base(log_id),
         };
         cursor.run_count += content.runs.len();
         cursor.sealed_end = content.chunks.last().map_or(cursor.sealed_end, |last| last.end_offset);
@@ -300,6 +306,9 @@ impl Shard {
         if is_new {
             owner.insert_log(log_id.partition, Log::new(content.inherited_offsets.clone()));
         }
+        if content.base.id != 0 {
+            self.compactions.entry(log_id).or_default().current = content.base;
+        }
         self.merge_lists.append_runs(log_id, &content.runs);
         let log = find_log_mut(&mut self.owners, log_id).expect("the log was just inserted");
         (log.start_offset, log.end_offset) = (content.inherited_offsets.start, content.end_offset);
@@ -316,6 +325,7 @@ impl Shard {
     }
 
     pub fn remove_cached_log(&mut self, log_id: LogId) {
+        self.compactions.remove(&log_id);
         self.merge_lists.remove(log_id, &mut self.changes);
         let Some(owner) = self.owners.get_mut(&log_id.owner_id) else { return };
         owner.logs.retain(|(partition, _)| *partition != log_id.partition);

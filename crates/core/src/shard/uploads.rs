@@ -203,14 +203,21 @@ impl Shard {
         manifests
     }
 
-    /// The bytes of a log's readable chunks, from the first that no object holds.
+    /// The bytes of a topic log's readable chunks and of its base's, from the first that no object holds.
     pub fn count_pending_retained_bytes(&self, log_id: LogId) -> u64 {
+        let Some(log) = self.get_log(log_id) else { return 0 };
+        let base_log_id = self.get_base(log_id).get_log_id(log_id.partition);
+        self.count_pending_bytes_from(log_id, self.get_retained_start(log_id, log))
+            + base_log_id.map_or(0, |id| self.count_pending_bytes_from(id, log.start_offset))
+    }
+
+    fn count_pending_bytes_from(&self, log_id: LogId, start_offset: i64) -> u64 {
         let offset = match self.objects.fence.epoch {
             0 => Some(0),
             _ => self.upload_cursors.get(&log_id).copied(),
         };
         self.get_log(log_id).zip(offset).map_or(0, |(log, offset)| {
-            log.get_state().chunks.count_bytes_from(offset.max(log.start_offset))
+            log.get_state().chunks.count_bytes_from(offset.max(start_offset))
         })
     }
 

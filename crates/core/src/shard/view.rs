@@ -108,6 +108,8 @@ impl Shard {
             prefix.merges.push(Merge { owner_id, record_count: 0 });
         } else if source.is_fork() {
             prefix.tails.push((prefix.end, owner_id));
+        } else {
+            prefix.base = self.get_base(source.log_id);
         }
         let base_id = prefix.tails.last().map_or(source.root_id, |(_, base_id)| *base_id);
         for merge in prefix.merges.iter_mut().filter(|merge| merge.owner_id > base_id) {
@@ -156,6 +158,12 @@ impl Shard {
             Ok(span)
         } else if offset < prefix.end {
             self.find_span(source, prefix, None, offset..prefix.end)
+        } else if let base = self.get_base(log_id)
+            && offset < base.horizon
+            && !source.is_fork()
+        {
+            let log_id = LogId { owner_id: base.id, ..log_id };
+            Ok(Span { log_id, offsets: offset..base.horizon, shift: 0 })
         } else {
             Ok(Span { log_id, offsets: offset..i64::MAX, shift: 0 })
         }
@@ -204,6 +212,11 @@ impl Shard {
         let owner_id = started_count.checked_sub(1).map_or(source.root_id, |index| tails[index].1);
         let next_offset =
             tails.get(started_count).map_or(i64::MAX, |(first_offset, _)| *first_offset);
-        Ok(create_span(owner_id, offsets.start..offsets.end.min(next_offset)))
+        offsets.end = offsets.end.min(next_offset);
+        if started_count == 0 && offsets.start < prefix.base.horizon {
+            let end = offsets.end.min(prefix.base.horizon);
+            return Ok(create_span(prefix.base.id, offsets.start..end));
+        }
+        Ok(create_span(owner_id, offsets))
     }
 }

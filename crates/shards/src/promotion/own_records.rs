@@ -148,6 +148,9 @@ impl OwnRecords {
 
     fn add_record(&mut self, record: Record, codec: Compression, parent: &Target) -> Result<()> {
         let Record { offset, timestamp, key, value, headers } = record;
+        if key.is_none() {
+            parent.check_null_key()?;
+        }
         // `read` has limited the number of offsets.
         let hole_length = (offset - self.uncovered_offsets.start) as i32;
         self.uncovered_offsets.start = offset + 1;

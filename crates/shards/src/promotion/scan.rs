@@ -93,14 +93,26 @@ impl ParentScan<'_> {
             let find_pinned_end =
                 |id| shard.get_stops().find_end_offset(source.log_id, id).unwrap_or(i64::MAX);
             let unpinned_offset = offset.max(continuous_fork_id.map_or(0, find_pinned_end));
-            if unpinned_offset < offsets.start {
+            // A base keeps a later record of each key, until it drops that key's tombstone.
+            let purged_offset = shard.get_compaction(source.log_id).map_or(0, |c| c.purged_offset);
+            let complete_offset = offsets.start.max(purged_offset);
+            if unpinned_offset < complete_offset {
                 let message = format!(
                     "the keys cannot be checked, since the parent no longer has its offsets {unpinned_offset} to {}",
-                    offsets.start - 1
+                    complete_offset - 1
                 );
                 return Err(RequestError::refused(message));
             }
-            let plan = ReadPlan::new(shard, &source, offset..offsets.end, READ_BYTES)?;
+            let plan = match offset < complete_offset && !source.is_fork() {
+                true => {
+                    let (source, end) = (
+                        LogSource::from_stored_log(source.log_id),
+                        offsets.end.min(unpinned_offset),
+                    );
+                    ReadPlan::new(shard, &source, offset..end, READ_BYTES)?
+                }
+                false => ReadPlan::new(shard, &source, offset..offsets.end, READ_BYTES)?,
+            };
             Ok((offsets, LogPosition { term, index: replica.get_applied_index() }, plan))
         };
         self.service.router.host_for(shard_id).call(class.get_priority(), plan_read).await

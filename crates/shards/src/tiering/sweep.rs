@@ -7,6 +7,7 @@ use std::ops::Range;
 use forklog_api::NodeConfig;
 use forklog_cluster::Result;
 use forklog_cluster::protocol::Pins;
+use forklog_core::fork::is_base_id;
 use forklog_core::membership::TERM_AND_VERSION_STEP;
 use forklog_core::shard::{Chunk, ObjectCommand, ObjectId, ObjectState, PinnedRanges, Shard};
 use forklog_core::{LogId, ShardId};
@@ -105,7 +106,7 @@ async fn remove_unreadable_chunks(
     }
     let (map, owner_ids) = (
         service.cluster.map.load_full(),
-        BTreeSet::from_iter(log_ids.iter().map(|id| id.owner_id)),
+        BTreeSet::from_iter(log_ids.iter().map(|id| id.owner_id).filter(|&id| !is_base_id(id))),
     );
     let topic_logs = log_ids.into_iter().filter(|id| map.get_topic_by_id(id.owner_id).is_some());
     let pins = fetch_pins(service, shard_id, topic_logs.collect(), Vec::from_iter(owner_ids));

@@ -11,7 +11,40 @@ use crate::fork::{Prefix, is_postdated};
 /// A chunk or a cached batch, and the time of its last append.
 type AppendLocation = (Location, i64);
 
+/// Offsets in one chunk, their location, and the end offset and append time of each cached batch.
+type TimedLocation = (Range<i64>, Location, Vec<(i64, i64)>);
+
 impl Shard {
+    /// Locates about `max_bytes` from the start of `offsets`, which are readable in the topic `source`.
+    pub fn locate_timed_batches(
+        &self,
+        source: &LogSource,
+        offsets: Range<i64>,
+        max_bytes: usize,
+    ) -> Result<TimedLocation, ReadError> {
+        let span = self.find_source_span(source, offsets.start)?;
+        let log = self.get_log(span.log_id).ok_or(ReadError::Unavailable)?;
+        let (state, Range { start, end }) = (log.get_state(), offsets);
+        Ok(match self.find_chunk_part(log, &state, start).ok_or(ReadError::Unavailable)? {
+            ChunkPart::Evicted(chunk) => {
+                let location = Location::from_chunk(chunk, 0, span.log_id);
+                (start..end.min(chunk.end_offset), location, Vec::new())
+            }
+            ChunkPart::Cached(part, end_offset) => {
+                let (mut batches, mut times, mut byte_count) = (Vec::new(), Vec::new(), 0);
+                for cached in part {
+                    if cached.batch.base_offset >= end || byte_count >= max_bytes {
+                        break;
+                    }
+                    byte_count += cached.batch.bytes.len();
+                    times.push((cached.batch.get_end_offset(), cached.append_time_ms));
+                    batches.push(cached.batch.clone());
+                }
+                (start..end.min(end_offset), Location::Cached(batches), times)
+            }
+        })
+    }
+
     /// Returns the first chunk or cached batch of `prefix`, from `offset`, with an append at or after
     /// `time_ms`, and its offsets from there. Without one, the range is empty, at the end of `prefix`
     /// or at the offset from which to go on.
