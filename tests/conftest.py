@@ -33,6 +33,7 @@ OPTIONAL_REPLAY_MODULES = {
     "test_administration",
     "test_branches",
     "test_clients",
+    "test_compaction",
     "test_edits",
     "test_fork_creation",
     "test_fork_lifecycle",

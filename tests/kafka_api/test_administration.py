@@ -85,14 +85,6 @@ def test_max_message_bytes(confluent: ConfluentClient, raw: RawClient, name: str
     )
 
 
-def test_compaction_cannot_be_turned_on(confluent: ConfluentClient, topic: str) -> None:
-    with kafka.KafkaAdminClient(bootstrap_servers=confluent.bootstrap_servers) as admin:
-        resource = kafka.admin.ConfigResource("topic", topic, {"cleanup.policy": "compact"})
-        result = admin.alter_configs([resource], raise_on_unknown=False)
-    assert "cleanup.policy must be" in str(result)
-    assert confluent.describe_configs(topic)["cleanup.policy"] == "delete"
-
-
 def test_ambiguous_creations_are_refused(raw: RawClient, name: str) -> None:
     topic_type = CreateTopicsRequest.CreatableTopic
     fields = {"name": name, "num_partitions": -1, "replication_factor": -1}

@@ -100,11 +100,6 @@ def test_large_metadata_response_is_built_off_the_production_thread(
     assert cpu_ns["production"] < cpu_ns["background"]
 
 
-def test_compaction_is_refused(confluent: ConfluentClient, name: str) -> None:
-    with pytest.raises(KafkaException, match=r"cleanup\.policy"):
-        confluent.create_topic(name, configs={"cleanup.policy": "compact"})
-
-
 def test_existing_name_is_refused(confluent: ConfluentClient, topic: str) -> None:
     with pytest.raises(KafkaException) as failure:
         confluent.create_topic(topic)

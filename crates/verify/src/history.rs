@@ -96,6 +96,11 @@ pub enum Request {
         #[serde(default)]
         accepts_promotions: bool,
     },
+    /// It has one partition, and one client uses it and its forks.
+    CreateCompactedTopic {
+        min_lag_ms: u64,
+        delete_retention_ms: u64,
+    },
     CreateFork(Box<ForkSpecification>),
     /// Drops a fork or deletes a topic.
     Drop,
@@ -201,6 +206,13 @@ impl ForkSpecification {
     pub fn inherits_partition(&self, partition: i32) -> bool {
         self.partitions.as_ref().is_none_or(|partitions| partitions.contains(&partition))
     }
+}
+
+/// A fifth of the records with this key or a higher one are tombstones.
+pub const FIRST_DELETABLE_KEY: u32 = 0xffff_ff00;
+
+pub fn is_tombstone(key: u32, record_id: u64) -> bool {
+    key >= FIRST_DELETABLE_KEY && record_id.is_multiple_of(5)
 }
 
 /// One record for each timestamp, with consecutive record IDs that are unique in the history.
@@ -343,6 +355,7 @@ impl Request {
     pub fn get_partition(&self) -> Option<i32> {
         match self {
             Self::CreateTopic { .. }
+            | Self::CreateCompactedTopic { .. }
             | Self::CreateFork(_)
             | Self::Drop
             | Self::DescribeFork
@@ -370,6 +383,7 @@ impl Request {
             self,
             Self::CreateTopic { .. }
                 | Self::CreateFork(_)
+                | Self::CreateCompactedTopic { .. }
                 | Self::Drop
                 | Self::Promote { is_dry_run: false, .. }
                 | Self::Append { .. }
@@ -395,7 +409,7 @@ impl Request {
 
     pub fn get_kind(&self) -> &'static str {
         match self {
-            Self::CreateTopic { .. } => "create_topic",
+            Self::CreateCompactedTopic { .. } | Self::CreateTopic { .. } => "create_topic",
             Self::CreateFork(_) => "create_fork",
             Self::Drop => "drop",
             Self::DescribeFork => "describe_fork",

@@ -186,6 +186,7 @@ impl Catalog {
             | FinishTopicDeletion { .. }
             | FinishForkClosure { .. }
             | ExpireRecords { .. }
+            | SetBaseFences(_)
             | Tick { .. }
             | AdvanceClock { .. }
             | ExtendLeases { .. }

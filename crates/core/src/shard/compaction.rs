@@ -113,6 +113,7 @@ impl Shard {
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) -> ShardOutput {
         let result = match command {
+            _ if self.check_partition(log_id.owner_id, log_id.partition).is_err() => None,
             CompactionCommand::StartBase { previous_id, base_id, offsets } => {
                 self.start_base(log_id, previous_id, base_id, offsets)
             }

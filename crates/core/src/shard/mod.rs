@@ -44,8 +44,8 @@ pub use self::command::{
     ShardCommand, ShardOutput, TailOrigin, encode_with_batches, find_last_owner_id,
     find_topic_batches,
 };
-pub use self::edits::EditPosition;
 pub use self::compaction::{CompactionCommand, CompactionState, PassCompletion};
+pub use self::edits::EditPosition;
 pub use self::idempotency::{
     IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyOwner, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
     MIN_IDEMPOTENCY_KEY_LIFETIME_MS,

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use forklog_access::{AuditedAction, LogAccess, Principal, check_name, check_patterns};
-use forklog_api::{
-    CLEANUP_POLICY, Link, LinkSettings, LinkState, LinkedTopic, NAME_REUSE, SourceTopic,
-};
+use forklog_api::{Link, LinkSettings, LinkState, LinkedTopic, NAME_REUSE, SourceTopic};
 use forklog_cluster::{RequestError, Result};
 use forklog_core::ShardId;
 use forklog_core::catalog::{CatalogCommand, LinkCommand, LinkedTopicUpdate, NewLink, TopicConfig};
@@ -30,8 +28,7 @@ fn change_configs(
 ) -> Result<TopicConfig> {
     for name in previous.configs.keys().chain(current.configs.keys()) {
         let value = current.configs.get(name);
-        // Without compaction, a copy only keeps more records than its source.
-        if previous.configs.get(name) != value && name != CLEANUP_POLICY {
+        if previous.configs.get(name) != value {
             set_config(&mut config, name, value.map(String::as_str)).map_err(|error| {
                 let message = format!("the source's topic {}: {}", current.name, error.message);
                 RequestError { message, ..error }

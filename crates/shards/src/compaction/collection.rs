@@ -84,7 +84,10 @@ pub(crate) async fn collect_bases(
             for pins in page {
                 let (log_id, fence_id) = (pins.log_id, pins.bases.fence.id);
                 let base = shard.get_base(log_id);
-                if base.id != fence_id && pins.topic.is_some() && shard.get_log(log_id).is_some() {
+                if shard.check_partition(log_id.owner_id, log_id.partition).is_err() {
+                    continue;
+                }
+                if base.id != fence_id && pins.topic.is_some() {
                     fences.push((log_id, fence_id, base));
                 }
                 let deletions = list_deletions(shard, pins).into_iter();

@@ -1,6 +1,6 @@
 //! One pass: selects the survivors, and writes them into a new base.
 
-use forklog_cluster::{Freshness, RequestError, Result, convert_batch_error};
+use forklog_cluster::{Freshness, RequestError, Result, TrafficClass, convert_batch_error};
 use forklog_core::ShardId;
 use forklog_core::catalog::TopicConfig;
 use forklog_core::fork::Base;
@@ -25,7 +25,7 @@ async fn confirm_config(
     plan: PassPlan,
     config: &TopicConfig,
 ) -> Result<()> {
-    let map = service.cluster.read_map(Freshness::Linearizable).await?;
+    let map = service.cluster.read_map(Freshness::Linearizable(TrafficClass::Fork)).await?;
     match map.get_topic_by_id(plan.log_id.owner_id) {
         Some(topic) if topic.config.kafka_configs == config.kafka_configs => Ok(()),
         _ => Err(RequestError::not_leader("the topic's configs have changed")),

@@ -37,6 +37,18 @@ pub(super) struct Survivors {
     pub input_record_count: u64,
 }
 
+impl Survivors {
+    fn estimate_memory_bytes(&self) -> usize {
+        let sizes = self.offsets.bitmaps().map(|(_, bitmap)| {
+            let counts = bitmap.statistics();
+            32 * counts.n_containers as usize
+                + 2 * counts.n_values_array_containers as usize
+                + 8192 * counts.n_bitset_containers as usize
+        });
+        sizes.sum()
+    }
+}
+
 struct KeyedRecord {
     hash: u128,
     offset: i64,
@@ -158,7 +170,7 @@ impl<S: BatchSource> Selector<'_, S> {
                     return Err(self.create_limit_error(excess));
                 }
             }
-            if survivors.offsets.serialized_size() > self.max_bytes {
+            if survivors.estimate_memory_bytes() > self.max_bytes {
                 let excess = format!("it keeps {} records or more", survivors.offsets.len());
                 return Err(self.create_limit_error(excess));
             }

@@ -5,6 +5,7 @@
 //! for the topics whose forks are continuous or promoted.
 
 mod batches;
+mod compaction;
 mod end_offsets;
 mod first_offsets;
 mod fork_point;
@@ -48,6 +49,7 @@ pub fn check_history(history: &History) -> Report {
     for operation in &operations {
         check_reply(operation, &mut findings);
     }
+    compaction::check_compacted_logs(&mut operations, &mut findings);
     let batches = BatchIndex::new(&operations);
     let incarnations = names::resolve_names(&operations, &mut findings);
     for (index, incarnation) in incarnations.iter().enumerate() {

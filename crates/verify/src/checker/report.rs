@@ -69,6 +69,9 @@ pub enum Promise {
     PinnedPrefix,
     /// A topic's records are removed only by DeleteRecords or after `retention.ms`.
     Retention,
+    /// Compaction removes only a replaced record or an expired tombstone, after the lag, and with all
+    /// earlier records of its key. A fork has each key's latest record below its fork point.
+    Compaction,
     /// A fork exists, on every node, until it is dropped or its lease has expired.
     ForkExists,
     /// No final answer denies a topic or one of its partitions before the topic is deleted.

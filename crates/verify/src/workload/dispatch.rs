@@ -44,6 +44,9 @@ impl NodeConnection {
             Request::CreateTopic { partition_count, retention_ms, accepts_promotions } => {
                 self.create_topic(topic, partition_count, retention_ms, accepts_promotions).await
             }
+            Request::CreateCompactedTopic { min_lag_ms, delete_retention_ms } => {
+                self.create_compacted_topic(topic, min_lag_ms, delete_retention_ms).await
+            }
             Request::CreateFork(ref specification) => {
                 self.create_fork(topic, *specification.clone()).await
             }

@@ -1,5 +1,7 @@
 //! Generates records from their IDs, so that a reader can verify every byte and record only IDs.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use forklog_kafka::records::{
     BatchBuilder, Compression, ProducerStamp, RecordHeader, split_batches,
@@ -7,7 +9,7 @@ use forklog_kafka::records::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::history::{Batch, RecordRun, Records};
+use crate::history::{Batch, RecordRun, Records, is_tombstone};
 
 /// Years in the past, so that retention by record timestamp would remove records at once.
 const BASE_TIMESTAMP: i64 = 1_600_000_000_000;
@@ -38,7 +40,9 @@ pub fn encode_batch(batch: &Batch, compression: Compression) -> Bytes {
             Some(key) => {
                 // The header holds the ID, and a copy of the key against which a reader checks it.
                 let header = RecordHeader { key: &key, value: Some(&id) };
-                builder.append_record(*timestamp, Some(&key), Some(&value), &[header]);
+                let value =
+                    (!is_tombstone(u32::from_be_bytes(key), record_id)).then_some(&value[..]);
+                builder.append_record(*timestamp, Some(&key), value, &[header]);
             }
         }
     }
@@ -72,6 +76,21 @@ pub fn add_record(
     Ok(())
 }
 
+/// Gives a tombstone the value that its `id` generates, and none if it wrongly has one.
+fn restore_value<'a>(
+    key: Option<&[u8]>,
+    id: Option<&[u8]>,
+    value: Option<&'a [u8]>,
+) -> Option<Cow<'a, [u8]>> {
+    let key = key.unwrap_or_default().try_into().map(u32::from_be_bytes);
+    match (key, id.unwrap_or_default().try_into().map(u64::from_be_bytes)) {
+        (Ok(key), Ok(id)) if is_tombstone(key, id) => {
+            value.is_none().then(|| generate_value(id).into())
+        }
+        _ => value.map(Cow::Borrowed),
+    }
+}
+
 /// Fails if a batch is malformed or a record differs from the one that its ID generates.
 pub fn decode_records(bytes: Bytes) -> anyhow::Result<Records> {
     let (mut runs, mut gaps) = (Vec::new(), Vec::new());
@@ -88,7 +107,8 @@ pub fn decode_records(bytes: Bytes) -> anyhow::Result<Records> {
             let record = record?;
             let header = record.headers.clone().next().filter(|h| Some(h.key) == record.key);
             let id = header.map_or(record.key, |header| header.value);
-            add_record(&mut runs, record.offset, id, record.timestamp, record.value)?;
+            let value = restore_value(record.key, id, record.value);
+            add_record(&mut runs, record.offset, id, record.timestamp, value.as_deref())?;
             gaps.extend((end_offset < record.offset).then_some(end_offset..record.offset));
             end_offset = record.offset.saturating_add(1);
             maximum_timestamp = maximum_timestamp.max(record.timestamp);

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_api::{
-    AdminRequest, AdminResponse, ConflictCheck, FORK_OFFSETS, FORK_PROMOTE_ENABLE, ForkMode,
-    NAME_REUSE, PRODUCER_IDEMPOTENCE_REQUIRED, PromotionRequest, RETENTION_MS, parse_fork_offsets,
+    AdminRequest, AdminResponse, CLEANUP_POLICY, ConflictCheck, DELETE_RETENTION_MS, FORK_OFFSETS,
+    FORK_PROMOTE_ENABLE, ForkMode, MIN_CLEANABLE_DIRTY_RATIO, MIN_COMPACTION_LAG_MS, NAME_REUSE,
+    PRODUCER_IDEMPOTENCE_REQUIRED, PromotionRequest, RETENTION_MS, SEGMENT_MS, parse_fork_offsets,
 };
 use forklog_client::{ClientError, ForkOptions};
 use kafka_protocol::ResponseError;
@@ -142,6 +143,23 @@ impl NodeConnection {
             exchange,
         )
         .await
+    }
+
+    pub async fn create_compacted_topic(
+        &self,
+        topic: &Topic,
+        min_lag_ms: u64,
+        delete_retention_ms: u64,
+    ) -> Outcome {
+        let configs = vec![
+            (CLEANUP_POLICY.into(), "compact".into()),
+            (MIN_COMPACTION_LAG_MS.into(), min_lag_ms.to_string()),
+            (MIN_CLEANABLE_DIRTY_RATIO.into(), "0".into()),
+            (SEGMENT_MS.into(), "1".into()),
+            (DELETE_RETENTION_MS.into(), delete_retention_ms.to_string()),
+        ];
+        let request = Request::CreateCompactedTopic { min_lag_ms, delete_retention_ms };
+        self.record(topic, request, self.send_creation(topic, 1, configs)).await
     }
 
     pub async fn create_fork(&self, fork: &Topic, specification: ForkSpecification) -> Outcome {

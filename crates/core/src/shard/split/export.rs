@@ -8,7 +8,7 @@ use forklog_groups::GroupStore;
 
 use super::{ImportPage, SplitState};
 use crate::shard::checkpoint::{Key, decode_extended};
-use crate::shard::{Chunk, ObjectId, ObjectState, UploadFence};
+use crate::shard::{Chunk, CompactionState, ObjectId, ObjectState, UploadFence};
 use crate::{LogId, ShardSplit, TopicId, decode, encode};
 
 /// What a checkpoint entry belongs to, which decides whether a split's child gets it.
@@ -49,6 +49,20 @@ fn get_scope<'a>(key: &Key<'a>) -> Scope<'a> {
     }
 }
 
+fn list_moved_bases(
+    checkpoint: &BTreeMap<Bytes, Bytes>,
+    split: &ShardSplit,
+) -> io::Result<BTreeSet<TopicId>> {
+    let mut base_ids = BTreeSet::new();
+    for (key, value) in checkpoint {
+        if matches!(forklog_encoding::decode(key), Ok(Key::Compaction(log_id)) if split.has_log(log_id))
+        {
+            base_ids.extend(decode::<CompactionState>(value)?.iter_bases().map(|base| base.id));
+        }
+    }
+    Ok(base_ids)
+}
+
 pub struct SplitExport {
     /// The checkpoint follows the freeze, so `entries` have all that clients were told.
     pub is_final: bool,
@@ -74,12 +88,14 @@ impl SplitExport {
         let (entries, segments) = Default::default();
         let mut export = Self { is_final: frozen.is_some(), entries, segments };
         let (mut owner_ids, mut objects) = (BTreeSet::new(), BTreeMap::new());
+        let base_ids = list_moved_bases(&checkpoint, &split)?;
         for (encoded_key, value) in checkpoint {
             let key = forklog_encoding::decode(&encoded_key).map_err(io::Error::other)?;
             let is_exported = match get_scope(&key) {
-                Scope::Log(log_id) => {
-                    split.has_log(log_id).then(|| owner_ids.insert(log_id.owner_id)).is_some()
-                }
+                Scope::Log(log_id) => (split.has_log(log_id)
+                    || base_ids.contains(&log_id.owner_id))
+                .then(|| owner_ids.insert(log_id.owner_id))
+                .is_some(),
                 Scope::Owner(owner_id) => owner_ids.contains(&owner_id),
                 Scope::Group(key) => (GroupStore::decode_group_key(key)
                     .map_err(io::Error::other)?)

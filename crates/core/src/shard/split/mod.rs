@@ -3,7 +3,7 @@
 
 mod export;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use forklog_encoding::wire_format;
@@ -49,6 +49,7 @@ pub(super) struct SplitState {
 
 impl ShardSplit {
     /// Whether the parent's log `log_id` has moved. At the freeze, no log had a later owner.
+    /// It is false for a base, which moves with the log of its topic.
     fn has_log(&self, log_id: LogId) -> bool {
         self.has_partition(log_id.owner_id, log_id.partition)
     }
@@ -125,7 +126,12 @@ impl Shard {
         match command {
             SplitCommand::RequestCheckpoint => self.split_state.is_checkpoint_requested = true,
             SplitCommand::Freeze(split) => {
-                let last_owner_id = self.owners.keys().next_back().copied().unwrap_or(0);
+                let last_owner_id = self
+                    .owners
+                    .keys()
+                    .copied()
+                    .rfind(|&id| !crate::fork::is_base_id(id))
+                    .unwrap_or(0);
                 self.freeze_split(ShardSplit {
                     last_root_id: split.last_root_id.max(last_owner_id),
                     ..split
@@ -155,10 +161,16 @@ impl Shard {
             Some(frozen) if frozen.child_id == split.child_id => *frozen = split,
             _ => return ShardOutput::None,
         }
+        let states = self.iter_compactions().filter(|(log_id, _)| split.has_log(*log_id));
+        let base_ids =
+            BTreeSet::from_iter(states.flat_map(|(_, s)| s.iter_bases().map(|base| base.id)));
         if !(self.groups.delete_groups(|key| split.has_key(key.compute_hash()))
-            && self.delete_logs(|log_id| split.has_log(log_id)))
+            && self.delete_logs(|id| split.has_log(id) || base_ids.contains(&id.owner_id)))
         {
             return ShardOutput::DeletionIncomplete;
+        }
+        for (log_id, _) in self.compactions.extract_if(.., |log_id, _| split.has_log(*log_id)) {
+            self.changes.remove(&Key::Compaction(log_id));
         }
         self.split_state.released_count += 1;
         self.changes.set(&Key::SplitState, &self.split_state);

@@ -2,6 +2,7 @@
 //!
 //! Each episode has its own names. It asserts nothing: the checker judges its history like any other.
 
+mod compaction;
 mod delayed_requests;
 mod episode;
 mod forks_in_use;
@@ -30,6 +31,8 @@ pub enum Generator {
     NewPartitions,
     /// A producer without idempotence pipelines its batches.
     UnsequencedAppends,
+    /// The keys of a compacted topic are overwritten and deleted, and it is forked at every offset.
+    Compaction,
 }
 
 impl Generator {
@@ -54,6 +57,9 @@ impl Generator {
             Self::UnsequencedAppends => vec![("unsequenced-producer", 2, |client, _| {
                 unsequenced_appends::run_episodes(client).boxed()
             })],
+            Self::Compaction => {
+                vec![("key-overwriter", 1, |client, _| compaction::run_episodes(client).boxed())]
+            }
             Self::NewPartitions => vec![
                 ("partition-creator", 1, |client, _| new_partitions::run_episodes(client).boxed()),
                 ("partition-prober", node_count, |client, index| {
