@@ -1,0 +1,20 @@
+"""Counts the records of each key of `events` into `counts`. Its input is librdkafka's config."""
+
+import json
+import sys
+
+from quixstreams import Application, State
+from quixstreams.kafka.configuration import ConnectionConfig
+
+
+def count_record(_value: str, state: State) -> str:
+    state.set("count", state.get("count", 0) + 1)
+    return str(state.get("count"))
+
+
+connection = ConnectionConfig.from_librdkafka_dict(json.loads(sys.argv[1]), ignore_extras=True)
+application = Application(connection, consumer_group="counter", auto_offset_reset="earliest")
+events = application.dataframe(application.topic("events", value_deserializer="str"))
+counts = application.topic("counts", value_serializer="str")
+events.apply(count_record, stateful=True).to_topic(counts)
+application.run()
