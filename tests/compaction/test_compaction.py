@@ -14,7 +14,7 @@ import pytest
 
 from fault_matrix.clients import build_debian_sarama_driver
 from support.backups import back_up_cluster, restore_cluster
-from support.clients import CODECS, ConfluentClient
+from support.clients import ConfluentClient
 from support.cluster import Cluster, run_cluster
 from support.http import HttpClient
 from support.java import build_java_command
@@ -98,7 +98,7 @@ def test_promotion_never_misses_a_purged_tombstone(
     configs = CONFIGS | {"delete.retention.ms": "0", "fork.promote.enable": "true"}
     confluent.create_topic(name, configs=configs)
     append_values(api, name, "a1")
-    expected_texts = {"severed": "cannot be checked", "continuous": "conflict"}
+    expected_texts = {"severed": "cannot be checked", "continuous": "KEY IN CONFLICT"}
     for mode in expected_texts:
         api.create_fork(f"{name}-{mode}", name, mode=mode)
         append_values(api, f"{name}-{mode}", "a2")
@@ -115,14 +115,15 @@ def test_every_client_reads_a_compacted_topic(
 ) -> None:
     confluent.create_topic(name, 3, CONFIGS)
     expected = []
-    for codec in CODECS:
+    # kafkajs has no other codec.
+    for codec in ["none", "gzip"]:
         for key in [f"{codec}-{index}" for index in range(3)]:
             values = [f"{key}={index}".encode() for index in range(50)]
             raw.append_values(name, values, key=key.encode(), codec=codec)
             expected.append(values[-1].decode())
     wait_for_values(HttpClient(cluster.get_node().http_address), name, expected)
     connection = raw.connect_leader(name)
-    for offset in range(0, 750, 7):
+    for offset in range(300):
         [batch] = split_batches(connection.fetch_partition(name, offset, max_bytes=1).records)
         assert offset <= list(batch)[-1].offset == batch.last_offset
 

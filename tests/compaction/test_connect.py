@@ -6,9 +6,11 @@ import json
 import urllib.request
 from pathlib import Path
 
+import pytest
+
 from support.cluster import run_cluster
 from support.compaction import compact_topics, restart_each_node, run_program
-from support.java import build_connect_command
+from support.java import JETTY_JAR_PATHS, build_connect_command
 from support.waiting import wait_until
 
 # Connect has no default for these.
@@ -22,6 +24,7 @@ status.storage.topic=connect-status
 """
 
 
+@pytest.mark.skipif(not JETTY_JAR_PATHS[0].exists(), reason="libjetty12-java is not installed")
 def test_connect_resumes_from_compacted_topics(tmp_path: Path) -> None:
     input_path, output_path = tmp_path / "input.txt", tmp_path / "output.txt"
     output_path.touch()

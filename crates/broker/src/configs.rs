@@ -182,6 +182,10 @@ async fn describe_topic(
             ));
         }
         Target::Fork { descriptor, .. } => {
+            // Quix Streams needs both, also on a branch.
+            entries.extend(
+                [RETENTION_MS, RETENTION_BYTES].map(|name| create_entry(name, -1, true, true)),
+            );
             let configs = describe_fork(&access, &principal, &target, descriptor, &keys).await?;
             entries
                 .extend(configs.iter().map(|(name, value)| create_entry(name, value, false, true)));

@@ -82,7 +82,7 @@ async fn collect_records(
                 return Err(ReplicaError::NotLeader.into());
             }
             let shard = &replica.get_machine().shard;
-            shard.check_partition(source.root_id, log_id.partition)?;
+            shard.check_partition(log_id.owner_id, log_id.partition)?;
             let offset = shard.skip_deleted_offsets(log_id, start);
             let (mut location, end_offset) = shard.locate_batches(&source, offset, max_bytes)?;
             if is_local_only && let Location::Sealed { chunk, .. } = &mut location {

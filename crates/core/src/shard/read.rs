@@ -90,8 +90,8 @@ fn shift_batch(batch: &StoredBatch, shift: i64) -> StoredBatch {
 impl LogSource {
     /// Reads what the log `log_id` itself holds, also where a base replaces it.
     pub fn from_stored_log(log_id: LogId) -> Self {
-        // No topic has the ID 0.
-        Self::from_log(log_id, 0)
+        // No topic has this ID, and no split covers it.
+        Self::from_log(log_id, TopicId::MAX)
     }
 
     /// Reads a topic, or a tail without its prefix.

@@ -19,7 +19,7 @@ fn generate_prefix(random: &mut StdRng, max_offset: i64) -> Prefix {
     let (start_timestamp, end_timestamp) = (generate_timestamp(), generate_timestamp());
     let generate_merge = |_| Merge { owner_id: random.random(), record_count: start / 2 };
     let merges = (0..end % 3).map(generate_merge).collect();
-    Prefix { start, end, start_timestamp, end_timestamp, tails, merges, is_continuous: false }
+    Prefix { start, end, start_timestamp, end_timestamp, tails, merges, ..Prefix::default() }
 }
 
 fn list_rows(table: &PrefixTable) -> Vec<(u32, Prefix)> {

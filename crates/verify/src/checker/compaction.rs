@@ -131,6 +131,7 @@ impl Model {
         log.records
             .truncate(specification.offsets.first().map_or(usize::MAX, |point| point.1 as usize));
         let count = log.records.len();
+        log.removed_offsets.retain(|_, offset| *offset < count as i64);
         if log.compacted_count.is_none() {
             log.shown_offsets.clear();
         }
