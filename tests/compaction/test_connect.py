@@ -10,7 +10,7 @@ import pytest
 
 from support.cluster import run_cluster
 from support.compaction import compact_topics, restart_each_node, run_program
-from support.java import JETTY_JAR_PATHS, build_connect_command
+from support.java import JETTY_DIRECTORY, build_connect_command
 from support.waiting import wait_until
 
 # Connect has no default for these.
@@ -24,7 +24,7 @@ status.storage.topic=connect-status
 """
 
 
-@pytest.mark.skipif(not JETTY_JAR_PATHS[0].exists(), reason="libjetty12-java is not installed")
+@pytest.mark.skipif(not JETTY_DIRECTORY.exists(), reason="Jetty 12.0 is not installed")
 def test_connect_resumes_from_compacted_topics(tmp_path: Path) -> None:
     input_path, output_path = tmp_path / "input.txt", tmp_path / "output.txt"
     output_path.touch()
@@ -46,7 +46,8 @@ def test_connect_resumes_from_compacted_topics(tmp_path: Path) -> None:
             return True
         return False
 
-    with run_cluster(tmp_path) as cluster:
+    # Connect turns idempotence off for its internal topics.
+    with run_cluster(tmp_path, ["producer.idempotence.required=false"]) as cluster:
         cluster.create_topic("lines", 1)
         address, settings_path = cluster.allocate_address(), tmp_path / "worker.properties"
         settings = f"bootstrap.servers={cluster.bootstrap_servers}\nlisteners=http://{address}"

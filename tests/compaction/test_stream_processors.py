@@ -6,6 +6,7 @@ Kafka Streams needs KAFKA_STREAMS_JARS, a directory with its jars, which no regi
 import contextlib
 import json
 import os
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -18,7 +19,7 @@ from support.java import SOURCE_DIRECTORY
 from support.waiting import TIMEOUT_S, wait_until
 
 ROOT = Path(__file__).parents[2]
-QUIX_PYTHON = os.environ.get("QUIX_PYTHON", str(ROOT / ".venv/quix/bin/python"))
+QUIX_PYTHON = Path(sys.prefix, "quix/bin/python")
 STREAMS_JARS = os.environ.get("KAFKA_STREAMS_JARS", "")
 # Each has the path that it needs, and its command.
 PROCESSORS = {

@@ -1,17 +1,17 @@
 """Commands that run the programs in tests/clients/java with Kafka's Java client."""
 
 import importlib.metadata
+import sys
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "clients/java"
 JAR_PREFIXES = ("kafka-clients-", "lz4-java-", "slf4j-api-", "snappy-java-", "zstd-jni-")
 CONNECT_JAR_PREFIXES = (
     *("aopalliance-", "classgraph-", "commons-lang3-", "connect-", "hk2-", "jackson-", "jakarta."),
-    *("javassist-", "jersey-", "jose4j-", "log4j-", "maven-", "osgi-", "plexus-"),
+    *("javassist-", "jersey-", "jetty-", "jose4j-", "log4j-", "maven-", "osgi-", "plexus-"),
 )
-# That package mixes two incompatible versions of Jetty, so these are from Debian's libjetty12-java.
-JETTY_MODULES = "alpn-client client ee10-servlet ee10-servlets http io security server session util"
-JETTY_JAR_PATHS = [Path(f"/usr/share/java/jetty12-{name}.jar") for name in JETTY_MODULES.split()]
+# See tests/clients/java/jetty-requirements.txt.
+JETTY_DIRECTORY = Path(sys.prefix, "jetty")
 
 
 def build_class_path(jar_prefixes: tuple[str, ...]) -> str:
@@ -27,7 +27,8 @@ def build_java_command(class_name: str) -> list[str]:
 
 
 def build_connect_command() -> list[str]:
-    class_path = build_class_path(JAR_PREFIXES + CONNECT_JAR_PREFIXES)
-    class_path += "".join(f":{path}" for path in JETTY_JAR_PATHS)
+    patterns = ["jetty-ee10-servlet-*.jar", "jetty-session-*.jar"]
+    jetty_paths = [str(path) for pattern in patterns for path in JETTY_DIRECTORY.rglob(pattern)]
+    class_path = ":".join([*jetty_paths, build_class_path(JAR_PREFIXES + CONNECT_JAR_PREFIXES)])
     main_class = "org.apache.kafka.connect.cli.ConnectDistributed"
     return ["java", "-Xmx512m", "-cp", class_path, main_class]

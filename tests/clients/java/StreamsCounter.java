@@ -11,7 +11,7 @@ public class StreamsCounter {
         var settings = new ObjectMapper().readValue(arguments[0], Properties.class);
         if (settings.containsKey("sasl.username")) {
             settings.put("sasl.jaas.config",
-                    "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"%s\" password=\"%s\";"
+                    "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"%s\" password=\"%s\";"
                             .formatted(settings.get("sasl.username"), settings.get("sasl.password")));
         }
         settings.put("application.id", "counter");

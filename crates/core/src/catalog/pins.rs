@@ -1,7 +1,8 @@
 //! Derives from the live forks which offsets of expired and dropped logs must stay.
 //!
-//! Below a committed start, behind a base fence, and in a dropped log, a new fork can only read what its parent already
-//! pins. So the pinned set there never grows, and a table of any age is safe to act on.
+//! Below a committed start, behind a base fence, and in a dropped log, a new fork can only read what
+//! its parent already pins. So the pinned set there never grows, and a table of any age is safe to
+//! act on.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -87,7 +87,8 @@ pub(crate) async fn collect_bases(
                 if shard.check_partition(log_id.owner_id, log_id.partition).is_err() {
                     continue;
                 }
-                if base.id != fence_id && pins.topic.is_some() {
+                // The pin table can be older than the topic or the partition.
+                if base.id != fence_id && !pins.is_topic_dropped {
                     fences.push((log_id, fence_id, base));
                 }
                 let deletions = list_deletions(shard, pins).into_iter();
