@@ -43,6 +43,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Forwarding appends from replay nodes](decisions/append-forwarding.md)
 - [Following another cluster with links](decisions/links.md)
 - [Gap batches](decisions/gap-batches.md)
+- [Compaction](decisions/compaction.md)
 - [Generated names](decisions/generated-names.md)
 - [Group requests through replay nodes](decisions/group-proxy.md)
 - [Handover and failover](decisions/failover.md)

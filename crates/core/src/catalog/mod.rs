@@ -64,10 +64,10 @@ pub use self::leases::MAX_TICK_MS;
 pub use self::links::{LinkCommand, LinkedTopicUpdate, NewLink};
 pub use self::names::{ClosingFork, NameGrant, NameHistory, NameRequest, NameReuse};
 pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand, StoreMove};
-pub use self::promotion_jobs::{OwnEnds, PromotionJobId};
 pub use self::pins::{
     BasePins, CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range,
 };
+pub use self::promotion_jobs::{OwnEnds, PromotionJobId};
 pub use self::promotions::{PromotionStart, StartedPromotion};
 pub use self::quotas::TailUsage;
 pub use self::request_history::{ExchangeId, RequestOrigin, Subject};
