@@ -14,6 +14,7 @@ from pathlib import Path
 
 from independent.cluster import NODE_IDS, TMPFS_SIZE, LocalCluster
 from independent.membership import move_replicas
+from independent.splits import split_shards
 
 FILE_MAGIC = {
     "wal": b"FLOG_WAL",
@@ -48,6 +49,7 @@ class FaultInjector:
             "block_pair": lambda n: self.block_links({(n[0], n[1]), (n[1], n[0])}),
             "disk_limit": self.limit_disk,
             "move_replicas": lambda n: move_replicas(cluster, self.generator, next(new_ids), n),
+            "split_shards": lambda _: split_shards(cluster, self.generator),
         }
         for method in ["erase", "restore_copy", "restore_in_place"]:
             self.faults[method] = partial(self.revert_disk, method, False)
