@@ -5,6 +5,7 @@ use std::sync::Arc;
 use forklog_access::Permission;
 use forklog_cluster::{RequestError, Result};
 use forklog_core::ShardId;
+use forklog_core::membership::TERM_AND_VERSION_STEP;
 use forklog_core::shard::LogSource;
 use forklog_groups::LogEpoch;
 use forklog_kafka::protocol::ResponseError;
@@ -74,6 +75,20 @@ fn build_source(
     Ok((shard_id, Arc::new(source)))
 }
 
+/// Whether a forced recovery can have truncated the log since `leader_epoch`. One raises the term by
+/// `TERM_AND_VERSION_STEP`, from that of a survivor, which can have missed some elections.
+fn may_precede_recovery(
+    client: &Client,
+    target: &Target,
+    shard_id: ShardId,
+    leader_epoch: i32,
+) -> bool {
+    let current_epoch =
+        target.get_leader_epoch(client.create_routes().get_leader_version(shard_id));
+    LogEpoch::identifies_log(leader_epoch)
+        && current_epoch - leader_epoch >= (TERM_AND_VERSION_STEP / 2) as i32
+}
+
 /// Builds the sources that `slot_indexes` lack, and returns the reads of the slots that have one.
 pub(super) async fn prepare_reads(
     client: &Client,
@@ -117,6 +132,17 @@ pub(super) async fn prepare_reads(
         let slot = &session.slots[slot_index as usize];
         let (shard_id, source) = slot.source.clone()?;
         let target = session.topics[slot.topic_index].target.as_ref().ok()?;
+        // With `last_fetched_epoch`, a client such as a link relies on the broker to report truncation.
+        if slot.last_fetched_epoch >= 0
+            && may_precede_recovery(client, target, shard_id, slot.leader_epoch)
+        {
+            let message = "the metadata may be from before a forced recovery";
+            pass.add_failure(
+                slot_index,
+                RequestError::new(ResponseError::FencedLeaderEpoch, message),
+            );
+            return None;
+        }
         let address = principal.create_address(target, shard_id, source);
         let (fetch_offset, max_bytes) = (slot.fetch_offset, session.get_max_read_bytes(slot_index));
         let watch_token = (!slot.is_watched).then(|| Arc::downgrade(&slot.watch_token));
