@@ -21,7 +21,7 @@ Only the last was built. The others were reasoned about, and not measured.
 - **Later topics stay.** Otherwise the parent could never again hold a high partition. The freeze records the highest log owner that the shard
   has. A topic above it has no log there, so it needs no second step.
 - **State moves as checkpoint entries.** `get_scope` is one exhaustive match over the keys, so new state does not compile until it says where it goes.
-- **The freeze stops only clients.** Retention, uploads and the collector go on in the parent. If they remove a chunk that the last export
+- **The freeze stops only clients.** Uploads and the collector go on in the parent. If they remove a chunk that the last export
   lists, its copy fails and the leader takes a new export. Guarding each of those commands would have been a rule that the next feature forgets.
 - **The import leaves memory with its checkpoint.** Otherwise a learner could replay it, count as in sync without a single segment, and let a move
   delete the real copies.
@@ -33,6 +33,9 @@ Only the last was built. The others were reasoned about, and not measured.
 
 ## What failed
 
+- A partition lost its first 1,991 acknowledged records, in one of two runs with splits, kills and pauses. A release takes several entries, and between
+  them a log can be left without its chunks. The parent's retention took those for expired and committed the log's end as its start to the catalog, which
+  the child applied. Retention now skips a log from its freeze.
 - Ranges of the groups' FNV-1a hash put `group-0` to `group-39` on 6 of 9 nodes: its high bits hardly depend on the last bytes. The hash is now mixed first.
 - After growth to 9 nodes, one led 6 partitions and two led 3. Its followers were all at the mean, so no single transfer helped. Leaderships now pass along chains.
 - With `segment_size_kb`, the write cache is sized for the initial replicas. Fourteen shards that were each below their checkpoint interval filled it

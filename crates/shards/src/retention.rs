@@ -39,13 +39,12 @@ fn inspect_shard(shard: &Shard, map: &ClusterMap, now_ms: i64) -> (Vec<Candidate
     let (mut candidates, mut topic_ids) = (Vec::new(), Vec::new());
     for topic in map.iter_topics() {
         let (owner_id, config) = (topic.placement.root_id, &topic.config);
-        let logs = shard.get_logs(owner_id);
-        if logs.iter().any(|(_, log)| {
+        if shard.iter_unmoved_logs(owner_id).any(|(_, log)| {
             log.has_producers_idle_since(now_ms - PRODUCER_EXPIRY_MS - PRODUCER_EXPIRY_SLACK_MS)
         }) {
             topic_ids.push(owner_id);
         }
-        for (partition, log) in logs {
+        for (partition, log) in shard.iter_unmoved_logs(owner_id) {
             let (log_id, current_start) =
                 (LogId { owner_id, partition: *partition }, log.get_start_offset());
             let mut candidate =

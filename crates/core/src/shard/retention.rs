@@ -118,6 +118,13 @@ impl Log {
 }
 
 impl Shard {
+    /// The logs of `topic_id` whose start this shard decides. A split's release deletes a moved log in
+    /// several entries, and between those its records would look expired.
+    pub fn iter_unmoved_logs(&self, topic_id: TopicId) -> impl Iterator<Item = &(u32, Log)> {
+        let logs = self.get_logs(topic_id).iter();
+        logs.filter(move |(partition, _)| self.check_partition(topic_id, *partition).is_ok())
+    }
+
     /// Skips the batches of `log`, one of this shard's, that were appended before `cutoff_ms`.
     pub fn find_start_by_time(&self, log: &Log, cutoff_ms: i64) -> RetentionPoint {
         let state = log.get_state();

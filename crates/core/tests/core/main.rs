@@ -28,6 +28,7 @@ mod replay_nodes;
 mod replica;
 mod retention;
 mod slowness;
+mod split_release;
 mod timestamp_limits;
 mod usage;
 mod wide_forks;
