@@ -155,10 +155,12 @@ async fn defer_unchecked_moves(
             if group != deferred_group {
                 return true;
             }
-            if let Some(index) = voters.iter().rposition(is_new) {
-                voters[index] = *node_id;
+            let get_rack = |id: &NodeId| &map.topology.nodes[id].rack;
+            let new_voters = voters.iter_mut().filter(|id| is_new(id));
+            if let Some(voter) = new_voters.max_by_key(|id| get_rack(id) == get_rack(node_id)) {
+                *voter = *node_id;
             }
-            voters.iter().any(is_new)
+            voters.iter().any(is_new) && !old_ids.iter().all(is_up)
         });
     }
     !deferred.is_empty()
@@ -180,7 +182,7 @@ pub(crate) async fn plan_placement(
         if observer.demoted_nodes != *demoted_nodes.borrow() {
             (observer.demoted_nodes, planned_version) = (demoted_nodes.borrow().clone(), 0);
         }
-        let has_new_shards = map.topology.shards.len() > map.topology.active_shard_count as usize;
+        let has_new_shards = map.topology.is_shard_complete(map.topology.active_shard_count);
         if observer.last_poll_time.is_none_or(|time| time.elapsed() >= LOAD_SAMPLE_INTERVAL) {
             observer.poll_nodes(&replica).await;
         } else if map.version == planned_version && !has_new_shards {

@@ -95,4 +95,6 @@ define_features! {
     KafkaConfigs since 6,
     /// A shard can pass partitions and consumer groups to a new one.
     ShardSplits since 6,
+    /// A large topic has consecutive partitions in each shard.
+    PartitionBlocks since 6,
 }

@@ -76,7 +76,7 @@ pub use self::topic_config::{INHERITED_LOCAL_RETENTION, TopicConfig};
 pub use self::usage::{ForkBytes, ShardHoldings, ShardPass, UsageTable};
 pub use self::users::{ForkScope, MAX_SHARES_PER_FORK, User, UserReference};
 use crate::branch_point::BranchPointTable;
-use crate::{LogId, Placement, TopicId};
+use crate::{Feature, LogId, Placement, TopicId};
 
 /// Names that share a bucket share a floor for their leader epochs.
 const EPOCH_BUCKET_COUNT: u32 = 4096;
@@ -255,7 +255,10 @@ impl Catalog {
         let request =
             NameRequest { name: &name, branch_id: None, owner: None, reuse, is_topic: true };
         let grant = self.check_name_history(request)?;
-        let placement = self.allocate_placement(partition_count)?;
+        let mut placement = self.allocate_placement(partition_count)?;
+        if self.map.supports(Feature::PartitionBlocks) {
+            placement.keep_ranges_together(&self.map.topology);
+        }
         self.take_name(&grant);
         let root_id = placement.root_id;
         let epoch_base = self.get_epoch_base(&name, root_id, highest_term);

@@ -1,103 +1,25 @@
-//! Evens out replicas over the nodes.
-//!
-//! Each move lowers one potential, the sum of the squares of the nodes' loads, by more than a margin.
-//! So under a steady load the moves end, and noise within the margin cannot reverse one.
+//! Moves replicas so that the nodes have even loads and few peers. A cost for each unit of the
+//! [peers' excess](super::peers) is part of the [potential](super::scale).
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use super::Group;
-use super::layout::{Layout, Load, MoveLimits, NodeLayout};
+use smallvec::SmallVec;
+
+use super::layout::{Layout, Load, MoveLimits};
+use super::peers::PeerGraph;
+use super::scale::{MARGIN, Scale};
+use super::{Group, REPLICATION_FACTOR};
 use crate::NodeId;
 
-/// After a move, its source still exceeds what its destination had by this share of the mean load.
-pub(super) const MARGIN: f64 = 0.1;
-/// Lower means count as these, so that the differences of a nearly idle cluster move nothing.
-const MIN_MEAN_BYTES_PER_SECOND: f64 = 1e6;
-const MIN_MEAN_DISK_SHARE: f64 = 0.05;
-const MIN_MEAN_PARTITION_COUNT: f64 = 8.0;
+/// Bounds the time that one plan takes.
+const MAX_MOVES_PER_PLAN: usize = 8;
+/// The cost of one unit of excess, as a margin on the move of an average shard.
+pub(super) const PEER_COST: f64 = 0.05;
 
-/// The mean load of the nodes, of either their replicas or their leaders.
-pub(super) struct Scale {
-    mean: Load,
-    mean_capacity: f64,
-    get_load: fn(&NodeLayout) -> Load,
-}
+/// Replaces [`MARGIN`] for a move that lowers the excess. Its reversal still needs the whole margin.
+const PEER_MARGIN: f64 = 0.02;
 
-fn get_capacity(node: &NodeLayout) -> f64 {
-    node.observation.disk_capacity_bytes.max(1) as f64
-}
-
-impl Scale {
-    pub fn for_replicas(layout: &Layout) -> Self {
-        Self::new(layout, |node| node.replica_load)
-    }
-
-    pub fn for_leaders(layout: &Layout) -> Self {
-        Self::new(layout, |node| node.leader_load)
-    }
-
-    fn new(layout: &Layout, get_load: fn(&NodeLayout) -> Load) -> Self {
-        let nodes = || layout.nodes.values().filter(|node| node.is_available());
-        let node_count = nodes().count().max(1) as f64;
-        let mean_capacity = (nodes().map(get_capacity).sum::<f64>() / node_count).max(1.0);
-        let floors = [
-            1.0,
-            MIN_MEAN_BYTES_PER_SECOND,
-            mean_capacity * MIN_MEAN_DISK_SHARE,
-            MIN_MEAN_PARTITION_COUNT,
-        ];
-        let mean = std::array::from_fn(|dimension| {
-            let total: f64 = nodes().map(|node| get_load(node)[dimension]).sum();
-            (total / node_count).max(floors[dimension])
-        });
-        Self { mean, mean_capacity, get_load }
-    }
-
-    /// Divides `load` by the node's fair share, which for disk bytes follows its capacity.
-    pub fn normalize(&self, load: Load, node: &NodeLayout) -> Load {
-        let mut shares = self.mean;
-        shares[2] *= get_capacity(node) / self.mean_capacity;
-        std::array::from_fn(|dimension| load[dimension] / shares[dimension])
-    }
-
-    pub fn get_levels(&self, node: &NodeLayout) -> Load {
-        self.normalize((self.get_load)(node), node)
-    }
-
-    pub fn get_level(&self, node: &NodeLayout) -> f64 {
-        self.get_levels(node).iter().sum()
-    }
-
-    /// Returns by how much more than `margin` the potential of each dimension falls if `load` moves.
-    fn compute_gains(
-        &self,
-        load: Load,
-        [source, destination]: [&NodeLayout; 2],
-        margin: f64,
-    ) -> Load {
-        let (from, to) = (self.get_levels(source), self.get_levels(destination));
-        let (removed, added) = (self.normalize(load, source), self.normalize(load, destination));
-        std::array::from_fn(|i| {
-            load[i] / self.mean[i] * (from[i] - to[i] - (removed[i] + added[i]) / 2.0 - margin)
-        })
-    }
-
-    /// Returns the total gain of a move, if it is positive. Unless `has_full_rate_window`, the shard
-    /// and partition counts alone must also call for the move.
-    fn compute_gain(
-        &self,
-        load: Load,
-        has_full_rate_window: bool,
-        nodes: [&NodeLayout; 2],
-    ) -> Option<f64> {
-        Self::sum_gains(self.compute_gains(load, nodes, MARGIN), has_full_rate_window)
-    }
-
-    pub fn sum_gains(gains: Load, has_full_rate_window: bool) -> Option<f64> {
-        Some(gains.iter().sum())
-            .filter(|&gain| gain > 0.0 && (has_full_rate_window || gains[0] + gains[3] > 0.0))
-    }
-}
+type Voters = SmallVec<[NodeId; REPLICATION_FACTOR]>;
 
 /// The shards that can take a move without risk.
 pub(super) fn list_movable_shards(layout: &Layout) -> Vec<Group> {
@@ -106,87 +28,209 @@ pub(super) fn list_movable_shards(layout: &Layout) -> Vec<Group> {
     layout.targets.keys().copied().filter(is_movable).collect()
 }
 
+/// Pairs each of `old` that `new` lacks with one of `new` that `old` lacks.
+fn iter_replacements(old: &[NodeId], new: &[NodeId]) -> impl Iterator<Item = (NodeId, NodeId)> {
+    let sources = old.iter().copied().filter(|id| !new.contains(id));
+    sources.zip(new.iter().copied().filter(|id| !old.contains(id)))
+}
+
+/// Returns by how much more than `margin` the potential of the loads falls if `group` gets `voters`.
+fn compute_load_gains(
+    layout: &Layout,
+    scale: &Scale,
+    group: Group,
+    voters: &[NodeId],
+    mut margin: f64,
+) -> Load {
+    let load = layout.get_load(group);
+    iter_replacements(&layout.targets[&group], voters).fold(Load::default(), |sum, (from, to)| {
+        let gains = scale.compute_gains(
+            load,
+            [from, to].map(|id| &layout.nodes[&id]),
+            std::mem::take(&mut margin),
+        );
+        std::array::from_fn(|dimension| sum[dimension] + gains[dimension])
+    })
+}
+
+fn compute_peer_cost(layout: &Layout, scale: &Scale, group: Group, voters: &[NodeId]) -> f64 {
+    let change = layout
+        .peers
+        .as_ref()
+        .map_or(0, |peers| peers.compute_excess_change(&layout.targets[&group], voters));
+    PEER_COST * scale.get_shard_weight() * f64::from(change)
+}
+
+fn sum_levels(layout: &Layout, scale: &Scale, voters: &[NodeId]) -> Load {
+    let levels = voters.iter().map(|id| scale.get_levels(&layout.nodes[id]));
+    levels.fold(Load::default(), |sums, levels| std::array::from_fn(|i| sums[i] + levels[i]))
+}
+
+/// What rules out most of a shard's moves in a few instructions.
+struct MovableShard {
+    group: Group,
+    voters: Voters,
+    rack_pair_count: usize,
+    shares: Load,
+    /// By voter.
+    levels: SmallVec<[Load; REPLICATION_FACTOR]>,
+    level_sums: Load,
+    /// The most that the peer cost and the margin can add to the gain of a move.
+    max_extra_gain: f64,
+}
+
+impl MovableShard {
+    fn describe_all(layout: &Layout, scale: &Scale, groups: &[Group]) -> Vec<Self> {
+        let excess_pairs =
+            layout.peers.as_ref().map(PeerGraph::list_excess_pairs).unwrap_or_default();
+        let describe_shard = |&group: &Group| {
+            let (voters, shares) =
+                (&layout.targets[&group], scale.get_shares(layout.get_load(group)));
+            let pairs = voters.iter().flat_map(|&id| voters.iter().map(move |&peer| (id, peer)));
+            let excess = pairs.filter(|pair| excess_pairs.contains(pair)).count();
+            let margin = if excess > 0 { PEER_MARGIN } else { MARGIN };
+            Self {
+                group,
+                voters: Voters::from_slice(voters),
+                rack_pair_count: layout.count_rack_pairs(voters),
+                shares,
+                levels: voters.iter().map(|id| scale.get_levels(&layout.nodes[id])).collect(),
+                level_sums: sum_levels(layout, scale, voters),
+                max_extra_gain: PEER_COST * scale.get_shard_weight() * excess as f64
+                    - margin * shares.iter().sum::<f64>(),
+            }
+        };
+        groups.iter().map(describe_shard).collect()
+    }
+
+    /// An upper bound of the gain of a move to `voters`, whose levels add up to `level_sums`.
+    fn bound_gain(&self, level_sums: Load, voters: &[NodeId]) -> f64 {
+        let moved_count = voters.iter().filter(|id| !self.voters.contains(id)).count() as f64;
+        // What a shard adds to a node's disk level depends on that node's capacity.
+        let counts = [moved_count, moved_count, 0.0, moved_count];
+        let get_gain = |i: usize| {
+            self.shares[i] * (self.level_sums[i] - level_sums[i] - counts[i] * self.shares[i])
+        };
+        (0..counts.len()).map(get_gain).sum::<f64>() + self.max_extra_gain + 1e-12
+    }
+}
+
 pub(super) fn balance_replicas(layout: &mut Layout) {
     let scale = Scale::for_replicas(layout);
-    let mut groups_by_node = BTreeMap::<NodeId, Vec<Group>>::new();
-    let is_redundant = |group: &Group| layout.targets[group].iter().all(|&id| layout.is_up(id));
+    let mut groups = list_movable_shards(layout);
     // A parent would be moved with the partitions that are about to leave it.
-    let is_movable = |group: &Group| is_redundant(group) && !layout.is_splitting(*group);
-    for group in list_movable_shards(layout).into_iter().filter(is_movable) {
-        layout.targets[&group]
-            .iter()
-            .for_each(|&id| groups_by_node.entry(id).or_default().push(group));
-    }
+    groups.retain(|group| {
+        layout.targets[group].iter().all(|&id| layout.is_up(id)) && !layout.is_splitting(*group)
+    });
     let candidates = layout.nodes.iter().filter(|(_, node)| node.can_lead());
     let mut destinations: Vec<_> =
         candidates.map(|(id, node)| (scale.get_level(node), *id)).collect();
     destinations.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let min_group_count = groups.len().saturating_sub(MAX_MOVES_PER_PLAN);
+    let mut shards = MovableShard::describe_all(layout, &scale, &groups);
     for (_, to) in destinations {
-        while layout.nodes[&to].incoming_count < MoveLimits::OPTIONAL.max_incoming_count
-            && let Some((group, from)) = find_replica_move(layout, &scale, &groups_by_node, to)
+        while groups.len() > min_group_count
+            && layout.nodes[&to].incoming_count < MoveLimits::OPTIONAL.max_incoming_count
+            && let Some((group, voters)) = find_replica_move(layout, &scale, &shards, to)
         {
-            layout.replace_voter(group, from, to);
-            groups_by_node.values_mut().for_each(|groups| groups.retain(|&other| other != group));
+            for (from, to) in Vec::from_iter(iter_replacements(&layout.targets[&group], &voters)) {
+                layout.replace_voter(group, from, to);
+            }
+            groups.retain(|&other| other != group);
+            shards = MovableShard::describe_all(layout, &scale, &groups);
         }
     }
 }
 
-/// Returns the group and the source of the best move to the node `to`.
+/// Returns the best move that gives the node `to` a replica. It replaces one voter, or gives the shard
+/// the voters of another one, which adds no peer.
 fn find_replica_move(
     layout: &Layout,
     scale: &Scale,
-    groups_by_node: &BTreeMap<NodeId, Vec<Group>>,
+    shards: &[MovableShard],
     to: NodeId,
-) -> Option<(Group, NodeId)> {
-    let (destination, mut best) = (&layout.nodes[&to], None);
-    let levels = scale.get_levels(destination);
-    for (&from, groups) in groups_by_node {
-        let source = &layout.nodes[&from];
-        if scale.get_levels(source).into_iter().zip(levels).all(|(from, to)| from - to <= MARGIN) {
-            continue;
-        }
-        for &group in groups {
-            let has_full_rate_window = layout.get_observation(group).has_full_rate_window;
-            let count_rack_peers = |node_id| layout.count_rack_peers(group, node_id, Some(from));
-            if let Some(gain) = scale.compute_gain(
-                layout.get_load(group),
-                has_full_rate_window,
-                [source, destination],
-            ) && best.is_none_or(|(best_gain, _)| gain >= best_gain)
-                && layout.can_hold(group, to, MoveLimits::OPTIONAL)
-                && layout.has_pin_headroom(group, to)
-                && count_rack_peers(to) <= count_rack_peers(from)
+) -> Option<(Group, Voters)> {
+    let own_shards = layout.targets.iter().filter(|(group, voters)| {
+        layout.peers.is_some() && **group != Group::Controller && voters.contains(&to)
+    });
+    let voter_sets = BTreeSet::from_iter(
+        own_shards
+            .map(|(_, voters)| Voters::from_iter(BTreeSet::from_iter(voters.iter().copied()))),
+    );
+    let voter_sets = Vec::from_iter(
+        voter_sets.into_iter().map(|voters| (sum_levels(layout, scale, &voters), voters)),
+    );
+    let levels = scale.get_levels(&layout.nodes[&to]);
+    let (mut best_gain, mut best) = (0.0, None);
+    for shard in shards.iter().filter(|shard| !shard.voters.contains(&to)) {
+        let MovableShard { group, voters: ref old, .. } = *shard;
+        let replace_voter = |index: usize| {
+            let sums =
+                std::array::from_fn(|i| shard.level_sums[i] - shard.levels[index][i] + levels[i]);
+            let mut voters = old.clone();
+            voters[index] = to;
+            (sums, voters)
+        };
+        let can_take = |(_, id)| {
+            let node = &layout.nodes[&id];
+            node.can_lead()
+                && node.incoming_count < MoveLimits::OPTIONAL.max_incoming_count
+                && layout.can_hold(group, id, MoveLimits::OPTIONAL)
+                && layout.has_pin_headroom(group, id)
+        };
+        for (level_sums, voters) in
+            voter_sets.iter().cloned().chain((0..old.len()).map(replace_voter))
+        {
+            if shard.bound_gain(level_sums, &voters) >= best_gain
+                && voters.len() == old.len()
+                && layout.count_rack_pairs(&voters) <= shard.rack_pair_count
+                && iter_replacements(old, &voters).all(can_take)
             {
-                best = Some((gain, (group, from)));
+                let peer_cost = compute_peer_cost(layout, scale, group, &voters);
+                let margin = if peer_cost < 0.0 { PEER_MARGIN } else { MARGIN };
+                let mut gains = compute_load_gains(layout, scale, group, &voters, margin);
+                gains[0] -= peer_cost;
+                let gain =
+                    Scale::sum_gains(gains, layout.get_observation(group).has_full_rate_window);
+                if let Some(gain) = gain.filter(|&gain| gain >= best_gain) {
+                    (best_gain, best) = (gain, Some((group, voters)));
+                }
             }
         }
     }
-    best.map(|(_, best)| best)
+    best
 }
 
-/// Cancels each move away from a voter that has returned with its data, or whose drain has ended.
-/// That voter lacks only the recent records, and balancing would otherwise refill its whole disk.
+/// Cancels each move away from voters that have returned with their data, or whose drain has ended.
+/// They lack only the recent records, and balancing would otherwise refill their whole disks.
 pub(super) fn cancel_needless_moves(layout: &mut Layout, groups: &[Group]) {
     let scale = Scale::for_replicas(layout);
     for &group in groups {
-        if let Some((source, destination)) = find_needless_move(layout, &scale, group) {
+        for (destination, source) in find_needless_move(layout, &scale, group).unwrap_or_default() {
             layout.replace_voter(group, destination, source);
         }
     }
 }
 
-fn find_needless_move(layout: &Layout, scale: &Scale, group: Group) -> Option<(NodeId, NodeId)> {
+fn find_needless_move(
+    layout: &Layout,
+    scale: &Scale,
+    group: Group,
+) -> Option<Vec<(NodeId, NodeId)>> {
     let (shard_id, target) = (group.get_shard_id()?, &layout.targets[&group]);
-    let to = *target.iter().find(|&&voter| layout.is_copy_required(group, voter))?;
-    let from = *layout.get_current_voters(group)?.iter().find(|voter| {
-        !target.contains(voter) && layout.nodes.get(voter).is_some_and(NodeLayout::is_available)
-    })?;
+    let current = layout.get_current_voters(group).filter(|voters| voters.len() == target.len())?;
+    let replacements = Vec::from_iter(iter_replacements(target, current));
     let get_bytes = |id| layout.observation.replica_bytes.get(&(shard_id, id)).map_or(0, |n| *n);
-    let has_data =
-        get_bytes(from) >= get_bytes(to).max(layout.get_observation(group).disk_bytes / 2);
-    let count_rack_peers = |node_id| layout.count_rack_peers(group, node_id, Some(to));
+    let has_data = |&(to, from): &(NodeId, NodeId)| {
+        layout.nodes.get(&from).is_some_and(|node| node.is_available())
+            && get_bytes(from) >= get_bytes(to).max(layout.get_observation(group).disk_bytes / 2)
+    };
+    if replacements.is_empty() || !replacements.iter().all(has_data) {
+        return None;
+    }
     // A move that balancing has started gains more than the margin, so it is not undone.
-    let nodes = [&layout.nodes[&to], &layout.nodes[&from]];
-    let gain: f64 = scale.compute_gains(layout.get_load(group), nodes, 0.0).iter().sum();
-    (has_data && gain > 0.0 && count_rack_peers(from) <= count_rack_peers(to)).then_some((from, to))
+    let gain: f64 = compute_load_gains(layout, scale, group, current, 0.0).iter().sum();
+    (gain > compute_peer_cost(layout, scale, group, current)
+        && layout.count_rack_pairs(current) <= layout.count_rack_pairs(target))
+    .then_some(replacements)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::peers::{MIN_SPARSE_NODE_COUNT, PeerGraph};
 use super::planner::{
     Health, MAX_INCOMING_REPLICAS, NodeObservation, Observation, ShardObservation,
 };
@@ -56,6 +57,8 @@ pub(super) struct Layout<'a> {
     pub nodes: BTreeMap<NodeId, NodeLayout<'a>>,
     /// Includes the shards that the plan adds.
     pub targets: BTreeMap<Group, Vec<NodeId>>,
+    /// `None` in a small cluster.
+    pub peers: Option<PeerGraph>,
     /// By parent: the pending splits, and those that the plan adds.
     pub splits: BTreeMap<ShardId, ShardSplit>,
     /// By shard ID, with the load and the partition count that each has after `splits`.
@@ -81,7 +84,9 @@ impl<'a> Layout<'a> {
             observation.growth.partition_counts.iter().copied().chain(std::iter::repeat(0));
         let shards = observation.shards.iter().copied().zip(counts).collect();
         let (targets, splits) = (BTreeMap::new(), topology.pending_splits.clone());
-        let mut layout = Self { topology, observation, nodes, targets, splits, shards };
+        let peers =
+            (topology.iter_members().count() >= MIN_SPARSE_NODE_COUNT).then(PeerGraph::default);
+        let mut layout = Self { topology, observation, nodes, targets, peers, splits, shards };
         for (&parent_id, split) in &topology.pending_splits {
             layout.divide_load(parent_id, split.child_id);
         }
@@ -171,6 +176,9 @@ impl<'a> Layout<'a> {
         let previous = self.targets.insert(group, voters.clone()).unwrap_or_default();
         let (load, disk_bytes) = (self.get_load(group), self.get_observation(group).disk_bytes);
         for (voters, sign) in [(previous, -1), (voters, 1)] {
+            if let Some(peers) = self.peers.as_mut().filter(|_| group != Group::Controller) {
+                peers.count_shard(&voters, sign as i32);
+            }
             let leader = voters.iter().copied().find(|&voter| self.is_up(voter));
             for node_id in voters {
                 let is_incoming = self.lacks_data(group, node_id);
@@ -265,6 +273,15 @@ impl<'a> Layout<'a> {
         let is_peer =
             |&&voter: &&NodeId| Some(voter) != excluded && self.nodes[&voter].rack == rack;
         rack.and(self.targets.get(&group)).map_or(0, |voters| voters.iter().filter(is_peer).count())
+    }
+
+    /// Counts the pairs of `voters` that share a rack.
+    pub fn count_rack_pairs(&self, voters: &[NodeId]) -> usize {
+        let racks = || voters.iter().filter_map(|voter| self.nodes[voter].rack);
+        racks()
+            .enumerate()
+            .map(|(index, rack)| racks().take(index).filter(|other| *other == rack).count())
+            .sum()
     }
 
     pub fn into_plan(self) -> Plan {

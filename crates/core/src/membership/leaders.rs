@@ -6,12 +6,11 @@
 use std::collections::BTreeMap;
 
 use super::Group;
-use super::balancing::{MARGIN, Scale, list_movable_shards};
+use super::balancing::list_movable_shards;
 use super::layout::{Layout, Load};
+use super::scale::{MARGIN, Scale};
 use crate::NodeId;
 
-/// While a node is down, only a survivor with this multiple of the mean load starts a chain.
-const OVERLOAD_LEVEL: f64 = 1.1;
 /// Clients notice each transfer.
 const MAX_CHAIN_LENGTH: usize = 6;
 
@@ -96,7 +95,7 @@ fn find_chain(
 }
 
 /// Each node gives up at most one leadership in a plan.
-pub(super) fn balance_leaders(layout: &mut Layout, are_all_nodes_up: bool) {
+pub(super) fn balance_leaders(layout: &mut Layout) {
     let scale = Scale::for_leaders(layout);
     let mut groups_by_leader = BTreeMap::<NodeId, Vec<Group>>::new();
     for group in list_movable_shards(layout) {
@@ -105,15 +104,32 @@ pub(super) fn balance_leaders(layout: &mut Layout, are_all_nodes_up: bool) {
         }
     }
     for mut from in Vec::from_iter(groups_by_leader.keys().copied()) {
-        let levels = scale.get_levels(&layout.nodes[&from]);
-        if !are_all_nodes_up && levels.iter().all(|&level| level < OVERLOAD_LEVEL) {
-            continue;
-        }
         for (group, to) in
             find_chain(layout, &scale, &groups_by_leader, from).unwrap_or_default().transfers
         {
             groups_by_leader.remove(&std::mem::replace(&mut from, to));
             layout.set_preferred_leader(group, to);
+        }
+    }
+}
+
+/// The second voter takes over from a failed leader. This swaps it with the third where that spreads a
+/// leader's shards more evenly, which transfers nothing.
+pub(super) fn spread_successors(layout: &mut Layout) {
+    let groups = list_movable_shards(layout);
+    let mut counts = BTreeMap::<[NodeId; 2], usize>::new();
+    let shards = layout.targets.range(Group::Shard(0)..);
+    shards
+        .filter_map(|(_, voters)| voters.first_chunk())
+        .for_each(|pair| *counts.entry(*pair).or_default() += 1);
+    for group in groups {
+        if let [leader, second, third] = layout.targets[&group][..]
+            && counts[&[leader, second]] > counts.get(&[leader, third]).unwrap_or(&0) + 1
+            && [leader, third].iter().all(|id| layout.nodes[id].can_lead())
+        {
+            *counts.entry([leader, second]).or_default() -= 1;
+            *counts.entry([leader, third]).or_default() += 1;
+            layout.set_target(group, vec![leader, third, second]);
         }
     }
 }

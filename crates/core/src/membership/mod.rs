@@ -7,8 +7,10 @@ mod balancing;
 mod configuration;
 mod layout;
 mod leaders;
+mod peers;
 mod placement;
 mod planner;
+mod scale;
 mod slowness;
 mod topology;
 

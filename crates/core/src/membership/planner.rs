@@ -3,9 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use super::balancing::{Scale, balance_replicas, cancel_needless_moves};
+use super::balancing::{PEER_COST, balance_replicas, cancel_needless_moves};
 use super::layout::{Layout, MoveLimits};
-use super::leaders::balance_leaders;
+use super::leaders::{balance_leaders, spread_successors};
+use super::scale::Scale;
 use super::{Group, NodeState, Plan, REPLICATION_FACTOR, Topology, get_controller_size};
 use crate::{Growth, NodeId, ShardId};
 
@@ -88,7 +89,10 @@ pub fn create_plan(topology: &Topology, observation: &Observation, is_balancing:
         balance_replicas(&mut layout);
     }
     if is_balancing {
-        balance_leaders(&mut layout, are_all_nodes_up);
+        balance_leaders(&mut layout);
+    }
+    if are_all_nodes_up && is_balancing && layout.peers.is_some() {
+        spread_successors(&mut layout);
     }
     let inactive_shards = observation.shards.iter().skip(topology.active_shard_count as usize);
     let is_formed = |(id, shard): &(ShardId, &ShardObservation)| {
@@ -125,17 +129,28 @@ fn find_destination(
         return Destination::None;
     };
     let scale = Scale::for_replicas(layout);
+    // A rebuild spreads over many nodes, so that it is fast. Balancing removes the added peers later.
+    let peers = layout.peers.as_ref().filter(|_| layout.get_current_voters(group).is_none());
+    let voters = layout.targets.get(&group).map_or(&[][..], Vec::as_slice);
     let get_cost = |node_id| {
+        let excess = peers
+            .map_or(0, |peers| peers.compute_excess_change(voters, &[voters, &[node_id]].concat()));
         let node = &layout.nodes[&node_id];
-        (layout.is_copy_required(group, node_id), node.observation.is_slow, scale.get_level(node))
+        (
+            layout.is_copy_required(group, node_id),
+            node.observation.is_slow,
+            scale.get_level(node) + PEER_COST * scale.mean_potential * f64::from(excess),
+        )
+    };
+    let is_free = |&node_id: &NodeId| {
+        !layout.lacks_data(group, node_id)
+            || layout.nodes[&node_id].incoming_count < limits.max_incoming_count
     };
     candidates()
         .filter(|&node_id| count_rack_peers(node_id) == rack_peer_count)
-        .filter(|&node_id| {
-            !layout.lacks_data(group, node_id)
-                || layout.nodes[&node_id].incoming_count < limits.max_incoming_count
-        })
+        .filter(|node_id| is_free(node_id) || peers.is_some() && !voters.is_empty())
         .min_by(|&left, &right| get_cost(left).partial_cmp(&get_cost(right)).expect("no NaN"))
+        .filter(is_free)
         .map_or(Destination::Busy, Destination::Node)
 }
 
@@ -181,12 +196,21 @@ fn abandon_voter(layout: &mut Layout, group: Group, voter: NodeId) {
         return;
     }
     let mut voters = layout.targets[&group].clone();
-    let displaced = layout.get_current_voters(group).into_iter().flatten().find(|node_id| {
+    let displaced = layout.get_current_voters(group).into_iter().flatten().filter(|node_id| {
         !voters.contains(node_id)
             && layout.nodes.get(node_id).is_some_and(|node| node.state != NodeState::Removed)
     });
-    match displaced {
-        Some(&displaced) => layout.replace_voter(group, voter, displaced),
+    match displaced.min_by_key(|&&node_id| layout.count_rack_peers(group, node_id, Some(voter))) {
+        Some(&displaced) => {
+            layout.replace_voter(group, voter, displaced);
+            // The rest of a move of several replicas could put two on one rack.
+            if layout.count_rack_pairs(&layout.targets[&group]) > layout.count_rack_pairs(&voters)
+                && let Some(&other) =
+                    voters.iter().find(|&&id| id != voter && layout.is_copy_required(group, id))
+            {
+                abandon_voter(layout, group, other);
+            }
+        }
         None => {
             voters.retain(|&node_id| node_id != voter);
             layout.set_target(group, voters);

@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
+use super::blocks::Blocks;
+use crate::membership::Topology;
 use crate::{ShardId, TopicId};
 
 /// Every fork's descriptor has a copy of the placement, so its size is fixed.
@@ -19,13 +22,17 @@ struct PartitionRange {
 }
 
 /// Only a [`ShardTable`](super::ShardTable) knows where its partitions are now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Placement {
     pub root_id: TopicId,
     pub partition_count: u32,
     first_shard_id: ShardId,
     /// One for the topic's creation, and one for each time that it grew after the cluster had.
     ranges: [PartitionRange; MAX_RANGE_COUNT],
+    /// Overrides the first range for its partitions.
+    #[tag(122)]
+    blocks: Blocks,
 }
 
 impl Placement {
@@ -37,7 +44,12 @@ impl Placement {
     ) -> Self {
         let mut ranges = [PartitionRange::default(); MAX_RANGE_COUNT];
         ranges[0].shard_count = shard_count;
-        Self { root_id, partition_count, first_shard_id, ranges }
+        Self { root_id, partition_count, first_shard_id, ranges, blocks: Blocks::default() }
+    }
+
+    /// Call it for a new topic, whose shards are the active ones of `topology`.
+    pub(crate) fn keep_ranges_together(&mut self, topology: &Topology) {
+        self.blocks = Blocks::new(self.partition_count, topology);
     }
 
     fn get_used_ranges(&self) -> &[PartitionRange] {
@@ -45,6 +57,9 @@ impl Placement {
     }
 
     pub(super) fn get_shard_id(&self, partition: u32) -> ShardId {
+        if partition < self.blocks.partition_count {
+            return self.blocks.get_shard_id(self.first_shard_id, partition);
+        }
         let ranges = self.get_used_ranges();
         let index = ranges.partition_point(|range| range.first_partition <= partition) - 1;
         // A later range starts at the first shard that the previous one could not use.
@@ -67,7 +82,10 @@ impl Placement {
         partitions: Range<u32>,
     ) -> impl Iterator<Item = u32> + Clone {
         let used_count = self.get_used_ranges().len();
-        (0..used_count).flat_map(move |index| {
+        let block = self.blocks.get_partitions(self.first_shard_id, shard_id);
+        let block = block.start.max(partitions.start)..block.end.min(partitions.end);
+        let partitions = partitions.start.max(self.blocks.partition_count)..partitions.end;
+        block.chain((0..used_count).flat_map(move |index| {
             let PartitionRange { first_partition, shard_count } = self.ranges[index];
             let next_range = self.get_used_ranges().get(index + 1);
             let end = next_range.map_or(self.partition_count, |next| next.first_partition);
@@ -78,7 +96,7 @@ impl Placement {
                 end
             };
             (first..end).step_by(shard_count as usize)
-        })
+        }))
     }
 
     /// Adds partitions up to `partition_count`, in a cluster that now has `shard_count` shards. Once
@@ -113,7 +131,18 @@ mod tests {
 
     #[test]
     fn growth_moves_no_partition_and_every_used_shard_is_listed() {
-        let mut placement = Placement::new(1, 2, 1, 3);
+        check_growth(Placement::new(1, 2, 1, 3));
+        let mut placement = Placement::new(1, 101, 1, 4);
+        let shards = vec![vec![1], vec![2], vec![1], vec![2]];
+        placement.keep_ranges_together(&Topology::new(Default::default(), vec![1], shards));
+        assert_eq!(
+            [0, 25, 26, 51, 100].map(|partition| placement.get_shard_id(partition)),
+            [2, 2, 1, 3, 0]
+        );
+        check_growth(placement);
+    }
+
+    fn check_growth(mut placement: Placement) {
         for step in 0..2 * MAX_RANGE_COUNT as u32 {
             let previous = list_shard_ids(&placement);
             placement.grow(placement.partition_count + 1 + 2 * step, 5 + 3 * step);

@@ -1,5 +1,6 @@
 //! Which shard holds each partition, with the tails of all its forks, and each coordinator key.
 
+mod blocks;
 mod growth;
 mod initial;
 mod table;

@@ -33,7 +33,7 @@ fn nodes_have_equal_shares_of_leaders_and_replicas() {
 
 #[test]
 fn failure_of_a_node_spreads_its_leadership() {
-    for (node_count, min_follower_count) in [(6, 5), (60, 8)] {
+    for (node_count, min_follower_count) in [(6, 5), (60, 4)] {
         let shards = assign_and_check(node_count, |_| None, 1);
         for id in 0..node_count {
             let followers = shards.iter().filter(|s| s[0] == id).flat_map(|s| &s[1..]);

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forklog_core::NodeId;
+use forklog_core::catalog::{Catalog, CatalogCommand, ClusterMap};
 use forklog_core::membership::*;
+use forklog_core::{Growth, NodeId, ShardSplit};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -16,6 +17,8 @@ struct Model {
     random: SmallRng,
     rack_count: u32,
     topology: Topology,
+    /// Has the topics and the finished splits.
+    map: ClusterMap,
     health: BTreeMap<NodeId, Health>,
     slow_ids: BTreeSet<NodeId>,
     erased_ids: BTreeSet<NodeId>,
@@ -24,6 +27,8 @@ struct Model {
     /// The relative error of each observed load.
     noise: f64,
     has_full_rate_window: bool,
+    /// The replicas of existing shards that plans have given to other nodes.
+    copy_count: usize,
 }
 
 impl Model {
@@ -46,6 +51,8 @@ impl Model {
             random,
             rack_count,
             topology,
+            map: ClusterMap::default(),
+            copy_count: 0,
             health,
             slow_ids,
             erased_ids,
@@ -122,12 +129,14 @@ impl Model {
                 has_full_rate_window: self.has_full_rate_window,
             });
         }
+        self.map.topology = self.topology.clone();
         Observation {
             controller_leader: None,
             nodes,
             shards,
             replica_bytes,
-            ..Observation::default()
+            pin_headroom_percent: 0,
+            growth: Growth::new(&self.map, self.topology.iter_members().count()),
         }
     }
 
@@ -146,6 +155,7 @@ impl Model {
                 .iter()
                 .filter(|&&id| !target.voters.contains(&id) && !configuration.is_voter(id))
             {
+                self.copy_count += 1;
                 assert!(
                     self.is_up(voter) && self.topology.nodes[&voter].state == NodeState::Active
                 );
@@ -179,13 +189,77 @@ impl Model {
                     configuration.has_quorum(|id| self.is_up(id)).then_some((group, next))
                 };
             let mut steps = Vec::from_iter(self.topology.iter_groups().filter_map(plan_step));
-            if is_idle && steps.is_empty() {
+            if is_idle && steps.is_empty() && self.topology.pending_splits.is_empty() {
                 return change_count;
+            }
+            for (parent_id, split) in
+                self.topology.pending_splits.extract_if(.., |_, _| self.random.random())
+            {
+                self.map
+                    .shard_table
+                    .add_split(parent_id, ShardSplit { last_root_id: u64::MAX, ..split });
             }
             steps.retain(|_| self.random.random_bool(0.7));
             self.topology.apply(TopologyCommand::RecordConfigurations(steps)).unwrap();
         }
         panic!("the plans do not end: {:?}", self.topology);
+    }
+
+    fn create_topic(&mut self, partition_count: u32) {
+        let (mut catalog, topology) = (Catalog::default(), self.topology.clone());
+        let (name, (config, highest_term, created_at_ms, name_reuse)) =
+            ("events".into(), Default::default());
+        let commands = [
+            CatalogCommand::RaiseProtocolVersion { version: 6 },
+            CatalogCommand::Bootstrap { cluster_uid: 1, topology },
+            CatalogCommand::CreateTopic {
+                name,
+                partition_count,
+                config,
+                highest_term,
+                created_at_ms,
+                name_reuse,
+            },
+        ];
+        (1..).zip(commands).for_each(|(index, command)| _ = catalog.apply(index, command).unwrap());
+        self.map = ClusterMap::clone(catalog.get_map());
+    }
+
+    fn find_leader(&self, shard_id: u32) -> NodeId {
+        *self.topology.get_replicas(shard_id).iter().find(|&&id| self.is_up(id)).unwrap()
+    }
+
+    /// The leader of each partition of the topic.
+    fn list_leaders(&self) -> Vec<NodeId> {
+        let placement = self.map.iter_topics().next().unwrap().placement;
+        Vec::from_iter(
+            (0..placement.partition_count)
+                .map(|p| self.find_leader(self.map.shard_table.get_shard_id(&placement, p))),
+        )
+    }
+
+    /// For each node that is up, how often it is among `node_ids`, ascending.
+    fn count_by_node(&self, node_ids: impl IntoIterator<Item = NodeId>) -> Vec<usize> {
+        let node_ids = Vec::from_iter(node_ids);
+        let running = self.topology.iter_members().filter(|(id, _)| self.is_up(*id));
+        let mut counts = Vec::from_iter(
+            running.map(|(id, _)| node_ids.iter().filter(|&&other| other == id).count()),
+        );
+        counts.sort_unstable();
+        counts
+    }
+
+    fn count_leaderships(&self) -> Vec<usize> {
+        self.count_by_node((0..self.topology.shards.len() as u32).map(|id| self.find_leader(id)))
+    }
+
+    fn count_peers(&self) -> Vec<usize> {
+        let voters = self.topology.shards.iter().map(Assignment::get_replicas);
+        let pairs =
+            voters.flat_map(|ids| ids.iter().flat_map(move |a| ids.iter().map(move |b| (*a, *b))));
+        self.count_by_node(
+            BTreeSet::from_iter(pairs.filter(|(a, b)| a != b)).into_iter().map(|pair| pair.0),
+        )
     }
 
     fn is_vacant(&self, node_id: NodeId) -> bool {
@@ -437,5 +511,84 @@ fn balancing_leaves_a_node_the_space_that_forks_need() {
             *group != Group::Controller && voters.contains(&4)
         };
         assert_eq!(plan.targets.iter().any(is_move), expected_move);
+    }
+}
+
+fn create_full_scale_model() -> Model {
+    let mut model = Model::new(1, 60, 3);
+    model.loads.clear();
+    model.create_topic(2000);
+    model
+}
+
+fn check_peers(model: &Model, max_mean: f64) {
+    let counts = model.count_peers();
+    assert!(counts.iter().sum::<usize>() as f64 <= max_mean * counts.len() as f64, "{counts:?}");
+}
+
+#[test]
+fn new_cluster_has_few_peers_and_keeps_a_range_of_partitions_on_few_leaders() {
+    let mut model = create_full_scale_model();
+    assert_eq!((model.converge(), model.count_peers()), (0, vec![4; 60]));
+    assert!(model.list_leaders().chunks(20).all(|ids| BTreeSet::from_iter(ids).len() <= 2));
+    model.create_topic(60);
+    assert_eq!(model.count_by_node(model.list_leaders()), [1; 60]);
+}
+
+#[test]
+fn survivors_with_few_peers_share_the_leaderships_of_a_node_or_a_zone() {
+    let mut model = create_full_scale_model();
+    for (down_ids, expected) in [(vec![7], 9), (Vec::from_iter((3..=60).step_by(3)), 12)] {
+        model.health.extend(down_ids.into_iter().map(|node_id| (node_id, Health::Down)));
+        model.converge();
+        assert_eq!(model.count_leaderships().last(), Some(&expected));
+        model.health.clear();
+        model.converge();
+    }
+    assert_eq!((model.count_leaderships(), model.copy_count), (vec![8; 60], 0));
+}
+
+#[test]
+fn peers_stay_few_after_a_rebuild_a_removal_and_a_join() {
+    let mut model = create_full_scale_model();
+    model.health.insert(7, Health::Lost);
+    model.converge();
+    check_peers(&model, 5.0);
+    let command = TopologyCommand::SetNodeState { node_id: 32, state: NodeState::Removing };
+    model.topology.apply(command).unwrap();
+    model.converge();
+    check_peers(&model, 5.0);
+    model.add_node();
+    model.converge();
+    check_peers(&model, 5.0);
+}
+
+#[test]
+fn scattered_replicas_move_until_nodes_have_few_peers() {
+    let mut model = Model::new(1, 30, 3);
+    for (index, shard) in (0..).zip(&mut model.topology.shards) {
+        let offsets = [0, 1 + 3 * (index / 30), 2 + 9 * (index / 30)];
+        *shard = Assignment::new(offsets.map(|offset| (index + offset) % 30 + 1).to_vec());
+    }
+    assert!(model.count_peers()[0] >= 16);
+    model.converge();
+    check_peers(&model, 6.0);
+}
+
+#[test]
+fn pilot_topic_spreads_evenly_when_three_nodes_grow_to_sixty() {
+    for steps in [&[57][..], &[3, 6, 12, 12, 12, 12]] {
+        let mut model = Model::new(1, 3, 3);
+        model.loads.clear();
+        model.topology.shards.extend_from_within(..);
+        (model.topology.initial_shard_count, model.topology.active_shard_count) = (48, 48);
+        model.create_topic(2000);
+        for &node_count in steps {
+            (0..node_count).for_each(|_| model.add_node());
+            model.converge();
+        }
+        let counts = model.count_by_node(model.list_leaders());
+        assert!(counts[0] >= 27 && counts[59] <= 40, "the mean is 33.3: {counts:?}");
+        check_peers(&model, 5.0);
     }
 }
