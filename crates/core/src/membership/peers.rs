@@ -16,6 +16,8 @@ pub(super) const MIN_SPARSE_NODE_COUNT: usize = 8;
 pub(super) struct PeerGraph {
     /// By node and peer. No count is 0.
     shard_counts: BTreeMap<NodeId, BTreeMap<NodeId, i32>>,
+    /// By node. See [`Self::compute_excess`].
+    excesses: BTreeMap<NodeId, i32>,
 }
 
 /// Descending.
@@ -39,6 +41,7 @@ impl PeerGraph {
                 *counts.entry(peer).or_default() += sign;
             }
             counts.retain(|_, count| *count != 0);
+            self.excesses.insert(node_id, self.compute_excess(node_id, &[], &[]));
         }
     }
 
@@ -65,7 +68,7 @@ impl PeerGraph {
     pub fn compute_excess_change(&self, old: &[NodeId], new: &[NodeId]) -> i32 {
         let node_ids = old.iter().chain(new.iter().filter(|id| !old.contains(id)));
         node_ids
-            .map(|&id| self.compute_excess(id, old, new) - self.compute_excess(id, &[], &[]))
+            .map(|&id| self.compute_excess(id, old, new) - self.excesses.get(&id).unwrap_or(&0))
             .sum()
     }
 

@@ -43,17 +43,14 @@ pub fn assign_replicas(nodes: &[(NodeId, Option<String>)], shard_count: u32) -> 
     let mut follower_counts = vec![0; node_count];
     let mut pair_counts = vec![vec![0; node_count]; node_count];
     let mut successor_counts = BTreeMap::new();
-    let positions = list_ring_positions(nodes);
-    let spread: usize = std::env::var("EXP_PEERS").map_or(4, |v| v.parse().unwrap());
+    let (positions, is_sparse) = (list_ring_positions(nodes), node_count >= MIN_SPARSE_NODE_COUNT);
     let assign_shard = |shard_index: usize| {
         let (leader, round) = (shard_index % node_count, shard_index / node_count);
         let side = [1, node_count - 1][round % 2];
-        let center = positions[leader]
-            + side * if spread == 2 { 0 } else { 1 + 3 * (round / 2 % (spread / 4)) };
+        let center = positions[leader] + side;
         let get_distance = |index: usize| {
             let distance = (center + node_count - positions[index]) % node_count;
-            (node_count >= MIN_SPARSE_NODE_COUNT && spread < 20)
-                .then_some(distance.min(node_count - distance))
+            is_sparse.then_some(distance.min(node_count - distance))
         };
         let mut chosen = vec![leader];
         while chosen.len() < REPLICATION_FACTOR.min(node_count) {
@@ -78,8 +75,8 @@ pub fn assign_replicas(nodes: &[(NodeId, Option<String>)], shard_count: u32) -> 
             pair_counts[leader][follower] += 1;
             chosen.push(follower);
         }
-        // A node without a rack fails alone.
-        let failure_domain = nodes[leader].1.as_ref().ok_or(leader);
+        // A node without a rack fails alone. On the ring, even shares of each node add up to those of a rack.
+        let failure_domain = nodes[leader].1.as_ref().filter(|_| !is_sparse).ok_or(leader);
         let counts = successor_counts.entry(failure_domain).or_insert_with(|| vec![0; node_count]);
         chosen[1..].sort_by_key(|&follower| counts[follower]);
         chosen.iter().skip(1).take(1).for_each(|&successor| counts[successor] += 1);

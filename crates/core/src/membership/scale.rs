@@ -10,7 +10,7 @@ pub(super) const MARGIN: f64 = 0.1;
 /// Lower means count as these, so that the differences of a nearly idle cluster move nothing.
 const MIN_MEAN_BYTES_PER_SECOND: f64 = 1e6;
 const MIN_MEAN_DISK_SHARE: f64 = 0.05;
-const MIN_MEAN_PARTITION_COUNT: f64 = 16.0;
+const MIN_MEAN_PARTITION_COUNT: f64 = 8.0;
 /// The level of a node with the mean load. Partitions outweigh shards, since some shards are empty.
 const WEIGHTS: Load = [1.0, 1.0, 1.0, 2.0];
 

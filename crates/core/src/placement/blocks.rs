@@ -25,12 +25,10 @@ impl Blocks {
     /// Chooses the stride with which consecutive blocks most often have the same preferred leader.
     pub fn new(partition_count: u32, topology: &Topology) -> Self {
         let shard_count = topology.active_shard_count;
-        let mode: u32 = std::env::var("EXP_BLOCKS").map_or(2, |value| value.parse().unwrap());
-        if partition_count < MIN_PARTITION_COUNT.max(2 * shard_count) || mode == 0 {
+        if partition_count < MIN_PARTITION_COUNT.max(2 * shard_count) {
             return Self::default();
         }
-        let strides = (1..=shard_count)
-            .filter(|&stride| shard_count.is_multiple_of(stride) && (mode == 2 || stride == 1));
+        let strides = (1..=shard_count).filter(|&stride| shard_count.is_multiple_of(stride));
         let candidates = strides.map(|stride| Self {
             partition_count,
             stride: stride as u16,

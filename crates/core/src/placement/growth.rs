@@ -6,6 +6,8 @@ use crate::{Feature, ShardId, TopicId};
 
 /// A shard with this multiple of its share of the partitions is split.
 const SPLIT_LEVEL: f64 = 1.5;
+/// Creations and deletions of topics alone often leave two partitions in one shard.
+const MIN_PARTITION_COUNT: f64 = 3.0;
 /// Shards are never merged, so splits end at this multiple of the target shard count.
 const MAX_SHARD_SURPLUS: usize = 2;
 
@@ -59,7 +61,7 @@ impl Growth {
         let share = (total_count / f64::from(target_count)).max(1.0);
         let propose_split = |(parent_id, mut partitions): (ShardId, Vec<u32>)| {
             let count = partitions.len() as f64;
-            if count < SPLIT_LEVEL * share || count <= share.ceil() {
+            if count < (SPLIT_LEVEL * share).max(MIN_PARTITION_COUNT) {
                 return None;
             }
             // Each split takes one share from the top, so a partition is copied only once.

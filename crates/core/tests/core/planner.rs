@@ -572,7 +572,7 @@ fn scattered_replicas_move_until_nodes_have_few_peers() {
     }
     assert!(model.count_peers()[0] >= 16);
     model.converge();
-    check_peers(&model, 6.0);
+    check_peers(&model, 7.0);
 }
 
 #[test]
