@@ -71,6 +71,8 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [One read of the map, and one lease](decisions/map-freshness.md)
 - [Only a command restores a cluster](decisions/restores.md)
 - [Ordering late requests without wall clocks](decisions/request-order.md)
+- [Few Raft peers](decisions/few-peers.md)
+- [Partition ranges on few leaders](decisions/partition-locality.md)
 - [Partitions that a fetch response leaves out](decisions/fetch-response-limits.md)
 - [Placing replicas and leaders](decisions/placement.md)
 - [Positions under a reused name](decisions/reused-names.md)
