@@ -21,4 +21,6 @@ fn run_query(sql: &str) -> Result<(), QueryError> {
     query.compute_result((100, 0), |_| ((), 0)).map(drop)
 }
 
-libfuzzer_sys::fuzz_target!(|sql: &str| _ = run_query(sql));
+libfuzzer_sys::fuzz_target!(|sql: &str| {
+    let _ = run_query(sql);
+});
