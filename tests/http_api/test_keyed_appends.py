@@ -1,11 +1,14 @@
 """One call appends to many partitions, and a promotion of its records skips their conflicts."""
 
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
 import forklog
 import mcp
 import pytest
 
 from support.clients import Client, ConfluentClient
-from support.cluster import Cluster
+from support.cluster import Cluster, run_cluster
 from support.http import HttpClient, Response
 
 CONFIGS = {"partitioner": "murmur2", "fork.promote.enable": "true"}
@@ -85,3 +88,38 @@ async def test_agent_proposes_3000_records_and_all_but_56_are_promoted(
     assert values == [b"newer"] * 56 + [b"proposed"] * 2944
     latest_values = {record["key"]: record["value"] for record in api.search_records(name)}
     assert {latest_values[key] for key in keys} == {"newer"}
+
+
+def test_retries_store_each_record_once_while_nodes_are_killed(tmp_path: Path) -> None:
+    with run_cluster(tmp_path) as cluster, ThreadPoolExecutor(8) as executor:
+        cluster.create_topic("shipments", 12, "partitioner=murmur2")
+        api = cluster.open_failover_http()
+        api.create_fork("what-if", "shipments")
+
+        def restart_nodes() -> None:
+            for index, node_ids in enumerate([[1], [2], [3], [1, 2, 3]]):
+                cluster.run_command("topic", "add-partitions", "shipments", f"--total={13 + index}")
+                cluster.kill_nodes(node_ids)
+                cluster.start_nodes(node_ids)
+                cluster.wait_until_healthy()
+
+        def append_during_restarts(name: str, writer_index: int) -> list[tuple[str, str]]:
+            acknowledged = []
+            while not restarts.done():
+                key = f"{writer_index}-{len(acknowledged)}"
+                records = create_records(range(20), key)
+                response = append_by_key(api, name, records, key)
+                assert response.status == 200, response.body
+                acknowledged += [(record["key"], key) for record in records]
+            return acknowledged
+
+        restarts = executor.submit(restart_nodes)
+        writers = {
+            name: [executor.submit(append_during_restarts, name, index) for index in range(3)]
+            for name in ["shipments", "what-if"]
+        }
+        restarts.result()
+        for name, futures in writers.items():
+            expected = sorted(record for future in futures for record in future.result())
+            stored = sorted((record["key"], record["value"]) for record in api.search_records(name))
+            assert expected and stored == expected
