@@ -46,3 +46,16 @@ Over 5 million records in 12 partitions, HTTP took 4.4 s, and 5.8 s at most. A p
 The 400,000 records miss their goal of 1 s. Each page reserves 16 MiB for its worst case, and with `memory_limit_mb=1024` one principal's share of that budget is
 25 MiB, so each node evaluates one of its pages at a time. The next thing to try is to reserve about 3 MiB, and to repeat a page
 with the full amount only if it needs that.
+
+## Limits that SQLite does not enforce
+
+A chain of 62 common table expressions, each of depth 96, ended the debug build's process. SQLite flattens such a chain into one expression, and only
+the planner has a large stack. The depths of all subqueries now sum to at most 400.
+
+Two defects are open:
+
+- SQLite checks for a timeout only between instructions, and some string functions take quadratic time.
+  `SELECT length(ltrim(printf('%.*c', 2000000, 'a'), printf('%.*c', 150000, 'b') || 'a'))` got its error after 60 s, and was still running 5 s later.
+  So was an `instr` of 1 MB in 2 MB for each record, after its page's 20 s. The memory reservation ends with the request.
+- SQLite does not check an unused common table expression, but the planner expands it, outside the query's memory limit.
+  `WITH u AS (SELECT *, *, ... FROM t) SELECT 1` with 8,001 wildcards raised the peak resident memory by 54 MiB.

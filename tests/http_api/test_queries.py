@@ -153,3 +153,15 @@ def test_counts_each_record_once_while_nodes_restart(tmp_path: Path) -> None:
             rows = query_rows(api, "SELECT count(*), sum(value + 0) FROM numbers")
             assert rows == [[record_count, sum(range(record_count))]]
         restarts.result()
+
+
+def test_limits_the_total_depth_of_chained_subqueries(api: HttpClient, topic: str) -> None:
+    def create_chain(length: int) -> str:
+        tables = [f't0 AS (SELECT offset a FROM "{topic}")']
+        tables += [f"t{i + 1} AS (SELECT a{'+1' * 95} a FROM t{i})" for i in range(length)]
+        return f"WITH {','.join(tables)} SELECT a FROM t{length}"
+
+    api.append_values(topic, ["value"])
+    assert query_rows(api, create_chain(4)) == [[380]]
+    response = send_query(api, create_chain(62))
+    assert response.status == 400 and b"sum to at most 400" in response.body

@@ -22,6 +22,8 @@ const MAX_PARENTHESIS_DEPTH: usize = 20;
 const MAX_SELECT_COUNT: usize = 64;
 /// The planner joins all conjuncts into one chain, whatever their parentheses.
 const MAX_AND_COUNT: usize = 100;
+/// SQLite substitutes the expressions of a subquery into its caller without checking their depth.
+const MAX_TOTAL_DEPTH: i32 = 400;
 const MAX_LOG_COUNT: usize = 16;
 const QUOTING_HINT: &str = "put a name with '-', '.' or ':' in double quotes";
 
@@ -195,15 +197,32 @@ fn normalize_expression(expression: &mut Expr) {
 }
 
 /// SQLite's own limit misses the expressions that its parser simplifies, such as `1 IS NULL IS NULL`.
+#[derive(Default)]
 struct DepthChecker {
     depth: i32,
+    /// The greatest `depth` in each enclosing query.
+    max_depths: Vec<i32>,
+    /// The sum of the greatest depths of the visited queries.
+    total_depth: i32,
 }
 
 impl Visitor for DepthChecker {
     type Break = ();
 
+    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.max_depths.push(0);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.total_depth += self.max_depths.pop().expect("`pre_visit_query` has pushed it");
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
         self.depth += 1;
+        let max_depth = self.max_depths.last_mut().expect("each expression is in a query");
+        *max_depth = self.depth.max(*max_depth);
         if self.depth > MAX_EXPRESSION_DEPTH {
             ControlFlow::Break(())
         } else {
@@ -245,9 +264,16 @@ pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQu
     let Ok([Statement::Query(mut query)]) = <[_; 1]>::try_from(statements) else {
         return Err(create_statement_error());
     };
-    if query.visit(&mut DepthChecker { depth: 0 }).is_break() {
+    let mut checker = DepthChecker::default();
+    if query.visit(&mut checker).is_break() {
         let message = format!("an expression has a depth of at most {MAX_EXPRESSION_DEPTH}");
         return Err(QueryError::Invalid(message));
+    }
+    if checker.total_depth > MAX_TOTAL_DEPTH {
+        return Err(QueryError::Invalid(format!(
+            "the expression depths of a query and its subqueries sum to at most {MAX_TOTAL_DEPTH}, not {}",
+            checker.total_depth
+        )));
     }
     let _ = visit_expressions_mut(&mut query, |expression| {
         normalize_expression(expression);
