@@ -107,7 +107,9 @@ impl From<AppendError> for RequestError {
             AppendError::StaleCatalog
             | AppendError::UncomparedEpoch
             | AppendError::MissingDigest => ResponseError::NotEnoughReplicas,
-            AppendError::StaleEpoch { .. } => ResponseError::InvalidProducerEpoch,
+            AppendError::StaleEpoch { .. } | AppendError::NoOpenTransaction => {
+                ResponseError::InvalidProducerEpoch
+            }
             // Clients report DUPLICATE_SEQUENCE_NUMBER as success, which a sequence alone cannot show.
             AppendError::OutOfOrderSequence { .. } | AppendError::DuplicateSequence => {
                 ResponseError::OutOfOrderSequenceNumber

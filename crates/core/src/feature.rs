@@ -97,4 +97,6 @@ define_features! {
     ShardSplits since 6,
     /// A large topic has consecutive partitions in each shard.
     PartitionBlocks since 6,
+    /// Kafka's transactions.
+    Transactions since 6,
 }

@@ -79,6 +79,7 @@ impl Append {
             batch_size: batch.len() as u32,
             first_sequence: Default::default(),
             compared_offset: None,
+            transaction_key_digest: 0,
             first_offset: 0,
         };
         let session_id = SessionId([1; 4]);

@@ -21,8 +21,7 @@ impl Shard {
         if self.has_moved_log(item) {
             return Err(AppendError::Moved);
         }
-        let owner_id = item.log_id.owner_id;
-        if self.is_dropped(owner_id) || self.closed_forks.contains_key(&owner_id) {
+        if self.is_closed(item.log_id.owner_id) {
             return Err(AppendError::Dropped);
         }
         match (self.get_log(item.log_id), &item.tail_origin) {
@@ -127,7 +126,7 @@ impl Shard {
     }
 
     /// Where readers see the record that the log has appended at `own_offset`.
-    fn get_visible_offset(&self, log_id: LogId, own_offset: i64) -> i64 {
+    pub(super) fn get_visible_offset(&self, log_id: LogId, own_offset: i64) -> i64 {
         self.iter_own_runs(log_id, own_offset).next().expect("the log has the record").fork_offset
     }
 
@@ -235,8 +234,12 @@ impl Shard {
         let first_sequence = item.first_sequence;
         let produced =
             ProducedBatch { header: &header, first_sequence, evidence, keeps_first_record };
+        if header.is_transactional {
+            self.check_open_transaction(item, &header)?;
+        }
         if item.is_lookup() {
-            return self.look_up_batch(item.log_id, produced);
+            let appended = self.look_up_batch(item.log_id, produced)?;
+            return self.check_transactional_retry(item, &header, appended).map(|()| appended);
         }
         self.check_run_count(item.log_id, parent_end)?;
         if evidence.is_none()
@@ -266,6 +269,10 @@ impl Shard {
             }
             appended.base_offset = self.get_visible_offset(item.log_id, appended.base_offset);
         }
+        if header.is_transactional && !appended.is_retry {
+            self.record_transactional_batch(item, header.producer_id, own_end);
+        }
+        self.check_transactional_retry(item, &header, appended)?;
         // A retry can have other timestamps than the stored batch.
         let batch = StoredBatch { base_offset: appended.base_offset, ..batch };
         on_change((item.log_id, (!appended.is_retry).then_some(&batch)));

@@ -85,10 +85,14 @@ impl Shard {
 
             // Deletion
             ShardCommand::CloseTopic { topic_id } => {
+                self.abort_open_transactions(topic_id, on_change);
                 self.close_topic(topic_id);
                 return ShardOutput::TopicClosed;
             }
-            ShardCommand::CloseFork { fork_id, drop_index } => self.close_fork(fork_id, drop_index),
+            ShardCommand::CloseFork { fork_id, drop_index } => {
+                self.abort_open_transactions(fork_id, on_change);
+                self.close_fork(fork_id, drop_index)
+            }
             ShardCommand::TrimLogs { logs } => {
                 logs.iter().for_each(|(log_id, ..)| on_change((*log_id, None)));
                 let has_moved_log = logs
@@ -98,6 +102,7 @@ impl Shard {
                 return if has_moved_log { ShardOutput::Moved } else { output };
             }
             ShardCommand::DropOwners { catalog_index, owners } => {
+                owners.iter().for_each(|(id, _)| self.abort_open_transactions(*id, on_change));
                 return self.drop_owners(catalog_index, owners);
             }
 
@@ -120,6 +125,9 @@ impl Shard {
             ShardCommand::Link { time_ms, entry: link_entry } => {
                 let batches = (term, entry.slice_ref(rest));
                 return self.apply_link_entry(*link_entry, batches, time_ms, on_change);
+            }
+            ShardCommand::Transaction { time_ms, command } => {
+                return self.apply_transaction_command(*command, (term, time_ms), on_change);
             }
             ShardCommand::Object(command) => self.apply_object_command(command),
             ShardCommand::Compaction { log_id, command } => {

@@ -51,6 +51,9 @@ pub(super) enum Key<'a> {
     SharedEpoch = 122,
     /// By the topic's log.
     Compaction(LogId) = 90,
+    /// By producer ID.
+    OpenTransaction(LogId, i64) = 100,
+    AbortedTransaction(LogId, i64) = 105,
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -117,6 +120,7 @@ impl Shard {
         }
         self.collection_version += 1;
         self.merge_lists.write_changes(&mut self.changes);
+        self.transactions.write_changes(&mut self.changes);
         self.write_split_state(seal_index);
         self.changes.set(&Key::Counters, &self.counters);
         let group_changes =
@@ -189,6 +193,12 @@ impl Shard {
                     merge_pages.extend([((log_id, index), decode(&value)?)])
                 }
                 Key::Compaction(log_id) => shard.compactions.extend([(log_id, decode(&value)?)]),
+                Key::OpenTransaction(log_id, id) => {
+                    shard.transactions.open.restore_entry((log_id, id), decode(&value)?)
+                }
+                Key::AbortedTransaction(log_id, key) => {
+                    shard.transactions.index.aborted.restore_entry((log_id, key), decode(&value)?)
+                }
                 Key::Stops(topic_id) => shard.stops.0.extend([(topic_id, decode(&value)?)]),
                 Key::Promotions(log_id) => shard.promotions.extend([(log_id, decode(&value)?)]),
                 Key::PromotionFence(log_id) => {

@@ -64,6 +64,9 @@ pub struct AppendItem {
     /// Where a topic's log starts, if this append creates it.
     #[tag(50)]
     pub first_offset: i64,
+    /// For a transactional batch: [`TransactionKey::compute_digest`](super::TransactionKey).
+    #[tag(130)]
+    pub transaction_key_digest: u64,
 }
 
 impl AppendItem {
@@ -90,6 +93,7 @@ impl AppendItem {
             first_sequence,
             compared_offset: None,
             first_offset: source.first_offset,
+            transaction_key_digest: 0,
         }
     }
 
@@ -218,6 +222,10 @@ pub enum ShardCommand {
         log_id: LogId,
         command: super::CompactionCommand,
     } = 90,
+    Transaction {
+        time_ms: i64,
+        command: Box<super::TransactionCommand>,
+    } = 100,
 }
 
 #[wire_format]
@@ -373,6 +381,11 @@ pub enum AppendError {
     PossiblyOutdated = 19,
     #[error("the partition has moved to another shard; retry")]
     Moved = 120,
+    #[error(
+        "the producer has no open transaction with this epoch in the partition; it was fenced, or \
+         the transaction has timed out"
+    )]
+    NoOpenTransaction = 100,
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

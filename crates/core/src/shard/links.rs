@@ -229,6 +229,7 @@ impl Shard {
                 batch_size: batch.bytes.len() as u32,
                 first_sequence: Default::default(),
                 compared_offset: None,
+                transaction_key_digest: 0,
                 first_offset: 0,
             };
             self.append_batch(&item, (None, false), batch, time_ms, on_change)

@@ -28,6 +28,7 @@ mod retention;
 mod shard_cache;
 mod split;
 mod stops;
+mod transaction;
 mod uploads;
 mod view;
 
@@ -70,6 +71,10 @@ pub use self::retention::{HeldChunk, RetentionPoint};
 pub use self::shard_cache::{ChunkChanges, LogCursor, LogDelta};
 pub use self::split::{ImportPage, SplitCommand, SplitExport};
 pub use self::stops::StopTable;
+pub use self::transaction::{
+    AbortedTransaction, LogParticipant, OpenTransaction, Outcome, Participant, Transaction,
+    TransactionCommand, TransactionId, TransactionKey,
+};
 use self::uploads::UploadCursors;
 pub use self::uploads::{ObjectCommand, PendingChunks};
 pub use self::view::FollowedLogs;
@@ -122,6 +127,7 @@ pub struct Shard {
     /// By the topic's log.
     compactions: BTreeMap<LogId, CompactionState>,
     stops: StopTable,
+    transactions: transaction::Transactions,
     split_state: split::SplitState,
     /// Since the shard was restored.
     applied_stop_count: u64,
@@ -162,6 +168,11 @@ impl Shard {
     fn is_dropped(&self, owner_id: TopicId) -> bool {
         self.closed_topics.contains(&owner_id)
             || self.owners.get(&owner_id).is_some_and(|owner| owner.is_dropped)
+    }
+
+    /// Whether the topic or fork refuses appends.
+    fn is_closed(&self, owner_id: TopicId) -> bool {
+        self.is_dropped(owner_id) || self.closed_forks.contains_key(&owner_id)
     }
 
     pub fn get_log(&self, log_id: LogId) -> Option<&Log> {

@@ -39,6 +39,7 @@ fn append(
             batch_size: batch.len() as u32,
             first_sequence: Default::default(),
             compared_offset: None,
+            transaction_key_digest: 0,
             first_offset: 0,
         },
         condition: AppendCondition { expected_offset, idempotency_key: Some(key) },

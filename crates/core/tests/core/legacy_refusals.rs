@@ -38,6 +38,7 @@ fn append_record(
             batch_size: batches[0].len() as u32,
             first_sequence: Default::default(),
             compared_offset: None,
+            transaction_key_digest: 0,
             first_offset: 0,
         },
         condition: AppendCondition { expected_offset, idempotency_key: None },

@@ -4,7 +4,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 
 use super::header::{
     ATTRIBUTES, BASE_SEQUENCE, BASE_TIMESTAMP, LEADER_EPOCH, MAGIC, MAGIC_V2, PRODUCER_EPOCH,
-    PRODUCER_ID, seal_batch, set_record_summary,
+    PRODUCER_ID, TRANSACTIONAL_FLAG, seal_batch, set_record_summary,
 };
 use super::{BATCH_HEADER_SIZE, Compression, RecordHeader};
 use crate::varint;
@@ -178,6 +178,14 @@ pub fn restamp_batch(batch: Bytes, stamp: ProducerStamp) -> Bytes {
     let mut batch = BytesMut::from(batch);
     write_stamp(&mut batch, stamp);
     batch.freeze()
+}
+
+/// Returns a copy of the encoded `batch` with the transactional flag.
+pub fn mark_transactional(batch: &[u8]) -> Bytes {
+    let mut marked = batch.to_vec();
+    ATTRIBUTES.set(&mut marked, ATTRIBUTES.get(batch) | TRANSACTIONAL_FLAG);
+    seal_batch(&mut marked);
+    marked.into()
 }
 
 fn write_stamp(batch: &mut [u8], stamp: ProducerStamp) {

@@ -42,6 +42,7 @@ pub(super) const RECORD_COUNT: Field<i32> = Field(57, PhantomData);
 pub(super) const MAGIC_V2: i8 = 2;
 pub(super) const COMPRESSION_MASK: i16 = 0x07;
 pub(super) const LOG_APPEND_TIME_FLAG: i16 = 0x08;
+pub(super) const TRANSACTIONAL_FLAG: i16 = 0x10;
 pub(super) const CONTROL_FLAG: i16 = 0x20;
 /// The transactional flag and the control flag.
 pub(super) const TRANSACTION_FLAGS: i16 = 0x30;
@@ -61,6 +62,8 @@ pub struct BatchHeader {
     pub producer_id: i64,
     pub producer_epoch: i16,
     pub base_sequence: i32,
+    /// It holds records of a transaction. It is false for a marker.
+    pub is_transactional: bool,
 }
 
 impl BatchHeader {
@@ -89,12 +92,17 @@ impl BatchHeader {
             producer_id: PRODUCER_ID.get(bytes),
             producer_epoch: PRODUCER_EPOCH.get(bytes),
             base_sequence: BASE_SEQUENCE.get(bytes),
+            is_transactional: ATTRIBUTES.get(bytes) & TRANSACTION_FLAGS == TRANSACTIONAL_FLAG,
         })
     }
 
-    /// Whether this is the first batch of a producer epoch that can have a predecessor.
+    /// Whether this is the first batch of a producer epoch that can repeat records of an earlier
+    /// epoch by accident. After an abort, that is intended.
     pub fn starts_later_epoch(&self) -> bool {
-        self.producer_id >= 0 && self.producer_epoch > 0 && self.base_sequence == 0
+        self.producer_id >= 0
+            && self.producer_epoch > 0
+            && self.base_sequence == 0
+            && !self.is_transactional
     }
 
     /// Like [`parse`](Self::parse), but `bytes` must be exactly one batch.

@@ -4,8 +4,8 @@ use bytes::Bytes;
 
 use super::digest::ContentHasher;
 use super::header::{
-    ATTRIBUTES, COMPRESSION_MASK, LAST_OFFSET_DELTA, MAX_TIMESTAMP, TRANSACTION_FLAGS, check_crc,
-    seal_batch,
+    ATTRIBUTES, COMPRESSION_MASK, CONTROL_FLAG, LAST_OFFSET_DELTA, MAX_TIMESTAMP,
+    TRANSACTIONAL_FLAG, check_crc, seal_batch,
 };
 use super::{BATCH_HEADER_SIZE, BatchContent, BatchError, BatchHeader, Record, Records};
 
@@ -25,10 +25,12 @@ pub fn validate_batch(records: Bytes) -> Result<(BatchHeader, Bytes), BatchError
 pub fn validate_produced_batch(
     records: Bytes,
 ) -> Result<(BatchHeader, Bytes, Option<BatchContent>), BatchError> {
-    validate_and_visit_batch(records, |_| ())
+    let validated = validate_and_visit_batch(records, |_| ())?;
+    if validated.0.is_transactional { Err(BatchError::Transactional) } else { Ok(validated) }
 }
 
-/// Like [`validate_produced_batch`], and calls `visit` with each record.
+/// Like [`validate_produced_batch`], but accepts the records of a transaction, and calls `visit` with
+/// each record.
 pub fn validate_and_visit_batch(
     records: Bytes,
     visit: impl FnMut(&Record),
@@ -51,17 +53,19 @@ pub fn validate_and_visit_batch(
 
 fn check_header_fields(header: &BatchHeader, batch: &[u8]) -> Result<(), BatchError> {
     let attributes = ATTRIBUTES.get(batch);
-    if attributes & TRANSACTION_FLAGS != 0 {
+    if attributes & CONTROL_FLAG != 0 {
         return Err(BatchError::Transactional);
     }
     let last_offset_delta = LAST_OFFSET_DELTA.get(batch);
-    let (field, value) = if attributes & !COMPRESSION_MASK != 0 {
+    let (field, value) = if attributes & !(COMPRESSION_MASK | TRANSACTIONAL_FLAG) != 0 {
         // The other flags (log append time, delete horizon) are a broker's to set.
         ("attributes", attributes.into())
     } else if header.record_count < 1 {
         ("record_count", header.record_count.into())
     } else if last_offset_delta != header.record_count - 1 {
         ("last_offset_delta", last_offset_delta.into())
+    } else if header.is_transactional && header.producer_id < 0 {
+        ("producer_id", header.producer_id)
     } else if header.producer_id >= 0 && header.producer_epoch < 0 {
         ("producer_epoch", header.producer_epoch.into())
     } else if header.producer_id >= 0 && header.base_sequence < 0 {

@@ -246,6 +246,23 @@ impl Producer {
         is_accepted.then_some(None).ok_or(AppendError::OutOfOrderSequence { expected_sequence })
     }
 
+    /// Like [`Self::check_batch`], by Kafka's strict rules: a transaction must lack no batch, and can
+    /// repeat the records of an aborted one. Its epoch is that of the open transaction.
+    fn check_transactional_batch(
+        &self,
+        batch: RecentBatch,
+    ) -> Result<Option<RecentBatch>, AppendError> {
+        if let Some(original) = self.batches.iter().find(|stored| batch.is_retry_of(stored)) {
+            return Ok(Some(*original));
+        }
+        let last_batch = self.get_last_batch();
+        let expected_sequence =
+            if batch.epoch == last_batch.epoch { last_batch.get_end_sequence() } else { 0 };
+        (batch.base_sequence == expected_sequence)
+            .then_some(None)
+            .ok_or(AppendError::OutOfOrderSequence { expected_sequence })
+    }
+
     fn can_be_forgotten(&self, batch: &RecentBatch) -> bool {
         self.max_forgotten.is_some_and(|(epoch, sequence)| {
             batch.epoch < epoch

@@ -160,7 +160,7 @@ impl ProducerTable {
     pub fn check_first_batch(&self, produced: ProducedBatch) -> Result<(), AppendError> {
         let ProducedBatch { header, first_sequence, evidence, .. } = produced;
         let accepts_any_sequence = match first_sequence {
-            _ if evidence.is_some_and(|evidence| evidence.may_skip_sequences) => true,
+            _ if evidence.is_some_and(|e| e.may_skip_sequences) && !header.is_transactional => true,
             FirstSequence::Zero | FirstSequence::RetryOnly => false,
             FirstSequence::AnyIfExpired => header.producer_id <= self.max_expired_id,
             FirstSequence::Any => true,
@@ -184,10 +184,12 @@ impl ProducerTable {
             return Ok(None);
         }
         let batch = RecentBatch::new(header, evidence, base_offset);
+        let may_rewind = produced.keeps_first_record && !header.is_transactional;
         let producer = match self.find_or_restore(id) {
             Ok(index) => {
                 let producer = &mut self.producers[index];
                 let original = match evidence {
+                    _ if header.is_transactional => producer.check_transactional_batch(batch)?,
                     Some(evidence) => {
                         // A retry and a refusal change the producer too.
                         producer.mark_dirty(&mut self.dirty_ids);
@@ -196,12 +198,12 @@ impl ProducerTable {
                     None => producer.check_by_sequence(batch)?,
                 };
                 if let Some(original) = original {
-                    if produced.keeps_first_record {
+                    if may_rewind {
                         producer.displace_rivals(&original, append_time_ms);
                     }
                     return Ok(Some(original));
                 }
-                if produced.keeps_first_record {
+                if may_rewind {
                     producer.check_rewind(&batch, append_time_ms)?;
                 }
                 producer

@@ -1,0 +1,205 @@
+//! A shard as a participant: which producers may write transactional batches to a log, and the markers.
+
+use forklog_encoding::wire_format;
+use forklog_kafka::records::{BatchHeader, StoredBatch, create_marker};
+
+use super::{Outcome, Participant, Transaction, TransactionId};
+use crate::shard::append::create_batch;
+use crate::shard::{AppendError, AppendItem, Appended, FollowedLogs, Shard, ShardOutput};
+use crate::{LogId, TopicId};
+
+/// A transaction between its `Begin` and its `End` in one log.
+#[wire_format]
+#[derive(Clone, Debug)]
+pub struct OpenTransaction {
+    pub transaction: Transaction,
+    /// The own offset of its first batch in the log.
+    pub first_offset: Option<i64>,
+    pub root_id: TopicId,
+    key_digest: u64,
+    /// Present once it has records in a continuous fork, whose marker needs the parent's end offset.
+    followed: Option<Box<FollowedLogs>>,
+}
+
+impl Shard {
+    /// Includes the transactions that have no record in the log yet.
+    pub fn iter_open_transactions(&self, log_id: LogId) -> impl Iterator<Item = &OpenTransaction> {
+        self.transactions.open.range((log_id, 0)..=(log_id, i64::MAX)).map(|(_, open)| open)
+    }
+
+    fn has_moved_participant(&self, participants: &[Participant]) -> bool {
+        participants.iter().any(|participant| match participant {
+            Participant::Log(log) => {
+                self.check_partition(log.root_id, log.log_id.partition).is_err()
+            }
+            Participant::Group(key) => self.check_group(key).is_err(),
+        })
+    }
+
+    pub(super) fn begin_transaction(
+        &mut self,
+        transaction: &Transaction,
+        participants: &[Participant],
+        entry_time: (u64, i64),
+        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
+    ) -> ShardOutput {
+        if self.has_moved_participant(participants) {
+            return ShardOutput::Moved;
+        }
+        let key_digest = transaction.key.compute_digest();
+        for participant in participants {
+            let Participant::Log(log) = participant else { continue };
+            let key = (log.log_id, transaction.id.producer_id);
+            if self.is_closed(log.log_id.owner_id)
+                || self
+                    .transactions
+                    .open
+                    .get(&key)
+                    .is_some_and(|o| o.transaction.id >= transaction.id)
+            {
+                continue;
+            }
+            // The coordinator has ended the earlier transaction here, so a delayed `Begin` reopened it.
+            self.end_in_log(key, Outcome::Aborted, Some(entry_time), on_change);
+            let open = OpenTransaction {
+                transaction: transaction.clone(),
+                first_offset: None,
+                root_id: log.root_id,
+                key_digest,
+                followed: None,
+            };
+            self.transactions.open.insert(key, open);
+        }
+        ShardOutput::None
+    }
+
+    pub(super) fn end_transaction(
+        &mut self,
+        (id, outcome): (TransactionId, Outcome),
+        participants: &[Participant],
+        entry_time: (u64, i64),
+        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
+    ) -> ShardOutput {
+        if self.has_moved_participant(participants) {
+            return ShardOutput::Moved;
+        }
+        for participant in participants {
+            let Participant::Log(log) = participant else { continue };
+            let key = (log.log_id, id.producer_id);
+            if self.transactions.open.get(&key).is_some_and(|open| open.transaction.id == id) {
+                self.end_in_log(key, outcome, Some(entry_time), on_change);
+            }
+        }
+        ShardOutput::None
+    }
+
+    /// Appends a marker with the term and the time of `entry_time`, if that is present.
+    fn end_in_log(
+        &mut self,
+        key @ (log_id, producer_id): (LogId, i64),
+        outcome: Outcome,
+        entry_time: Option<(u64, i64)>,
+        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
+    ) {
+        let Some(open) = self.transactions.open.remove(&key) else { return };
+        let Some((first_offset, log)) = open.first_offset.zip(self.get_log(log_id)) else { return };
+        let end_offset = log.end_offset;
+        let marker = entry_time.and_then(|(term, time_ms)| {
+            let producer = (producer_id, open.transaction.epoch);
+            let marker = create_marker(producer, outcome == Outcome::Committed, time_ms);
+            self.append_marker(
+                log_id,
+                open.followed.as_deref(),
+                create_batch(term, marker),
+                time_ms,
+            )
+        });
+        let outcome = if marker.is_some() { outcome } else { Outcome::Aborted };
+        self.index_transaction_end(log_id, &open, (first_offset..end_offset, outcome));
+        on_change((log_id, marker.as_ref()));
+    }
+
+    /// Returns the marker at the offset that readers see. Returns `None` for a continuous fork whose
+    /// parent was collected, which happens only after the fork's own drop.
+    fn append_marker(
+        &mut self,
+        log_id: LogId,
+        followed: Option<&FollowedLogs>,
+        marker: StoredBatch,
+        time_ms: i64,
+    ) -> Option<StoredBatch> {
+        let own_offset = self.get_log(log_id)?.end_offset;
+        if let Some(followed) = followed {
+            let parent_end = self.get_followed_end(followed, log_id, u64::MAX)?;
+            if parent_end < self.iter_own_runs(log_id, own_offset - 1).next()?.parent_offset {
+                return None;
+            }
+            self.merge_lists.start_run(log_id, own_offset, parent_end..parent_end);
+        }
+        self.get_log_for_update(log_id)?.push_batch(marker.clone(), time_ms);
+        Some(StoredBatch { base_offset: self.get_visible_offset(log_id, own_offset), ..marker })
+    }
+
+    /// Call it when a topic or fork stops accepting appends, so that its followers' reads go on.
+    pub(in crate::shard) fn abort_open_transactions(
+        &mut self,
+        owner_id: TopicId,
+        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
+    ) {
+        let [first, last] = [0, u32::MAX].map(|partition| LogId { owner_id, partition });
+        let open = self.transactions.open.range((first, 0)..=(last, i64::MAX));
+        for key in Vec::from_iter(open.map(|(key, _)| *key)) {
+            self.end_in_log(key, Outcome::Aborted, None, on_change);
+        }
+    }
+
+    /// Fails unless the transaction of a transactional batch is open in the item's log.
+    pub(in crate::shard) fn check_open_transaction(
+        &self,
+        item: &AppendItem,
+        header: &BatchHeader,
+    ) -> Result<(), AppendError> {
+        let open = self.transactions.open.get(&(item.log_id, header.producer_id));
+        let is_match = |open: &&OpenTransaction| {
+            (open.transaction.epoch, open.key_digest)
+                == (header.producer_epoch, item.transaction_key_digest)
+        };
+        open.filter(is_match).map(drop).ok_or(AppendError::NoOpenTransaction)
+    }
+
+    /// Fails for the retry of a batch that an earlier transaction has stored, and may have aborted.
+    #[inline]
+    pub(in crate::shard) fn check_transactional_retry(
+        &self,
+        item: &AppendItem,
+        header: &BatchHeader,
+        appended: Appended,
+    ) -> Result<(), AppendError> {
+        if !(header.is_transactional && appended.is_retry) {
+            return Ok(());
+        }
+        match self.transactions.open[&(item.log_id, header.producer_id)].first_offset {
+            Some(first) if self.get_visible_offset(item.log_id, first) <= appended.base_offset => {
+                Ok(())
+            }
+            _ => Err(AppendError::DuplicateSequence),
+        }
+    }
+
+    /// Call it after a batch that passed [`Self::check_open_transaction`] was appended at `own_offset`.
+    pub(in crate::shard) fn record_transactional_batch(
+        &mut self,
+        item: &AppendItem,
+        producer_id: i64,
+        own_offset: i64,
+    ) {
+        let key = (item.log_id, producer_id);
+        if self.transactions.open[&key].first_offset.is_none() {
+            let open = self.transactions.open.get_mut(&key).expect("the transaction is open");
+            open.first_offset = Some(own_offset);
+            open.followed = item.tail_origin.as_ref().and_then(|origin| origin.followed.clone());
+            let open = open.clone();
+            self.index_transaction_start(item.log_id, &open);
+        }
+    }
+}
