@@ -26,7 +26,7 @@ use forklog_kafka::protocol::messages::{
     OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse, TopicName,
 };
 use forklog_kafka::records::RecordPosition;
-use forklog_logs::{PartitionReader, Target};
+use forklog_logs::{Isolation, PartitionReader, Target};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use uuid::Uuid;
@@ -54,9 +54,12 @@ struct ConfirmedLog {
 async fn look_up_offset(
     reader: &PartitionReader<'_>,
     contents: Prefix,
-    timestamp: i64,
+    (timestamp, isolation): (i64, Isolation),
 ) -> Result<Option<RecordPosition>> {
-    let contents = reader.resolve_prefix(contents).await?;
+    let mut contents = reader.resolve_prefix(contents).await?;
+    if isolation == Isolation::ReadCommitted {
+        contents.end = contents.get_stable_end();
+    }
     let find = async |timestamp| reader.find_timestamp(&contents, contents.start, timestamp).await;
     match timestamp {
         LATEST => Ok(Some(RecordPosition { offset: contents.end, timestamp: -1 })),
@@ -127,6 +130,7 @@ async fn look_up_offsets(
     client: &Client,
     logs: Vec<Result<ConfirmedLog>>,
     timestamps: Vec<i64>,
+    isolation: Isolation,
 ) -> Vec<Result<Option<RecordPosition>>> {
     let fork_deadline = client.get_fork_deadline();
     let look_up = |(log, timestamp): (Result<ConfirmedLog>, i64)| async move {
@@ -134,7 +138,7 @@ async fn look_up_offsets(
         let (access, class) = (client.access.clone(), address.class);
         let is_immediate = contents.is_resolved() && matches!(timestamp, LATEST | EARLIEST);
         let lookup = async move {
-            look_up_offset(&access.open_partition(address), contents, timestamp).await
+            look_up_offset(&access.open_partition(address), contents, (timestamp, isolation)).await
         };
         match class {
             _ if is_immediate => lookup.await,
@@ -192,7 +196,9 @@ pub(crate) async fn list_offsets(
         if timestamps.iter().all(is_range) { Permission::ReadOffsets } else { Permission::Use };
     let logs = confirm_logs(client, topics, permission).await;
     let epochs = list_log_epochs(&logs);
-    let mut results = look_up_offsets(client, logs, timestamps).await.into_iter().zip(epochs);
+    let isolation = Isolation::from_level(request.isolation_level);
+    let mut results =
+        look_up_offsets(client, logs, timestamps, isolation).await.into_iter().zip(epochs);
     let mut response = ListOffsetsResponse::default();
     for topic in request.topics {
         let partitions =
@@ -236,7 +242,10 @@ pub(crate) async fn find_epoch_ends(
     };
     let (timestamps, epochs): (Vec<_>, Vec<_>) =
         requested_epochs.zip(list_log_epochs(&logs)).map(select_bound).unzip();
-    let mut results = look_up_offsets(client, logs, timestamps).await.into_iter().zip(epochs);
+    let mut results = look_up_offsets(client, logs, timestamps, Isolation::ReadUncommitted)
+        .await
+        .into_iter()
+        .zip(epochs);
     let mut response = OffsetForLeaderEpochResponse::default();
     for topic in request.topics {
         let partitions =

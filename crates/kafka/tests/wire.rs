@@ -140,6 +140,7 @@ fn build_partition(topic: u8, partition: i32, value_sizes: &[usize]) -> FetchedP
         partition,
         error_code: if value_sizes.is_empty() { 6 } else { 0 },
         high_watermark: 200,
+        unstable_offset: (partition % 2 == 1).then_some(150),
         log_start_offset: 10,
         current_leader: value_sizes.is_empty().then_some((2, 5)),
         batches: (100..).zip(value_sizes).map(build_batch).collect(),
@@ -157,7 +158,7 @@ fn convert_topic(partitions: &[FetchedPartition], version: i16) -> FetchableTopi
             .with_partition_index(partition.partition)
             .with_error_code(partition.error_code)
             .with_high_watermark(partition.high_watermark)
-            .with_last_stable_offset(partition.high_watermark)
+            .with_last_stable_offset(if partition.partition % 2 == 1 { 150 } else { 200 })
             .with_log_start_offset(partition.log_start_offset)
             .with_current_leader(leader.with_leader_epoch(epoch))
             .with_records(Some(records.freeze()))

@@ -6,15 +6,40 @@ use std::time::Duration;
 
 use forklog_cluster::Result;
 use forklog_cluster::protocol::PartitionAddress;
+use forklog_core::shard::{LogSource, ReadError, Shard};
 use forklog_replication::Lease;
 
 use crate::continuous_watchers::ChangeFlags;
-use crate::read_plan::ReadPlan;
+use crate::read_plan::{Isolation, ReadPlan};
 use crate::watchers::Subscriber;
 
 /// Orders the arrival of a request against the confirmations that a replay node has begun.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ReadTicket(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct ReadableOffsets {
+    pub range: Range<i64>,
+    /// The last stable offset, unless it is the end of `range`.
+    pub unstable_offset: Option<i64>,
+    /// The log is a stopped fork.
+    pub is_stopped: bool,
+}
+
+impl ReadableOffsets {
+    #[inline]
+    pub fn read(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Self, ReadError> {
+        let range = shard.get_offsets(source, catalog_index)?;
+        let unstable_offset = shard.find_unstable_offset(source, &range);
+        Ok(Self { range, unstable_offset, is_stopped: shard.find_stop_offset(source).is_some() })
+    }
+
+    /// Where a reader with `isolation` stops.
+    pub fn get_end_offset(&self, isolation: Isolation) -> i64 {
+        let stable_end = self.unstable_offset.filter(|_| isolation == Isolation::ReadCommitted);
+        stable_end.unwrap_or(self.range.end)
+    }
+}
 
 pub struct SlotRead {
     pub slot_index: u32,
@@ -52,7 +77,7 @@ impl ReadLease for FollowerToken {
 }
 
 pub enum SlotState {
-    /// The fetch offset is the end. The log is watched for as long as the lease's term lasts.
+    /// The fetch offset is the end, or it waits for a transaction. The log is watched for as long as the lease's term lasts.
     /// A new watcher of a continuous fork comes with flags.
     AtEnd {
         lease: Arc<dyn ReadLease>,
@@ -67,7 +92,7 @@ pub enum SlotState {
     Deferred,
 }
 
-pub type SlotResult = (SlotRead, Result<(Range<i64>, SlotState)>);
+pub type SlotResult = (SlotRead, Result<(ReadableOffsets, SlotState)>);
 
 /// What the reads of one response share.
 #[derive(Clone)]
@@ -82,6 +107,7 @@ pub struct FetchContext {
     pub ticket: Option<ReadTicket>,
     /// No offsets may be unconfirmed.
     pub is_final: bool,
+    pub isolation: Isolation,
 }
 
 impl FetchContext {

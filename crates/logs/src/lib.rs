@@ -31,11 +31,12 @@ pub use self::batch_limit::MAX_BATCH_BYTES;
 pub use self::continuous_watchers::{ChangeFlags, ContinuousWatchers, WatchNotifier};
 pub use self::directory::{DirectoryTask, LogDirectory};
 pub use self::fetch::{
-    FetchContext, FollowerToken, ReadLease, ReadTicket, SlotRead, SlotResult, SlotState,
+    FetchContext, FollowerToken, ReadLease, ReadTicket, ReadableOffsets, SlotRead, SlotResult,
+    SlotState,
 };
 pub use self::fork_uses::UseGuard;
 pub use self::partition_reader::PartitionReader;
-pub use self::read_plan::{Piece, ReadPlan};
+pub use self::read_plan::{Isolation, Piece, ReadPlan};
 pub use self::reader::{LogReader, ShardQuery};
 pub use self::record_rules::RecordSummary;
 pub use self::shard_access::ShardAccess;

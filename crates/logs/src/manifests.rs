@@ -78,7 +78,8 @@ impl PartitionReader<'_> {
             if !pieces.is_empty() && byte_count > max_bytes {
                 break;
             }
-            pieces.push(Piece { location, offset: offsets.start, end_offset, max_bytes });
+            let aborted = piece.aborted.clone();
+            pieces.push(Piece { location, offset: offsets.start, end_offset, max_bytes, aborted });
             max_bytes = max_bytes.saturating_sub(byte_count);
         }
         if pieces.is_empty() { Err(ReadError::Unavailable.into()) } else { Ok(Some(pieces)) }

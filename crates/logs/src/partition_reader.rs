@@ -99,7 +99,7 @@ impl PartitionReader<'_> {
 
     /// `piece` is not in a manifest.
     async fn read_plain_piece(&self, piece: Piece) -> Result<Vec<StoredBatch>> {
-        let mut batches = match piece.location {
+        let batches = match piece.location {
             Location::Cached(batches) => batches,
             Location::Sealed { chunk, shift, log_id } => {
                 let chunk = self.address.locate_chunk(log_id, chunk, shift);
@@ -118,6 +118,7 @@ impl PartitionReader<'_> {
                 batches
             }
         };
+        let mut batches = piece.aborted.replace_with_gaps(batches);
         // An edit can have replaced the batch's earlier records. Those of a merged batch can be deleted,
         // or below a fork's start.
         if let Some(first) = batches.first().filter(|batch| batch.base_offset < piece.offset)

@@ -2,7 +2,7 @@
 
 use forklog_cluster::{Cluster, Result};
 use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
-use forklog_kafka::records::StoredBatch;
+use forklog_kafka::records::{AbortedBatches, StoredBatch};
 use forklog_storage::MAX_BLOCK_LENGTH;
 use smallvec::SmallVec;
 
@@ -16,12 +16,72 @@ pub(crate) fn estimate_bytes(chunk: &Chunk, offsets: &std::ops::Range<i64>) -> u
     (f64::from(chunk.byte_count) * share) as usize
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    #[default]
+    ReadUncommitted,
+    /// The reader stops at the last stable offset, and gets gaps in place of aborted batches.
+    ReadCommitted,
+}
+
+impl Isolation {
+    /// From the field `isolation_level` of a Kafka request.
+    pub fn from_level(level: i8) -> Self {
+        if level == 0 { Self::ReadUncommitted } else { Self::ReadCommitted }
+    }
+}
+
 pub struct Piece {
     pub location: Location,
     pub offset: i64,
     /// Records from here on belong to a parent or a sibling.
     pub end_offset: i64,
     pub max_bytes: usize,
+    /// These become gaps.
+    pub aborted: AbortedBatches,
+}
+
+impl Piece {
+    /// Reads the batches as they are stored.
+    pub fn new(location: Location, offsets: std::ops::Range<i64>, max_bytes: usize) -> Self {
+        let (offset, end_offset, aborted) = (offsets.start, offsets.end, AbortedBatches::default());
+        Self { location, offset, end_offset, max_bytes, aborted }
+    }
+
+    /// Ends it at `end_offset` at the latest, which is above its first offset.
+    fn limit_to(&mut self, end_offset: i64) {
+        if end_offset < self.end_offset {
+            self.end_offset = end_offset;
+            if let Location::Cached(batches) = &mut self.location {
+                batches.truncate(batches.partition_point(|batch| batch.base_offset < end_offset));
+            }
+        }
+    }
+
+    /// The end of its last batch or of its chunk.
+    fn get_location_end(&self) -> i64 {
+        match &self.location {
+            Location::Cached(batches) => {
+                batches.last().expect("a location has a batch").get_end_offset()
+            }
+            Location::Sealed { chunk, .. } => chunk.end_offset,
+        }
+    }
+
+    #[inline]
+    pub fn hide_aborted_batches(
+        &mut self,
+        shard: &Shard,
+        source: &LogSource,
+    ) -> Result<(), ReadError> {
+        let end_offset = self.get_location_end().min(self.end_offset);
+        let mut offsets = self.offset..end_offset;
+        self.aborted = shard.list_aborted_batches(source, &mut offsets)?;
+        if offsets.end < end_offset {
+            self.limit_to(offsets.end);
+        }
+        Ok(())
+    }
 }
 
 /// Where a run of batches is.
@@ -41,12 +101,34 @@ pub struct ReadPlan {
 }
 
 impl ReadPlan {
-    /// Plans a read of at least one batch, and about `max_bytes`, from the start of `offsets`.
+    /// Plans a read of at least one batch, and about `max_bytes`, from the start of `offsets`. Aborted
+    /// batches become gaps. It can go on past `offsets`, and has the records of open transactions.
     pub fn new(
         shard: &Shard,
         source: &LogSource,
         offsets: std::ops::Range<i64>,
         max_bytes: usize,
+    ) -> Result<Self, ReadError> {
+        Self::plan_pieces(shard, source, (offsets, i64::MAX), max_bytes, Isolation::ReadCommitted)
+    }
+
+    /// Like [`Self::new`], but it ends with `offsets`, and has aborted batches if `isolation` allows.
+    pub fn with_isolation(
+        shard: &Shard,
+        source: &LogSource,
+        offsets: std::ops::Range<i64>,
+        max_bytes: usize,
+        isolation: Isolation,
+    ) -> Result<Self, ReadError> {
+        Self::plan_pieces(shard, source, (offsets.clone(), offsets.end), max_bytes, isolation)
+    }
+
+    fn plan_pieces(
+        shard: &Shard,
+        source: &LogSource,
+        (offsets, max_end_offset): (std::ops::Range<i64>, i64),
+        max_bytes: usize,
+        isolation: Isolation,
     ) -> Result<Self, ReadError> {
         let (mut plan, mut offset) = (Self::default(), offsets.start);
         plan.has_merged_records = source.prefix.has_merged_records();
@@ -56,30 +138,29 @@ impl ReadPlan {
         {
             let max_bytes = max_bytes.saturating_sub(plan.byte_count);
             let (location, end_offset) = shard.locate_batches(source, offset, max_bytes)?;
-            let (next_offset, byte_count) = match &location {
-                Location::Cached(batches) => {
-                    let last = batches.last().expect("a location has a batch");
-                    (last.get_end_offset(), batches.iter().map(|batch| batch.bytes.len()).sum())
-                }
+            let mut piece = Piece::new(location, offset..end_offset, max_bytes);
+            piece.limit_to(max_end_offset);
+            if isolation == Isolation::ReadCommitted {
+                piece.hide_aborted_batches(shard, source)?;
+            }
+            let next_offset = piece.get_location_end().min(piece.end_offset);
+            let byte_count = match &piece.location {
+                Location::Cached(batches) => batches.iter().map(|batch| batch.bytes.len()).sum(),
                 Location::Sealed { chunk, .. } => {
-                    let byte_count =
-                        estimate_bytes(chunk, &(offset..chunk.end_offset.min(end_offset)));
+                    let byte_count = estimate_bytes(chunk, &(offset..next_offset));
                     // A later piece is left for the next fetch if its first block might not fit.
                     let has_capacity = plan.pieces.is_empty() || max_bytes >= MAX_BLOCK_LENGTH;
-                    (
-                        chunk.end_offset,
-                        if has_capacity { byte_count.min(max_bytes) } else { byte_count }.max(1),
-                    )
+                    if has_capacity { byte_count.min(max_bytes) } else { byte_count }.max(1)
                 }
             };
             if !plan.pieces.is_empty() && byte_count > max_bytes {
                 break;
             }
             plan.byte_count += byte_count;
-            plan.has_evicted_chunk |= matches!(&location, Location::Sealed { chunk, .. }
+            plan.has_evicted_chunk |= matches!(&piece.location, Location::Sealed { chunk, .. }
                 if chunk.object.is_some() && !shard.has_local_copy(chunk));
-            plan.pieces.push(Piece { location, offset, end_offset, max_bytes });
-            offset = next_offset.min(end_offset);
+            plan.pieces.push(piece);
+            offset = next_offset;
         }
         plan.is_full = offset < offsets.end || plan.byte_count >= max_bytes;
         Ok(plan)
@@ -114,11 +195,11 @@ impl ReadPlan {
     /// Returns the batches if they are all in memory and none needs re-encoding.
     pub fn take_cached(&mut self) -> Option<Vec<StoredBatch>> {
         match &mut self.pieces[..] {
-            [Piece { location: Location::Cached(batches), offset, end_offset, .. }]
+            [Piece { location: Location::Cached(batches), offset, end_offset, aborted, .. }]
                 if batches.last().is_some_and(|batch| batch.get_end_offset() <= *end_offset)
                     && !(self.has_merged_records && batches[0].base_offset < *offset) =>
             {
-                Some(std::mem::take(batches))
+                Some(aborted.replace_with_gaps(std::mem::take(batches)))
             }
             _ => None,
         }

@@ -1,6 +1,5 @@
 //! The interface through which every read reaches a log.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +13,9 @@ use forklog_storage::{ChunkReader, ChunkSource, ReadClass, SegmentError};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::fetch::{FetchContext, FollowerToken, ReadTicket, SlotRead, SlotResult};
+use crate::fetch::{
+    FetchContext, FollowerToken, ReadTicket, ReadableOffsets, SlotRead, SlotResult,
+};
 use crate::shard_access::ShardAccess;
 use crate::watchers::{Subscriber, Watcher};
 
@@ -71,8 +72,8 @@ pub trait LogReader: Send + Sync {
         addresses: Vec<PartitionAddress>,
     ) -> Vec<Result<Prefix>>;
 
-    /// Returns the readable offsets, and whether the log is a stopped fork. A quorum confirms them.
-    async fn confirm_offsets(&self, address: &PartitionAddress) -> Result<(Range<i64>, bool)>;
+    /// A quorum confirms them.
+    async fn confirm_offsets(&self, address: &PartitionAddress) -> Result<ReadableOffsets>;
 
     /// Runs `query` on a state that has all records which `address` inherits, and all that an earlier
     /// call has confirmed. It can run on the replication thread, so its work must be bounded.
@@ -117,7 +118,7 @@ impl dyn LogReader + '_ {
         receiver.try_recv().expect("the query has run")
     }
 
-    /// Returns once the log may have a record at `offset`, and after `max_wait` at the latest.
+    /// Returns once the log may have a committed record at `offset`, and after `max_wait` at the latest.
     pub async fn wait_for_record(
         &self,
         address: &PartitionAddress,

@@ -9,8 +9,8 @@ use forklog_core::shard::{Location, LogSource, Shard};
 use forklog_kafka::protocol::ResponseError;
 
 use crate::continuous_watchers::{ChangeFlags, ContinuousWatchers, WatchNotifier};
-use crate::fetch::{FetchContext, ReadLease, SlotRead, SlotState};
-use crate::read_plan::ReadPlan;
+use crate::fetch::{FetchContext, ReadLease, ReadableOffsets, SlotRead, SlotState};
+use crate::read_plan::{Isolation, ReadPlan};
 use crate::watchers::{Watcher, Watchers};
 
 /// It bounds one call on the replication thread.
@@ -40,16 +40,18 @@ impl ShardAccess<'_> {
         None
     }
 
-    /// Adds `watcher` unless the log has a record at `offset`.
+    /// Adds `watcher` unless the log is stable past `offset`.
     pub(crate) fn watch_offset(
         &mut self,
         address: &PartitionAddress,
         offset: i64,
         watcher: Watcher,
     ) -> Result<()> {
-        let offsets = self.shard.get_offsets(&address.source, address.catalog_index);
-        if offsets.is_ok_and(|offsets| offsets.end <= offset) {
-            if self.shard.find_stop_offset(&address.source).is_some() {
+        if let Ok(offsets) =
+            ReadableOffsets::read(self.shard, &address.source, address.catalog_index)
+            && offsets.get_end_offset(Isolation::ReadCommitted) <= offset
+        {
+            if offsets.is_stopped && offsets.range.end <= offset {
                 return Err(create_stopped_error());
             }
             self.add_watcher(&address.source, watcher);
@@ -72,23 +74,25 @@ impl ShardAccess<'_> {
         context: &mut FetchContext,
         read: &SlotRead,
         lease: &Arc<impl ReadLease + 'static>,
-    ) -> Result<(Range<i64>, SlotState)> {
+    ) -> Result<(ReadableOffsets, SlotState)> {
         let PartitionAddress { class, source, catalog_index, .. } = &read.address;
-        let offsets = self.shard.get_offsets(source, *catalog_index)?;
-        let fetch_offset = source.find_read_offset(read.fetch_offset, offsets.start);
-        if fetch_offset == offsets.end {
+        let offsets = ReadableOffsets::read(self.shard, source, *catalog_index)?;
+        let fetch_offset = source.find_read_offset(read.fetch_offset, offsets.range.start);
+        let end_offset = offsets.get_end_offset(context.isolation);
+        if (end_offset..=offsets.range.end).contains(&fetch_offset) {
             let flags = self.watch_slot(context, read);
-            let is_stopped = self.shard.find_stop_offset(source).is_some();
+            let is_stopped = offsets.is_stopped && fetch_offset == offsets.range.end;
             return Ok((offsets, SlotState::AtEnd { lease: lease.clone(), flags, is_stopped }));
         }
-        if !offsets.contains(&fetch_offset) {
+        if !offsets.range.contains(&fetch_offset) {
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, ""));
         }
         if context.remaining_bytes == 0 && !context.is_response_empty {
             return Ok((offsets, SlotState::Deferred));
         }
         let max_bytes = read.max_bytes.min(context.remaining_bytes);
-        let plan = ReadPlan::new(self.shard, source, fetch_offset..offsets.end, max_bytes)?;
+        let (unread, isolation) = (fetch_offset..end_offset, context.isolation);
+        let plan = ReadPlan::with_isolation(self.shard, source, unread, max_bytes, isolation)?;
         if !context.reserve_bytes(plan.byte_count) {
             return Ok((offsets, SlotState::Deferred));
         }

@@ -1,7 +1,6 @@
 //! The remote [`LogReader`]: decides how fresh a shard cache each read needs, and runs it there.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +13,8 @@ use forklog_core::shard::Chunk;
 use forklog_core::shard::Shard;
 use forklog_env::Pool;
 use forklog_logs::{
-    FetchContext, LogReader, ReadLease, ReadPlan, ReadTicket, ShardQuery, SlotRead, SlotResult,
-    SlotState, WatchNotifier,
+    FetchContext, LogReader, ReadLease, ReadPlan, ReadTicket, ReadableOffsets, ShardQuery,
+    SlotRead, SlotResult, SlotState, WatchNotifier,
 };
 use forklog_objects::ObjectService;
 use forklog_storage::{
@@ -68,9 +67,10 @@ fn choose_freshness(
     let ticket = context.ticket.expect("a fetch takes a ticket");
     let PartitionAddress { source, catalog_index, .. } = &read.address;
     let confirmed = Freshness::Lease(ticket);
-    let Ok(offsets) = shard_cache.shard.get_offsets(source, *catalog_index) else {
+    let Ok(readable) = ReadableOffsets::read(&shard_cache.shard, source, *catalog_index) else {
         return confirmed;
     };
+    let offsets = &readable.range;
     if !(offsets.start..=offsets.end).contains(&read.fetch_offset) {
         // A position above the end is usually only ahead of the shard cache.
         return if shard_cache.is_fresh(confirmed) { Freshness::Quorum(ticket) } else { confirmed };
@@ -78,12 +78,16 @@ fn choose_freshness(
     if !read.is_continuation || context.is_final {
         return confirmed;
     }
-    let (unread, max_bytes) =
-        (read.fetch_offset..offsets.end, read.max_bytes.min(context.remaining_bytes));
+    let (unread, max_bytes) = (
+        read.fetch_offset..readable.get_end_offset(context.isolation),
+        read.max_bytes.min(context.remaining_bytes),
+    );
     if unread.is_empty() {
         return Freshness::Any;
     }
+    // A marker does not wait for the end lease.
     let is_leased = source.is_fork()
+        && readable.unstable_offset.is_none()
         && !source.prefix.is_continuous
         && (max_bytes == 0
             || ReadPlan::new(&shard_cache.shard, source, unread, max_bytes)
@@ -183,7 +187,7 @@ impl RemoteReader {
         (shard_cache, next): (&mut ShardCache, Round),
         context: &mut FetchContext,
         read: &SlotRead,
-    ) -> Option<Result<(Range<i64>, SlotState)>> {
+    ) -> Option<Result<(ReadableOffsets, SlotState)>> {
         demand_slot(shard_cache, next, context, read).then(|| {
             let mut result =
                 shard_cache.access_shard(&read.address.source, &self.notifier, |mut access| {
@@ -277,14 +281,9 @@ impl LogReader for RemoteReader {
         join_all(addresses.into_iter().map(confirm_log)).await
     }
 
-    async fn confirm_offsets(&self, address: &PartitionAddress) -> Result<(Range<i64>, bool)> {
+    async fn confirm_offsets(&self, address: &PartitionAddress) -> Result<ReadableOffsets> {
         let PartitionAddress { source, catalog_index, .. } = address;
-        let read = |shard: &Shard| {
-            Ok((
-                shard.get_offsets(source, *catalog_index)?,
-                shard.find_stop_offset(source).is_some(),
-            ))
-        };
+        let read = |shard: &Shard| Ok(ReadableOffsets::read(shard, source, *catalog_index)?);
         self.read_confirmed(address, self.shard_caches.peek_next_round().ticket, read).await?
     }
 

@@ -1,13 +1,14 @@
 //! The part of a fetch that runs on a Raft host's task.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_admission::CallMeter;
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_kafka::protocol::ResponseError;
-use forklog_logs::{FetchContext, FollowerToken, SlotRead, SlotResult, SlotState, WatchNotifier};
+use forklog_logs::{
+    FetchContext, FollowerToken, ReadableOffsets, SlotRead, SlotResult, SlotState, WatchNotifier,
+};
 use forklog_replication::{Host, Replica, ReplicaError, Replicas};
 
 use crate::machine::ShardMachine;
@@ -23,7 +24,7 @@ impl SlotReader {
         &mut self,
         replica: &mut Replica<ShardMachine>,
         read: &SlotRead,
-    ) -> Result<(Range<i64>, SlotState)> {
+    ) -> Result<(ReadableOffsets, SlotState)> {
         let lease = replica.get_lease().ok_or(ReplicaError::NotLeader)?.clone();
         replica.get_machine_mut().open_access(&self.notifier).read_slot(
             &mut self.context,
@@ -37,7 +38,7 @@ impl SlotReader {
         machine: &mut ShardMachine,
         read: &SlotRead,
         token: &Arc<FollowerToken>,
-    ) -> Option<(Range<i64>, SlotState)> {
+    ) -> Option<(ReadableOffsets, SlotState)> {
         if !Arc::ptr_eq(token, &machine.follower_token) {
             return None;
         }
@@ -50,7 +51,7 @@ impl SlotReader {
         replicas: &mut Replicas<ShardMachine>,
         read: &SlotRead,
         now: Duration,
-    ) -> Option<Result<(Range<i64>, SlotState)>> {
+    ) -> Option<Result<(ReadableOffsets, SlotState)>> {
         let Ok(replica) = replicas.get_mut(read.address.shard_id) else {
             return Some(Err(ReplicaError::NotLeader.into()));
         };

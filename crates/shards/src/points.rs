@@ -16,6 +16,7 @@ use futures::future::try_join_all;
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
 use crate::time_search::TimeSearch;
+use crate::transaction_cuts::find_cuts;
 
 /// The part of a partition that a request selects.
 #[derive(Clone, Copy)]
@@ -41,6 +42,8 @@ impl Cut {
         contents: &Prefix,
     ) -> Result<Option<Prefix>> {
         let end_time_ms = match self.point {
+            // A descriptor lists the transactions that are open at its fork point.
+            PointRequest::Timestamp(_) if shard.has_transactions(source) => return Ok(None),
             PointRequest::Timestamp(time_ms) => Some(time_ms),
             PointRequest::End => None,
             PointRequest::BeforeTimestamp(time_ms) => {
@@ -116,6 +119,17 @@ impl Cut {
             Some(time_ms) => search.find_offset(time_ms).await?.min(end_offset),
             None => start,
         };
+        // A branch point has its own cuts.
+        if !matches!(self.point, PointRequest::BranchPoint { .. }) {
+            let cuts = find_cuts(reader, &prefix, start_offset..end_offset).await?;
+            prefix.add_cuts(cuts);
+        }
+        if !matches!(
+            self.point,
+            PointRequest::End | PointRequest::ResolvedEnd | PointRequest::Continuous
+        ) {
+            prefix.activity = None;
+        }
         prefix.restrict(start_offset..end_offset);
         Ok(prefix)
     }

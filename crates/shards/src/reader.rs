@@ -1,7 +1,6 @@
 //! The local [`LogReader`]: asks this node's replicas, and reads its segments.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -11,7 +10,9 @@ use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::fork::Prefix;
 use forklog_core::shard::Chunk;
-use forklog_logs::{FetchContext, FollowerToken, LogReader, ShardQuery, SlotRead, SlotResult};
+use forklog_logs::{
+    FetchContext, FollowerToken, LogReader, ReadableOffsets, ShardQuery, SlotRead, SlotResult,
+};
 use forklog_objects::{FallbackChunk, ObjectChunk};
 use forklog_storage::{ChunkReader, ChunkSource, ReadClass, SegmentError};
 
@@ -103,11 +104,10 @@ impl LogReader for ShardService {
         results
     }
 
-    async fn confirm_offsets(&self, address: &PartitionAddress) -> Result<(Range<i64>, bool)> {
+    async fn confirm_offsets(&self, address: &PartitionAddress) -> Result<ReadableOffsets> {
         let PartitionAddress { class, shard_id, source, catalog_index, .. } = address.clone();
         let get_offsets = move |machine: &mut ShardMachine, _| {
-            let is_stopped = machine.shard.find_stop_offset(&source).is_some();
-            machine.shard.get_offsets(&source, catalog_index).map(|offsets| (offsets, is_stopped))
+            ReadableOffsets::read(&machine.shard, &source, catalog_index)
         };
         Ok(self
             .router

@@ -88,7 +88,7 @@ async fn collect_records(
             if is_local_only && let Location::Sealed { chunk, .. } = &mut location {
                 *chunk = select_local_copy(shard, *chunk).ok_or(ReadError::Unavailable)?;
             }
-            Ok(Piece { location, offset, end_offset, max_bytes })
+            Ok(Piece::new(location, offset..end_offset, max_bytes))
         };
         let piece = service.router.host_for(shard_id).call(Priority::Low, locate_piece).await?;
         for batch in reader.read_piece(piece).await? {

@@ -222,8 +222,7 @@ impl<'a> TimeSearch<'a> {
             }
             Location::Cached(_) => Vec::new(),
         };
-        let piece =
-            Piece { location, offset, end_offset: offsets.end, max_bytes: MAX_BLOCK_LENGTH };
+        let piece = Piece::new(location, offset..offsets.end, MAX_BLOCK_LENGTH);
         let mut window = Window { offsets: offset..offset, records: Vec::new() };
         let mut byte_count = 0;
         for batch in self.reader.read_piece(piece).await? {

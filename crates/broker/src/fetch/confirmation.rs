@@ -48,7 +48,11 @@ pub(super) async fn confirm_reached_ends(
     }
     for (slot_index, content, result) in join_all(confirmations).await {
         match result {
-            Ok((offsets, _)) => session.slots[slot_index as usize].offsets = offsets,
+            Ok(offsets) => {
+                let slot = &mut session.slots[slot_index as usize];
+                (slot.offsets, slot.unstable_offset) = (offsets.range, offsets.unstable_offset);
+                slot.tail.take_if(|_| offsets.unstable_offset.is_some());
+            }
             Err(error) => *content = Content::Failed(RequestError::not_leader(error.message)),
         }
     }

@@ -1,6 +1,6 @@
 //! Reads a session's dirty slots, from the batches that their shards have sent or from the shards.
 
-use forklog_logs::{FetchContext, SlotResult, SlotState};
+use forklog_logs::{FetchContext, ReadableOffsets, SlotResult, SlotState};
 
 use super::pass::{Content, Pass, count_bytes};
 use super::session::FetchSession;
@@ -137,18 +137,22 @@ fn accept_result(
     pass: &mut Pass,
     deferred: &mut Vec<u32>,
 ) {
-    let (offsets, state) = match result {
+    let (ReadableOffsets { range: offsets, unstable_offset, .. }, state) = match result {
         Ok(outcome) => outcome,
         Err(error) => return pass.add_failure(read.slot_index, error),
     };
     let slot = &mut session.slots[read.slot_index as usize];
     slot.fetch_offset = read.address.source.find_read_offset(read.fetch_offset, offsets.start);
     (slot.offsets, slot.continuation_offset) = (offsets, Some(slot.fetch_offset));
+    slot.unstable_offset = unstable_offset;
     let was_end_reported = session.stopped_slots.remove(&read.slot_index) == Some(true);
     if let SlotState::AtEnd { lease, .. } | SlotState::ReadableToEnd(_, lease) = &state {
         (slot.is_watched, slot.tail) = (true, Some(Default::default()));
         // An earlier term's lease stays listed until its slots are read again.
         session.leases.entry(read.address.shard_id).or_insert_with(|| lease.clone());
+    }
+    if unstable_offset.is_some() {
+        slot.tail = None;
     }
     match state {
         SlotState::AtEnd { flags, is_stopped, .. } => {

@@ -135,6 +135,7 @@ impl Fetcher {
             is_response_empty: true,
             ticket,
             is_final: false,
+            isolation: session.isolation,
         };
         let mut pass = read_dirty_slots(client, session, context.clone()).await;
         if redirect_slots(client, session, &mut pass, start_time) {

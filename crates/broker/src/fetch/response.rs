@@ -43,6 +43,7 @@ fn describe_slot(
         topic_id: topic.uuid,
         partition: slot.partition,
         high_watermark: slot.offsets.end,
+        unstable_offset: slot.unstable_offset,
         log_start_offset: slot.offsets.start,
         preferred_replica: slot.preferred_replica.take().map(|node_id| node_id as i32),
         ..FetchedPartition::default()
@@ -83,6 +84,7 @@ fn describe_slot(
             (partition.error_code, partition.high_watermark, partition.log_start_offset) =
                 (error.code, -1, -1);
             (slot.reported_offsets, partition.preferred_replica) = (None, None);
+            partition.unstable_offset = None;
             if let (Ok(target), Some((shard_id, _)), true) =
                 (&topic.target, &slot.source, error.is(ResponseError::NotLeaderOrFollower))
             {

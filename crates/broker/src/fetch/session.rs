@@ -14,7 +14,9 @@ use forklog_kafka::protocol::messages::fetch_request::FetchPartition;
 use forklog_kafka::protocol::messages::{FetchRequest, TopicName};
 use forklog_kafka::records::StoredBatch;
 use forklog_kafka::wire::MAX_REQUEST_ELEMENTS;
-use forklog_logs::{ChangeFlags, FollowerToken, LogChange, ReadLease, Subscriber, Target};
+use forklog_logs::{
+    ChangeFlags, FollowerToken, Isolation, LogChange, ReadLease, Subscriber, Target,
+};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use uuid::Uuid;
@@ -57,6 +59,9 @@ pub(super) struct Slot {
     pub source: Option<(ShardId, Arc<LogSource>)>,
     /// The readable offsets. Unless the slot is dirty, `fetch_offset` is their end.
     pub offsets: Range<i64>,
+    /// The last stable offset, unless it is the end of `offsets`. The slot then has no `tail`, and a
+    /// `read_committed` one is also clean from this offset.
+    pub unstable_offset: Option<i64>,
     /// See `ReadPlan::is_end_unconfirmed`.
     pub is_end_unconfirmed: bool,
     /// Where the last read of `source` ended.
@@ -119,6 +124,7 @@ impl Slot {
 pub(super) struct FetchSession {
     pub id: i32,
     next_epoch: i32,
+    pub isolation: Isolation,
     pub sent_bytes: usize,
     pub response_count: u64,
     /// The last request was a full one, and its own `max_bytes` limited the response.
@@ -151,6 +157,7 @@ impl Default for FetchSession {
         Self {
             id: 0,
             next_epoch: 1,
+            isolation: Isolation::default(),
             sent_bytes: 0,
             response_count: 0,
             follows_request_order: false,
@@ -180,11 +187,15 @@ impl FetchSession {
         create_id: impl FnOnce() -> i32,
     ) -> Result<bool, ResponseError> {
         let is_full = matches!(request.session_epoch, INITIAL_EPOCH | FINAL_EPOCH);
+        let isolation = Isolation::from_level(request.isolation_level);
+        if isolation != self.isolation {
+            *self = Self { isolation, ..Self::default() };
+        }
         if is_full {
             let partition_count: usize =
                 request.topics.iter().map(|topic| topic.partitions.len()).sum();
             if self.slots.len() + self.topics.len() > 4 * partition_count + MAX_SURPLUS_SLOTS {
-                *self = Self::default();
+                *self = Self { isolation, ..Self::default() };
             }
             // After an incremental request, `full_request` no longer lists the members.
             self.slots
@@ -265,6 +276,7 @@ impl FetchSession {
                 is_member: false,
                 source: None,
                 offsets: -1..-1,
+                unstable_offset: None,
                 is_end_unconfirmed: false,
                 continuation_offset: None,
                 reported_offsets: None,
@@ -352,8 +364,10 @@ impl FetchSession {
         match (batch, &mut slot.tail) {
             // A retry, or a batch that a read of the shard has already covered.
             (Some(batch), Some(_)) if batch.base_offset < slot.offsets.end => return,
+            // Only the shard knows the last stable offset after a transactional batch.
             (Some(batch), Some(tail))
                 if batch.base_offset == slot.offsets.end
+                    && !batch.is_transactional()
                     && slot.is_member
                     && tail.len() < MAX_TAIL_BATCHES =>
             {

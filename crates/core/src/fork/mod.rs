@@ -3,6 +3,7 @@
 
 mod base;
 mod column;
+mod cuts;
 mod edits;
 mod merges;
 mod prefix;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::base::{Base, is_base_id};
 pub(crate) use self::column::{Baseline, Column};
+pub use self::cuts::{TransactionActivity, TransactionCut};
 pub use self::edits::{EditedPartition, ForkEdits};
 pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};
 pub use self::prefix::{Extent, Prefix, PrefixTable};

@@ -7,8 +7,9 @@ use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::base::BaseColumns;
+use super::cuts::CutColumns;
 use super::merges::MergeColumns;
-use super::{Base, Column, Merge};
+use super::{Base, Column, Merge, TransactionActivity, TransactionCut};
 use crate::{Placement, ShardId, ShardTable, TopicId};
 
 /// Offsets that one log holds.
@@ -41,6 +42,11 @@ pub struct Prefix {
     /// It holds the root topic's offsets below its horizon.
     #[tag(121)]
     pub base: Base,
+    /// Sorted.
+    #[tag(105)]
+    pub cuts: Vec<TransactionCut>,
+    #[tag(106)]
+    pub activity: Option<Box<TransactionActivity>>,
 }
 
 impl Prefix {
@@ -114,6 +120,8 @@ pub struct PrefixTable {
     merges: Option<Box<MergeColumns>>,
     #[tag(122)]
     bases: Option<Box<BaseColumns>>,
+    #[tag(107)]
+    cuts: Option<Box<CutColumns>>,
 }
 
 /// A fork's timestamps are never negative.
@@ -157,6 +165,7 @@ impl PrefixTable {
             ),
             merges: MergeColumns::new(prefixes.clone()),
             bases: BaseColumns::new(prefixes.clone()),
+            cuts: CutColumns::new(prefixes.clone()),
             tail_count,
             tail_ends: Column::new(prefixes.enumerate().scan(0, count_tails)),
             tail_distances: Column::new(tail_distances),
@@ -226,6 +235,7 @@ impl PrefixTable {
             tail_owners,
             merges,
             bases,
+            cuts,
         } = self;
         [
             partition_gaps,
@@ -242,6 +252,7 @@ impl PrefixTable {
         .sum::<usize>()
             + merges.as_ref().map_or(0, |merges| merges.get_heap_size())
             + bases.as_ref().map_or(0, |bases| bases.get_heap_size())
+            + cuts.as_ref().map_or(0, |cuts| cuts.get_heap_size())
     }
 
     /// The baselines, which only the catalog shares among forks.
@@ -269,6 +280,9 @@ impl PrefixTable {
         }
         if let Some(bases) = &self.bases {
             prefix.base = bases.get_base(row);
+        }
+        if let Some(cuts) = &self.cuts {
+            cuts.read_row(row, prefix);
         }
     }
 

@@ -53,7 +53,8 @@ pub(super) enum Key<'a> {
     Compaction(LogId) = 90,
     /// By producer ID.
     OpenTransaction(LogId, i64) = 100,
-    AbortedTransaction(LogId, i64) = 105,
+    /// By first offset.
+    TransactionSection(LogId, i64) = 105,
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -138,7 +139,7 @@ impl Shard {
         let (mut shard, mut logs) = (Self { shard_id, ..Self::default() }, LogEntries::new());
         let mut dropped_ids = Vec::new();
         let mut idempotency_keys = Vec::new();
-        let mut merge_pages = BTreeMap::new();
+        let (mut merge_pages, mut sections) = (BTreeMap::new(), BTreeMap::new());
         let missing_log = |log_id| io::Error::other(format!("the checkpoint lacks {log_id:?}"));
         let mut pages = Vec::new();
         for (key, value) in entries {
@@ -196,8 +197,8 @@ impl Shard {
                 Key::OpenTransaction(log_id, id) => {
                     shard.transactions.open.restore_entry((log_id, id), decode(&value)?)
                 }
-                Key::AbortedTransaction(log_id, key) => {
-                    shard.transactions.index.aborted.restore_entry((log_id, key), decode(&value)?)
+                Key::TransactionSection(log_id, offset) => {
+                    sections.extend([((log_id, offset), decode(&value)?)])
                 }
                 Key::Stops(topic_id) => shard.stops.0.extend([(topic_id, decode(&value)?)]),
                 Key::Promotions(log_id) => shard.promotions.extend([(log_id, decode(&value)?)]),
@@ -221,6 +222,9 @@ impl Shard {
         for (log_id, number, page) in pages {
             let log = find_log_mut(&mut shard.owners, log_id).ok_or_else(|| missing_log(log_id))?;
             log.get_state_mut().producers.archive.restore_page(number, page);
+        }
+        for ((log_id, _), section) in sections {
+            shard.transactions.index.insert_section(log_id, section);
         }
         for owner_id in dropped_ids {
             shard.owners.entry(owner_id).or_default().is_dropped = true;

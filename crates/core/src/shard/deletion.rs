@@ -97,6 +97,7 @@ impl Shard {
         pins: &[Range<i64>],
         budget: &mut Budget,
     ) {
+        let chunk_count = self.chunk_count;
         for offsets in iter_unpinned_ranges(start, pins) {
             let Some(log) = find_log_mut(&mut self.owners, log_id) else { return };
             for chunk in log.get_state_mut().chunks.remove_chunks_within(&offsets, budget.0) {
@@ -113,6 +114,9 @@ impl Shard {
                     self.shrunk_segments.insert(chunk.seal_index);
                 }
             }
+        }
+        if self.chunk_count < chunk_count {
+            self.prune_transaction_index(log_id, start);
         }
     }
 
@@ -188,6 +192,7 @@ impl Shard {
             self.changes.remove(&Key::Log(log_id));
             self.merge_lists.remove(log_id, &mut self.changes);
             self.remove_promotions(log_id);
+            self.remove_transaction_index(log_id);
         } else {
             self.get_log_for_update(log_id);
         }

@@ -77,6 +77,17 @@ impl MergeList {
         Origin::Parent(parent_offset..parent_offset.saturating_add(next_offset - fork_offset))
     }
 
+    /// The fork offset of the parent's first record from `parent_offset` that the fork shows, or of own
+    /// records that replace it.
+    pub fn find_fork_offset(&self, parent_offset: i64, own_end: i64) -> i64 {
+        let started_count = self.runs.partition_point(|run| run.parent_offset <= parent_offset);
+        let offset = started_count.checked_sub(1).map_or(parent_offset, |index| {
+            let (run, own) = (self.runs[index], self.get_own_offsets(index, own_end));
+            run.fork_offset + (own.end - own.start) + (parent_offset - run.parent_offset)
+        });
+        offset.min(self.runs.get(started_count).map_or(i64::MAX, |run| run.fork_offset))
+    }
+
     /// The own offsets and the parent's offsets of `fork_offsets`. An end of `i64::MAX` stays.
     pub fn split_offsets(
         &self,

@@ -72,8 +72,8 @@ pub use self::shard_cache::{ChunkChanges, LogCursor, LogDelta};
 pub use self::split::{ImportPage, SplitCommand, SplitExport};
 pub use self::stops::StopTable;
 pub use self::transaction::{
-    AbortedTransaction, LogParticipant, OpenTransaction, Outcome, Participant, Transaction,
-    TransactionCommand, TransactionId, TransactionKey,
+    LogBoundary, LogParticipant, OpenAtOffset, OpenTransaction, Outcome, Participant, Transaction,
+    TransactionCommand, TransactionId, TransactionKey, TransactionStart,
 };
 use self::uploads::UploadCursors;
 pub use self::uploads::{ObjectCommand, PendingChunks};

@@ -233,6 +233,7 @@ impl Shard {
             let mut contents = self.get_continuous_prefix(source, catalog_index)?;
             contents.is_continuous = false;
             contents.restrict(contents.start..contents.end);
+            self.cut_open_transactions(source, &mut contents);
             return Ok(contents);
         }
         let mut contents = source.prefix.clone();
@@ -244,6 +245,7 @@ impl Shard {
                 contents.base = self.get_base(source.log_id);
             }
             contents.restrict(log.start_offset..log.end_offset);
+            self.cut_open_transactions(source, &mut contents);
         }
         Ok(contents)
     }

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use super::cache::{get_batches_from, summarize_batches};
 use super::log::LogState;
 use super::merge_list::Run;
+use super::transaction::Section;
 use super::{CachedBatch, Chunk, Log, LogSource, Shard, StopTable, find_log_mut};
 use crate::LogId;
 use crate::fork::Base;
@@ -26,6 +27,7 @@ const MAX_PROVISIONAL_BYTES: usize = 128 << 10;
 /// These bound the time that one delta takes on the replication thread.
 const MAX_DELTA_CHUNK_COUNT: usize = 4096;
 const MAX_DELTA_RUN_COUNT: usize = 8192;
+const MAX_DELTA_SECTION_COUNT: usize = 256;
 
 impl Chunk {
     /// Returns `None` for a chunk in a segment. The range can start below `base_offset`, since a
@@ -51,11 +53,15 @@ impl LogSource {
 }
 
 /// How much of a log a shard cache has. It is valid within one term of one leader.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LogCursor {
     sealed_end: i64,
     end_offset: i64,
     run_count: usize,
+    /// The start of the last section of the transaction index, which can still change.
+    #[tag(108)]
+    section_offset: i64,
 }
 
 impl LogCursor {
@@ -94,6 +100,8 @@ struct LogContent {
     batches: Vec<DeltaBatch>,
     #[tag(120)]
     base: Base,
+    #[tag(109)]
+    sections: Vec<Section>,
 }
 
 /// What has changed in a log since a cursor.
@@ -117,7 +125,8 @@ impl LogDelta {
     /// A measure of the work that it took.
     pub fn count_items(&self) -> usize {
         1 + self.content.as_ref().map_or(0, |log| {
-            (log.runs.len() + log.chunks.len()) / 16 + log.provisional_chunks.len()
+            (log.runs.len() + log.chunks.len() + log.sections.len()) / 16
+                + log.provisional_chunks.len()
         })
     }
 }
@@ -239,6 +248,7 @@ impl Shard {
         };
         let state = log.get_state();
         let runs = self.merge_lists.get_runs_from(log_id, cursor.run_count);
+        let sections = self.transactions.index.get_sections_after(log_id, cursor.section_offset);
         let durable_chunks = state.chunks.iter_from(cursor.sealed_end);
         let durable_chunks =
             durable_chunks.take_while(|chunk| self.is_durable(chunk, durable_index));
@@ -251,11 +261,14 @@ impl Shard {
             provisional_chunks: Vec::new(),
             batches: Vec::new(),
             base: self.get_base(log_id),
+            sections: sections.iter().take(MAX_DELTA_SECTION_COUNT).cloned().collect(),
         };
+        cursor.section_offset = content.sections.last().map_or(0, |last| last.offsets.start);
         cursor.run_count += content.runs.len();
         cursor.sealed_end = content.chunks.last().map_or(cursor.sealed_end, |last| last.end_offset);
-        let is_complete =
-            content.runs.len() == runs.len() && content.chunks.len() < MAX_DELTA_CHUNK_COUNT;
+        let is_complete = content.runs.len() == runs.len()
+            && content.sections.len() == sections.len()
+            && content.chunks.len() < MAX_DELTA_CHUNK_COUNT;
         if is_complete {
             let offset = cursor.end_offset.max(cursor.sealed_end);
             let sealed = state.chunks.iter_from(offset).filter_map(|c| self.cache.get_batches(c));
@@ -310,6 +323,10 @@ impl Shard {
             self.compactions.entry(log_id).or_default().current = content.base;
         }
         self.merge_lists.append_runs(log_id, &content.runs);
+        for section in content.sections {
+            self.transactions.index.insert_section(log_id, section);
+        }
+        self.transactions.index.remove_sections_below(log_id, content.first_held_offset);
         let log = find_log_mut(&mut self.owners, log_id).expect("the log was just inserted");
         (log.start_offset, log.end_offset) = (content.inherited_offsets.start, content.end_offset);
         let state = log.get_state_mut();
@@ -326,6 +343,7 @@ impl Shard {
 
     pub fn remove_cached_log(&mut self, log_id: LogId) {
         self.compactions.remove(&log_id);
+        self.transactions.index.remove_log(log_id);
         self.merge_lists.remove(log_id, &mut self.changes);
         let Some(owner) = self.owners.get_mut(&log_id.owner_id) else { return };
         owner.logs.retain(|(partition, _)| *partition != log_id.partition);
@@ -348,7 +366,8 @@ impl Shard {
         let Some(state) = self.get_log(log_id).map(Log::get_state) else { return (0, 0) };
         let open_chunk = &state.open_chunk;
         let list_bytes = state.chunks.count_chunks() * size_of::<Chunk>()
-            + size_of_val(self.merge_lists.get_runs_from(log_id, 0));
+            + size_of_val(self.merge_lists.get_runs_from(log_id, 0))
+            + size_of_val(self.transactions.index.get_sections(log_id));
         (open_chunk.byte_count as usize + size_of_val(&open_chunk.batches[..]), list_bytes)
     }
 

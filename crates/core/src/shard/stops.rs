@@ -78,6 +78,7 @@ impl Shard {
         stops.retain(|stop| stop_ids.iter().any(|id| stop.follower_ids.contains(id)));
         stops.push(Stop { follower_ids, end_offsets: Arc::new(end_offsets) });
         self.changes.set(&Key::Stops(topic_id), stops);
+        self.close_transaction_sections(topic_id);
         self.applied_stop_count += 1;
     }
 

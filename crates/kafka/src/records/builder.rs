@@ -176,6 +176,10 @@ impl BatchBuilder {
 /// If `batch` is shorter than a header.
 pub fn restamp_batch(batch: Bytes, stamp: ProducerStamp) -> Bytes {
     let mut batch = BytesMut::from(batch);
+    if stamp.producer_id < 0 {
+        let attributes = ATTRIBUTES.get(&batch) & !TRANSACTIONAL_FLAG;
+        ATTRIBUTES.set(&mut batch, attributes);
+    }
     write_stamp(&mut batch, stamp);
     batch.freeze()
 }

@@ -4,6 +4,7 @@
 //! [`StoredBatch`]. A client writes batches with [`BatchBuilder`], and reads them with
 //! [`split_batches`] and [`StoredBatch::decode`].
 
+mod aborted;
 mod append_time;
 mod builder;
 mod compression;
@@ -20,6 +21,7 @@ mod slice;
 mod stored;
 mod validate;
 
+pub use aborted::AbortedBatches;
 pub use append_time::stamp_append_time;
 pub use builder::{BatchBuilder, ProducerStamp, mark_transactional, restamp_batch};
 pub use compression::Compression;

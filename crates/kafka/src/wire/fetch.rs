@@ -31,8 +31,9 @@ pub struct FetchedPartition {
     pub topic_id: Uuid,
     pub partition: i32,
     pub error_code: i16,
-    /// Also sent as the last stable offset.
     pub high_watermark: i64,
+    /// The last stable offset, unless it is `high_watermark`.
+    pub unstable_offset: Option<i64>,
     pub log_start_offset: i64,
     /// The leader's node ID and epoch (KIP-951); sent from version 16, which adds its address.
     pub current_leader: Option<(i32, i32)>,
@@ -137,7 +138,7 @@ impl FetchEncoder<'_> {
         self.output.put_i32(partition.partition);
         self.output.put_i16(partition.error_code);
         self.output.put_i64(partition.high_watermark);
-        self.output.put_i64(partition.high_watermark); // last_stable_offset
+        self.output.put_i64(partition.unstable_offset.unwrap_or(partition.high_watermark));
         if self.version >= 5 {
             self.output.put_i64(partition.log_start_offset);
         }

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::evaluation::{CancellationGuard, run_sql};
 use super::run_within_limits;
-use crate::forks::query_offsets;
+use crate::forks::query_stable_offsets;
 use crate::records::{TargetReader, check_range};
 
 const MAX_CONCURRENT_PAGES: usize = 24;
@@ -116,7 +116,7 @@ async fn run_query(
             let target =
                 access.names.resolve_request_target(principal, log_name, Permission::Use).await?;
             let partitions = 0..target.get_placement().partition_count;
-            let readable = query_offsets(access, principal, &target, partitions).await?;
+            let readable = query_stable_offsets(access, principal, &target, partitions).await?;
             logs.insert(log_name.clone(), (target, readable, fork_use));
         }
     }

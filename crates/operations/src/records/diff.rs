@@ -18,13 +18,15 @@ use futures::{StreamExt, TryStreamExt};
 use super::large_records::load_large_records;
 use super::routing::TargetReader;
 use super::scan::{MAX_SCAN_BYTES, check_range};
-use crate::forks::{query_offsets, query_prefixes, resolve_fork};
+use crate::forks::{query_prefixes, query_stable_offsets, resolve_fork};
 
 const MAX_PARTITION_LIMIT: u32 = 10_000;
 const CONCURRENT_PARTITIONS: usize = 8;
 
 fn create_side(readable: &Range<i64>, fork_offset: i64) -> DiffSide {
-    let (start_offset, end_offset) = (readable.start.max(fork_offset), readable.end);
+    // An open transaction can have started below the fork point.
+    let (start_offset, end_offset) =
+        (readable.start.max(fork_offset), readable.end.max(fork_offset));
     DiffSide { record_count: end_offset - fork_offset, start_offset, end_offset, records: vec![] }
 }
 
@@ -133,7 +135,7 @@ pub(crate) async fn find_divergence(
         if inherited.len() == partitions.len() {
             inherited.extend(partitions.end..parent.get_placement().partition_count);
         }
-        query_offsets(access, principal, parent, inherited).await
+        query_stable_offsets(access, principal, parent, inherited).await
     };
     let (prefixes, fork_contents, parent_ranges) = futures::try_join!(
         query_fork(PointRequest::ResolvedForkPoint),
@@ -145,7 +147,7 @@ pub(crate) async fn find_divergence(
             partition,
             fork_offset: prefix.end,
             own_record_count: contents.count_own_records(descriptor.id, &prefix),
-            fork: contents.start..contents.end,
+            fork: contents.start..contents.get_stable_end(),
             parent: parent_ranges.get(&partition).cloned(),
         };
     // The fork has nothing of a partition that its parent has gained.

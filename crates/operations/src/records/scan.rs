@@ -12,7 +12,7 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{
     BatchError, DecodedBatch, MAX_DECOMPRESSED_BATCH_SIZE, Record, StoredBatch,
 };
-use forklog_logs::PartitionReader;
+use forklog_logs::{Isolation, PartitionReader, ReadableOffsets};
 use forklog_storage::{BlockQuery, read_with_permit, release_permit_if_delayed};
 use tokio::time::Instant;
 
@@ -69,13 +69,14 @@ impl PageBuilder<'_> {
     fn new(
         scan: Scan,
         partition: u32,
-        readable: Range<i64>,
+        readable: &ReadableOffsets,
         uses_placeholders: bool,
     ) -> Result<Self> {
-        let Range { start: start_offset, end: end_offset } = readable;
+        let Range { start: start_offset, end: end_offset } = readable.range;
+        let stable_end = readable.get_end_offset(Isolation::ReadCommitted);
         let offset = match scan.offset {
             None => start_offset,
-            Some(distance @ ..0) => end_offset.saturating_add(distance).max(start_offset),
+            Some(distance @ ..0) => stable_end.saturating_add(distance).max(start_offset),
             Some(offset) => offset,
         };
         if !(start_offset..=end_offset).contains(&offset) {
@@ -85,6 +86,8 @@ impl PageBuilder<'_> {
             );
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));
         }
+        // A page that starts above the last stable offset is empty, and ends there.
+        let end_offset = stable_end.max(offset);
         let offsets = offset..scan.end_offset.unwrap_or(i64::MAX).clamp(offset, end_offset);
         let page = RecordPage { start_offset, end_offset, ..RecordPage::default() };
         Ok(Self {
@@ -311,7 +314,7 @@ pub(crate) async fn scan_partition(
 ) -> Result<RecordPage> {
     let deadline = Instant::now() + MAX_SCAN_TIME;
     let reader = access.open_partition(address).resolve_source().await?;
-    let (readable, is_stopped) = reader.logs.confirm_offsets(&reader.address).await?;
+    let readable = reader.logs.confirm_offsets(&reader.address).await?;
     let step_bytes = match scan.filter == Filter::ALL {
         true => (scan.limits.record_count << 10).min(scan.limits.byte_count) as usize,
         false => MAX_STEP_BYTES,
@@ -320,10 +323,11 @@ pub(crate) async fn scan_partition(
         (scan.filter.create_block_query(), *scan.filter.timestamps.start());
     let uses_placeholders = reader.address.class == TrafficClass::Fork;
     let partition = reader.address.source.log_id.partition;
-    let offset =
-        scan.offset.map(|offset| reader.address.source.find_read_offset(offset, readable.start));
+    let offset = scan
+        .offset
+        .map(|offset| reader.address.source.find_read_offset(offset, readable.range.start));
     let builder =
-        PageBuilder::new(Scan { offset, ..scan }, partition, readable, uses_placeholders)?;
+        PageBuilder::new(Scan { offset, ..scan }, partition, &readable, uses_placeholders)?;
     let builder = PageBuilder { sink, ..builder };
     let (step_bytes, end_offset) =
         (step_bytes.clamp(MIN_STEP_BYTES, MAX_STEP_BYTES), builder.offsets.end);
@@ -342,7 +346,7 @@ pub(crate) async fn scan_partition(
     scanner.builder.page.scanned_bytes += scanner.summarized_bytes;
     Ok(RecordPage {
         next_offset: scanner.builder.offsets.start,
-        is_stopped,
+        is_stopped: readable.is_stopped && readable.unstable_offset.is_none(),
         ..scanner.builder.page
     })
 }

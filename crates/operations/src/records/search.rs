@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::large_records::load_large_records;
 use super::routing::TargetReader;
 use super::scan::{MAX_SCAN_BYTES, MAX_SCAN_TIME, check_limits};
-use crate::forks::query_offsets;
+use crate::forks::query_stable_offsets;
 
 const MAX_CONCURRENT_PARTITIONS: usize = 32;
 /// The partitions that one page looks at.
@@ -171,7 +171,7 @@ pub(crate) async fn search_records(
     let later_partitions = partitions.split_off(partitions.len().min(MAX_PAGE_PARTITIONS));
     let filter = Filter::parse(request.filter, cursor.now_ms)?;
 
-    let ranges = query_offsets(access, principal, target, partitions);
+    let ranges = query_stable_offsets(access, principal, target, partitions);
     let get_pending = |(partition, readable): (u32, Range<i64>)| match &cursor.offsets {
         Some(offsets) if partition == cursor.partition => {
             Some((partition, Some(offsets.start.max(0)), offsets.end.min(readable.end)))

@@ -41,11 +41,18 @@ impl BatchSource for PassInput<'_> {
         let locate = move |ShardAccess { shard, .. }: ShardAccess, log: &PartitionAddress| {
             // Retention can delete the records that the pass has not read yet.
             let offset = start.max(shard.get_offsets(&log.source, 0)?.start);
-            let location = (offset < end)
-                .then(|| shard.locate_timed_batches(&log.source, offset..end, READ_BYTES));
-            Ok(location.transpose()?)
+            if offset >= end {
+                return Ok(None);
+            }
+            let (mut offsets, mut location, times) =
+                shard.locate_timed_batches(&log.source, offset..end, READ_BYTES)?;
+            let aborted = shard.list_aborted_batches(&log.source, &mut offsets)?;
+            if let Location::Cached(batches) = &mut location {
+                batches.retain(|batch| batch.base_offset < offsets.end);
+            }
+            Ok(Some((offsets, location, times, aborted)))
         };
-        let Some((offsets, location, mut append_times)) =
+        let Some((offsets, location, mut append_times, aborted)) =
             reader.logs.query_shard(&reader.address, locate).await?
         else {
             unread.start = end;
@@ -59,7 +66,7 @@ impl BatchSource for PassInput<'_> {
                 .extend(marks.iter().map(|mark| (mark.end_offset, mark.max_append_time_ms)));
         }
         let (offset, end_offset) = (offsets.start, offsets.end);
-        let piece = Piece { location, offset, end_offset, max_bytes: READ_BYTES };
+        let piece = Piece { location, offset, end_offset, max_bytes: READ_BYTES, aborted };
         let batches = reader.read_piece(piece).await?;
         unread.start = batches.last().ok_or(ReadError::Unavailable)?.get_end_offset();
         let byte_count = batches.iter().map(|batch| batch.bytes.len()).sum();

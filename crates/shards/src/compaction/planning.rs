@@ -27,8 +27,8 @@ pub(super) struct PassPlan {
 }
 
 /// No pass reads at or above this offset. Every record below it is final.
-fn get_stable_offset(log: &Log) -> i64 {
-    log.get_end_offset()
+fn get_stable_offset(shard: &Shard, log_id: LogId, log: &Log) -> i64 {
+    shard.find_first_unstable_offset(log_id).unwrap_or(log.get_end_offset())
 }
 
 fn find_purged_offset(state: &CompactionState, cutoff_ms: i64) -> i64 {
@@ -58,7 +58,7 @@ pub(super) fn plan_pass(
     }
     let find_older_end = |age_ms: i64| {
         let offset = shard.find_start_by_time(log, now_ms.saturating_sub(age_ms)).start_offset;
-        offset.min(get_stable_offset(log)).max(dirty_offset)
+        offset.min(get_stable_offset(shard, log_id, log)).max(dirty_offset)
     };
     let horizon = find_older_end(config.get_min_compaction_lag_ms());
     let dirty_bytes = uncompacted_bytes.saturating_sub(log.estimate_bytes_from(horizon));

@@ -11,3 +11,4 @@ mod skipping;
 
 pub use self::leader::answer_promotion_query;
 pub(crate) use self::leader::fence_promotions;
+pub(crate) use self::own_records::read_paced;

@@ -32,7 +32,7 @@ fn get_scope<'a>(key: &Key<'a>) -> Scope<'a> {
         | Key::Promotions(log_id)
         | Key::Compaction(log_id)
         | Key::OpenTransaction(log_id, _)
-        | Key::AbortedTransaction(log_id, _)
+        | Key::TransactionSection(log_id, _)
         | Key::PromotionFence(log_id) => Scope::Log(log_id),
         Key::DroppedOwner(owner_id) => Scope::Owner(owner_id),
         Key::Group(key) => Scope::Group(key),

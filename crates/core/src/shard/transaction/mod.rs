@@ -6,15 +6,17 @@
 mod index;
 mod participant;
 mod tracked_map;
+mod visibility;
 
 use forklog_encoding::wire_format;
 use forklog_groups::GroupKey;
 use forklog_kafka::records::StoredBatch;
 
-pub use self::index::AbortedTransaction;
-pub(super) use self::index::TransactionIndex;
+pub use self::index::{OpenAtOffset, TransactionStart};
+pub(super) use self::index::{Section, TransactionIndex};
 pub use self::participant::OpenTransaction;
 use self::tracked_map::TrackedMap;
+pub use self::visibility::LogBoundary;
 use super::checkpoint::Key;
 use super::{Shard, ShardOutput};
 use crate::changes::ChangeList;

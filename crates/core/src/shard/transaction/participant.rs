@@ -1,7 +1,7 @@
 //! A shard as a participant: which producers may write transactional batches to a log, and the markers.
 
 use forklog_encoding::wire_format;
-use forklog_kafka::records::{BatchHeader, StoredBatch, create_marker};
+use forklog_kafka::records::{BatchHeader, GAP_TIMESTAMP, StoredBatch, create_marker};
 
 use super::{Outcome, Participant, Transaction, TransactionId};
 use crate::shard::append::create_batch;
@@ -102,11 +102,11 @@ impl Shard {
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) {
         let Some(open) = self.transactions.open.remove(&key) else { return };
-        let Some((first_offset, log)) = open.first_offset.zip(self.get_log(log_id)) else { return };
+        let Some(log) = open.first_offset.and(self.get_log(log_id)) else { return };
         let end_offset = log.end_offset;
         let marker = entry_time.and_then(|(term, time_ms)| {
             let producer = (producer_id, open.transaction.epoch);
-            let marker = create_marker(producer, outcome == Outcome::Committed, time_ms);
+            let marker = create_marker(producer, outcome == Outcome::Committed, GAP_TIMESTAMP);
             self.append_marker(
                 log_id,
                 open.followed.as_deref(),
@@ -115,7 +115,8 @@ impl Shard {
             )
         });
         let outcome = if marker.is_some() { outcome } else { Outcome::Aborted };
-        self.index_transaction_end(log_id, &open, (first_offset..end_offset, outcome));
+        let position = marker.as_ref().and(entry_time).map(|(_, time_ms)| (end_offset, time_ms));
+        self.index_transaction_end(log_id, (producer_id, outcome), position);
         on_change((log_id, marker.as_ref()));
     }
 
@@ -192,14 +193,15 @@ impl Shard {
         item: &AppendItem,
         producer_id: i64,
         own_offset: i64,
+        time_ms: i64,
     ) {
+        let size = item.batch_size as usize;
+        self.index_transactional_batch((item.log_id, own_offset), producer_id, (size, time_ms));
         let key = (item.log_id, producer_id);
         if self.transactions.open[&key].first_offset.is_none() {
             let open = self.transactions.open.get_mut(&key).expect("the transaction is open");
             open.first_offset = Some(own_offset);
             open.followed = item.tail_origin.as_ref().and_then(|origin| origin.followed.clone());
-            let open = open.clone();
-            self.index_transaction_start(item.log_id, &open);
         }
     }
 }
