@@ -94,11 +94,31 @@ impl ConflictFinder {
         {
             return Ok(());
         }
+        self.examine_records(batch, &(first_offset..i64::MAX), false)
+    }
+
+    /// Records the conflicts in `offsets` of a batch that no write of the fork has seen.
+    pub fn examine_unseen_batch(
+        &mut self,
+        batch: &StoredBatch,
+        offsets: &Range<i64>,
+    ) -> Result<()> {
+        self.examine_records(batch, offsets, true)
+    }
+
+    fn examine_records(
+        &mut self,
+        batch: &StoredBatch,
+        offsets: &Range<i64>,
+        is_unseen: bool,
+    ) -> Result<()> {
         for record in batch.decode().map_err(convert_batch_error)?.iter() {
             let record = record.map_err(convert_batch_error)?;
-            let Some(key) = record.key.filter(|_| record.offset >= first_offset) else { continue };
+            let Some(key) = record.key.filter(|_| offsets.contains(&record.offset)) else {
+                continue;
+            };
             let fork_offset = match self.writes.get(key).copied() {
-                Some(write) if record.offset >= write.parent_offset => {
+                Some(write) if is_unseen || record.offset >= write.parent_offset => {
                     self.writes.remove(key);
                     write.fork_offset
                 }

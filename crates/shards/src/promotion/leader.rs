@@ -28,6 +28,7 @@ use super::commit::Committer;
 use super::conflicts::{ConflictFinder, HashedKeys, merge_hashes, sort_hashes};
 use super::own_records::OwnRecords;
 use super::scan::ParentScan;
+use super::transactions::{UnseenTransactions, create_open_transaction_refusal};
 use crate::machine::ShardMachine;
 use crate::promotion_resources::{RecordSummary, ScanId};
 use crate::service::ShardService;
@@ -39,6 +40,8 @@ const MIN_SUMMARIZED_CHECK_DURATION: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 struct TailState {
     pending_offsets: Range<i64>,
+    /// The own offset of the first record of an open transaction.
+    unstable_offset: Option<i64>,
     /// The parent's offsets of each promotion.
     promoted_offsets: Vec<Range<i64>>,
     skipped_record_count: i64,
@@ -71,6 +74,7 @@ fn read_tail(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Op
     let promoted_offsets = promotions.iter().map(|p| p.parent_offsets.clone()).collect();
     Ok(tail.map(|pending_offsets| TailState {
         pending_offsets,
+        unstable_offset: shard.find_first_unstable_offset(source.log_id),
         promoted_offsets,
         skipped_record_count: promotions
             .iter()
@@ -216,6 +220,7 @@ impl<'a> PartitionWork<'a> {
             service: self.service,
             reader: parent,
             continuous_fork_id: self.task.is_continuous.then_some(self.query.fork_id),
+            severed_fork_id: (!self.task.is_continuous).then_some(self.query.fork_id),
             finder,
             stops_at_conflict: false,
             skipped_conflict_count: 0,
@@ -330,6 +335,10 @@ impl<'a> PartitionWork<'a> {
         report: &mut PartitionPromotion,
         keys: &mut KeyList,
     ) -> Result<PartitionState> {
+        // The records below it can include a part of a committed transaction.
+        if tail.unstable_offset.is_some_and(|offset| offset < own_offsets.end) {
+            return Err(create_open_transaction_refusal());
+        }
         let fork = self.create_reader(get_own_source(self.query.fork_id, &self.task.parent));
         let fork_log_id = fork.address.source.log_id;
         let parent = self.create_reader(self.task.parent.clone()).resolve_source().await?;
@@ -473,6 +482,14 @@ impl<'a> PartitionWork<'a> {
         let offsets = self.get_parent_offsets(parent).await?;
         if offsets.end != expected_offset {
             return Err(create_change_refusal(expected_offset, offsets.end));
+        }
+        if !self.task.is_continuous
+            && !UnseenTransactions::query(self.service, parent, self.query.fork_id)
+                .await?
+                .is_empty()
+        {
+            let message = "the parent had an open transaction at the fork point";
+            return Err(RequestError::refused(message));
         }
         Ok(Some(expected_offset))
     }

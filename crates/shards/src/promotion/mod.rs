@@ -8,6 +8,7 @@ mod permits;
 mod scan;
 mod search;
 mod skipping;
+mod transactions;
 
 pub use self::leader::answer_promotion_query;
 pub(crate) use self::leader::fence_promotions;

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::conflicts::{ConflictFinder, skip_promoted_offsets};
 use super::own_records::{READ_BYTES, read_paced};
+use super::transactions::UnseenTransactions;
 use crate::appender::propose_entry;
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
@@ -54,6 +55,8 @@ pub(crate) struct ParentScan<'a> {
     pub reader: PartitionReader<'a>,
     /// The fork, if it is continuous. It pins what retention has passed, up to where it was stopped.
     pub continuous_fork_id: Option<forklog_core::TopicId>,
+    /// The fork, if it is severed, until the transactions that its fork point cuts were examined.
+    pub severed_fork_id: Option<forklog_core::TopicId>,
     pub finder: ConflictFinder,
     /// Whether the first conflict ends the scan. Otherwise it counts them.
     pub stops_at_conflict: bool,
@@ -120,6 +123,10 @@ impl ParentScan<'_> {
 
     /// Examines all records that are committed now. Returns their position, or `None` at the deadline.
     async fn examine_committed(&mut self) -> Result<Option<LogPosition>> {
+        if let Some(fork_id) = self.severed_fork_id.take() {
+            let unseen = UnseenTransactions::query(self.service, &self.reader, fork_id).await?;
+            unseen.examine(&self.reader, &mut self.finder).await?;
+        }
         let mut target = None;
         while Instant::now() < self.deadline {
             self.offset = skip_promoted_offsets(&self.finder.promoted_offsets, self.offset);

@@ -16,6 +16,7 @@ use forklog_logs::{PartitionReader, ShardAccess, Target, list_inherited_partitio
 
 use super::conflicts::{ConflictFinder, HashedKeys, merge_hashes, skip_promoted_offsets};
 use super::leader::PartitionWork;
+use super::transactions::has_new_cuts;
 use crate::promotion_resources::ScanId;
 
 /// Two nodes' estimates of the cluster's time differ by the network's delay.
@@ -36,7 +37,9 @@ impl PartitionWork<'_> {
         let offset = offset.or(prefix.end_timestamp.is_none().then_some(prefix.end));
         let offset = offset.map(|offset| skip_promoted_offsets(&promoted_offsets, offset));
         let parent = self.task.parent.clone();
-        if offset.zip(max_parent_end).is_some_and(|(offset, end)| offset >= end) {
+        if offset.zip(max_parent_end).is_some_and(|(offset, end)| offset >= end)
+            && !has_new_cuts(&search.fork, &parent)
+        {
             report.state = PartitionState::Ready;
         } else if let Some(_permits) = self.acquire_permits(move |_| vec![(parent, offset)]).await {
             let state = Box::pin(self.search_keys(search, promoted_offsets, &mut report)).await;
@@ -125,7 +128,9 @@ impl PartitionWork<'_> {
             offset = offset.max(if self.task.parent.is_fork() { offsets.start } else { 0 });
         }
         offset = offset.max(parent.address.source.get_lowest_offset());
-        if skip_promoted_offsets(&promoted_offsets, offset) >= offsets.end {
+        if skip_promoted_offsets(&promoted_offsets, offset) >= offsets.end
+            && !has_new_cuts(&search.fork, &self.task.parent)
+        {
             self.service.promotions.set_scanned_offset(scan_id, offset);
             return Ok(PartitionState::Ready);
         }

@@ -43,7 +43,7 @@ impl Shard {
     fn iter_active_logs(&self, source: &LogSource) -> impl Iterator<Item = LogId> {
         let is_stopped = self.find_stop_offset(source).is_some();
         source.list_growing_logs().into_iter().filter(move |&log_id| {
-            !(is_stopped && log_id.owner_id == source.root_id)
+            (!is_stopped || log_id.owner_id != source.root_id)
                 && !self.transactions.index.get_sections(log_id).is_empty()
         })
     }
