@@ -142,6 +142,24 @@ impl Principal {
         Ok(())
     }
 
+    /// Like a group, `transactional_id` is in the principal's own namespace.
+    pub fn authorize_transactional_id(&self, transactional_id: &str) -> Result<()> {
+        if let Identity::User(user) = &self.identity
+            && self.role == Role::Service
+            && !matches_any_pattern(&user.settings.grants.transactional_ids, transactional_id)
+        {
+            let message = format!(
+                "{} does not have a grant for the transactional.id {transactional_id:.249}",
+                self.name
+            );
+            return Err(RequestError::new(
+                ResponseError::TransactionalIdAuthorizationFailed,
+                message,
+            ));
+        }
+        Ok(())
+    }
+
     pub fn require_admin(&self) -> Result<()> {
         if self.role != Role::Admin {
             let message = format!("the request takes an administrator, which {} is not", self.name);

@@ -17,6 +17,9 @@ pub(crate) fn estimate_call_bytes(key: ApiKey, element_count: usize) -> usize {
         Fetch | JoinGroup | SyncGroup => 0,
         OffsetFetch
         | ListGroups
+        | ListTransactions
+        | DescribeTransactions
+        | DescribeProducers
         | DescribeGroups
         | ConsumerGroupDescribe
         | DescribeConfigs

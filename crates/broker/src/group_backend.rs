@@ -11,11 +11,12 @@ use forklog_admission::{ForkWork, MemoryUse};
 use forklog_cluster::protocol::{GetCopiedOffsets, TopicKey};
 use forklog_cluster::{RequestError, TrafficClass, find_group_shard};
 use forklog_core::catalog::ForkScope;
-use forklog_core::shard::{Shard, ShardCommand};
+use forklog_core::shard::{ProducerEpoch, Shard, ShardCommand, TransactionCommand};
 use forklog_env::Pool;
 use forklog_groups::{
-    BackendError, ConsumerSettings, Coordinator, GroupBackend, GroupCommand, GroupKey, GroupQuota,
-    GroupStore, PartitionId, Permit, ResolvedLog, TopicReference,
+    BackendError, CommittedOffset, ConsumerSettings, Coordinator, GroupBackend, GroupCommand,
+    GroupKey, GroupQuota, GroupSnapshot, GroupStore, PartitionId, Permit, ResolvedLog,
+    TopicReference, TransactionalProducer,
 };
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
@@ -171,6 +172,24 @@ impl GroupBackend for Backend {
         run_read(read, |read| self.storage.read_confirmed(self.class, shard_id, term, read)).await
     }
 
+    async fn read_group(
+        &self,
+        shard_id: u32,
+        term: u64,
+        key: GroupKey,
+    ) -> Result<GroupSnapshot, BackendError> {
+        let read = move |shard: &Shard| {
+            let staged = shard.iter_staged_offsets(&key);
+            let unstable_partitions =
+                staged.flat_map(|staged| staged.offsets.keys().copied()).collect();
+            GroupSnapshot {
+                group: shard.get_groups().get_group(&key).cloned(),
+                unstable_partitions,
+            }
+        };
+        run_read(read, |read| self.storage.read_confirmed(self.class, shard_id, term, read)).await
+    }
+
     async fn peek_store<T: Send + 'static>(
         &self,
         shard_id: u32,
@@ -256,6 +275,26 @@ impl GroupBackend for Backend {
             offsets.iter_mut().for_each(|(_, offset)| offset.retention_ms = None);
         }
         let command = ShardCommand::Group { time_ms, command };
+        self.storage.commit_command(self.class, shard_id, term, &command)
+    }
+
+    fn stage_offsets(
+        &self,
+        shard_id: u32,
+        term: u64,
+        TransactionalProducer { transactional_id, producer_id, epoch }: TransactionalProducer,
+        (group_key, offsets): (GroupKey, Vec<(PartitionId, CommittedOffset)>),
+    ) -> BoxFuture<'static, Result<(), BackendError>> {
+        let producer = ProducerEpoch { producer_id, epoch };
+        let command = ShardCommand::Transaction {
+            time_ms: self.access.cluster.gossip.get_view().clock.get_append_time_ms(),
+            command: Box::new(TransactionCommand::StageOffsets {
+                group_key,
+                transactional_id,
+                producer,
+                offsets,
+            }),
+        };
         self.storage.commit_command(self.class, shard_id, term, &command)
     }
 

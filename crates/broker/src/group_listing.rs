@@ -29,6 +29,18 @@ fn find_last_move(view: &ClusterView, shard_id: u32) -> Option<Instant> {
     previous_term_start.and(term_start)
 }
 
+/// Whether each coordinator's shard has a leader, and none has moved since a client can have begun the
+/// listing whose request arrived at `arrival_time`.
+pub(crate) fn has_old_coordinators(cluster: &Cluster, arrival_time: Instant) -> bool {
+    let view = cluster.gossip.get_view();
+    let is_old =
+        |time: Option<Instant>| time.is_none_or(|time| time + MIN_LEADERSHIP_AGE <= arrival_time);
+    let is_settled = |id| view.get_shard(id).leader.is_some() && is_old(find_last_move(&view, id));
+    is_old(cluster.get_last_split_time())
+        && is_old(cluster.get_last_replay_move())
+        && cluster.map.load().list_coordinator_shards().into_iter().all(is_settled)
+}
+
 /// Returns once this node has known a leader of each shard with groups.
 async fn wait_for_first_leaders(cluster: &Cluster) {
     let lacks_leader = |shard_id| cluster.gossip.get_view().get_shard(shard_id).term == 0;

@@ -118,6 +118,7 @@ implement_for_one_group!(
     LeaveGroupRequest,
     ConsumerGroupHeartbeatRequest,
     OffsetCommitRequest,
+    TxnOffsetCommitRequest,
     OffsetDeleteRequest
 );
 

@@ -58,6 +58,7 @@ macro_rules! match_group_request {
             ApiKey::LeaveGroup => $handler!(LeaveGroupRequest),
             ApiKey::ConsumerGroupHeartbeat => $handler!(ConsumerGroupHeartbeatRequest),
             ApiKey::OffsetCommit => $handler!(OffsetCommitRequest),
+            ApiKey::TxnOffsetCommit => $handler!(TxnOffsetCommitRequest),
             ApiKey::OffsetDelete => $handler!(OffsetDeleteRequest),
             ApiKey::DeleteGroups => $handler!(DeleteGroupsRequest),
             ApiKey::OffsetFetch => $handler!(OffsetFetchRequest),

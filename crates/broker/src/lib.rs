@@ -35,6 +35,7 @@ mod replicas;
 mod responses;
 mod topic_pipeline;
 mod topics;
+mod transactions;
 mod transport;
 mod unresolved_names;
 mod versions;

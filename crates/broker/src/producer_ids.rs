@@ -5,16 +5,18 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
 
 use crate::client::Client;
+use crate::transactions::initialize_producer;
 
-/// Any shard can issue an ID, so this needs no controller.
+/// Any shard can issue the ID of a producer without transactions, so this needs no controller.
 pub(crate) async fn allocate_producer_id(
     client: &Client,
+    version: i16,
     request: InitProducerIdRequest,
 ) -> InitProducerIdResponse {
-    let response = InitProducerIdResponse::default().with_producer_epoch(-1);
-    if request.transactional_id.is_some() {
-        return response.with_error_code(ResponseError::TransactionalIdAuthorizationFailed.code());
+    if let Some(transactional_id) = &request.transactional_id {
+        return initialize_producer(client, version, transactional_id, &request).await;
     }
+    let response = InitProducerIdResponse::default().with_producer_epoch(-1);
     let (access, view) = (&client.access, client.access.cluster.gossip.get_view().clone());
     let mut shard_ids = client.broker.replicas.list_led_shards();
     if shard_ids.is_empty() {

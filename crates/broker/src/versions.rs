@@ -8,7 +8,9 @@ use forklog_cluster::Cluster;
 use forklog_core::Feature;
 use forklog_groups::FIRST_TOPIC_ID_VERSION;
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::protocol::messages::api_versions_response::ApiVersion;
+use forklog_kafka::protocol::messages::api_versions_response::{
+    ApiVersion, FinalizedFeatureKey, SupportedFeatureKey,
+};
 use forklog_kafka::protocol::messages::{
     ApiKey, ApiVersionsRequest, ApiVersionsResponse, RequestHeader,
 };
@@ -22,6 +24,9 @@ use crate::transport::Output;
 
 /// The version of ApiVersions that can name a cluster and a broker.
 const FIRST_DESTINATION_VERSION: i16 = 5;
+
+/// The version of ApiVersions that lists features.
+const FIRST_FEATURE_VERSION: i16 = 3;
 
 const MAX_VERSIONS: &[(ApiKey, i16)] = &[
     (ApiKey::Produce, 13),
@@ -44,6 +49,13 @@ const MAX_VERSIONS: &[(ApiKey, i16)] = &[
     (ApiKey::DeleteTopics, 6),
     (ApiKey::DeleteRecords, 2),
     (ApiKey::InitProducerId, 5),
+    (ApiKey::AddPartitionsToTxn, 3),
+    (ApiKey::AddOffsetsToTxn, 4),
+    (ApiKey::EndTxn, 5),
+    (ApiKey::TxnOffsetCommit, 5),
+    (ApiKey::DescribeProducers, 0),
+    (ApiKey::DescribeTransactions, 0),
+    (ApiKey::ListTransactions, 1),
     (ApiKey::OffsetForLeaderEpoch, 4),
     (ApiKey::DescribeConfigs, 4),
     (ApiKey::AlterConfigs, 2),
@@ -85,6 +97,18 @@ fn list_versions(cluster: &Cluster) -> ApiVersionsResponse {
     ApiVersionsResponse::default().with_api_keys(MAX_VERSIONS.iter().map(describe).collect())
 }
 
+/// Selects KIP-890's transactions in the clients that have them.
+fn add_transaction_feature(response: ApiVersionsResponse) -> ApiVersionsResponse {
+    let (name, level) = ("transaction.version", 2);
+    let supported = SupportedFeatureKey::default().with_min_version(1).with_max_version(level);
+    let finalized =
+        FinalizedFeatureKey::default().with_min_version_level(level).with_max_version_level(level);
+    response
+        .with_supported_features(vec![supported.with_name(name.into())])
+        .with_finalized_features(vec![finalized.with_name(name.into())])
+        .with_finalized_features_epoch(1)
+}
+
 /// KIP-1242: a client names the cluster and the broker that its metadata has at this address.
 fn check_destination(cluster: &Cluster, request: &ApiVersionsRequest) -> Result<(), ResponseError> {
     let config = &cluster.config;
@@ -123,5 +147,9 @@ pub(crate) fn answer_api_versions(
         return output.push_response(header, &response);
     }
     check_discovery(client, key)?;
-    output.push_response(header, &list_versions(cluster))
+    let mut response = list_versions(cluster);
+    if version >= FIRST_FEATURE_VERSION && cluster.supports(Feature::Transactions) {
+        response = add_transaction_feature(response);
+    }
+    output.push_response(header, &response)
 }

@@ -86,6 +86,9 @@ struct SettingChanges {
     /// Production consumer groups that a service may use
     #[arg(long = "group", value_name = "PATTERN,...", value_delimiter = ',')]
     groups: Option<Vec<String>>,
+    /// Production's values of transactional.id that a service may use
+    #[arg(long = "transactional-id", value_name = "PATTERN,...", value_delimiter = ',')]
+    transactional_ids: Option<Vec<String>>,
     /// A number, or "default", for live_forks, forks_per_minute, tails, tail_mb,
     /// replay_mb_per_second or connections; repeatable
     #[arg(long = "quota", value_name = "NAME=VALUE", value_parser = parse_assignment)]
@@ -117,10 +120,14 @@ impl PasswordArguments {
 
 impl SettingChanges {
     fn apply_to(self, settings: &mut UserSettings) -> anyhow::Result<()> {
-        let Grants { read, write, manage, groups } = &mut settings.grants;
-        for (patterns, change) in
-            [(read, self.read), (write, self.write), (manage, self.manage), (groups, self.groups)]
-        {
+        let Grants { read, write, manage, groups, transactional_ids } = &mut settings.grants;
+        for (patterns, change) in [
+            (read, self.read),
+            (write, self.write),
+            (manage, self.manage),
+            (groups, self.groups),
+            (transactional_ids, self.transactional_ids),
+        ] {
             if let Some(change) = change {
                 *patterns = change.into_iter().filter(|pattern| !pattern.is_empty()).collect();
             }
@@ -217,24 +224,25 @@ pub fn format_credential(credential: &Credential) -> String {
     )
 }
 
-fn format_grants(grants: &Grants) -> [String; 4] {
-    [&grants.read, &grants.write, &grants.manage, &grants.groups]
+fn format_grants(grants: &Grants) -> [String; 5] {
+    [&grants.read, &grants.write, &grants.manage, &grants.groups, &grants.transactional_ids]
         .map(|patterns| format_list(patterns))
 }
 
 fn format_users(users: &[UserSettings]) -> String {
     let rows = users.iter().map(|user| {
-        let [read, write, manage, groups] = format_grants(&user.grants);
-        [user.name.clone(), user.role.to_string(), read, write, manage, groups]
+        let [read, write, manage, groups, ids] = format_grants(&user.grants);
+        [user.name.clone(), user.role.to_string(), read, write, manage, groups, ids]
     });
-    format_table(["USER", "ROLE", "READ", "WRITE", "MANAGE", "GROUPS"], rows)
+    format_table(["USER", "ROLE", "READ", "WRITE", "MANAGE", "GROUPS", "TRANSACTIONAL IDS"], rows)
 }
 
 fn format_description(user: &UserDescription) -> String {
     let (settings, usage, mut quotas) = (&user.settings, user.usage, user.effective_quotas);
     let identity = [("Name", settings.name.clone()), ("Role", settings.role.to_string())];
-    let grants =
-        ["Read", "Write", "Manage", "Groups"].into_iter().zip(format_grants(&settings.grants));
+    let grants = ["Read", "Write", "Manage", "Groups", "Transactional IDs"]
+        .into_iter()
+        .zip(format_grants(&settings.grants));
     let rows = quotas.list_entries().map(|(name, limit)| {
         let used = match name {
             "live_forks" => Some(usage.live_forks.to_string()),

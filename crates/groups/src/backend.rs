@@ -13,8 +13,8 @@ use uuid::Uuid;
 
 use crate::limits::MAX_CLIENT_ID_BYTES;
 use crate::{
-    ConnectionFlags, GroupCommand, GroupKey, GroupQuota, GroupStore, LogEpoch, PartitionId,
-    SendOrigin,
+    CommittedOffset, ConnectionFlags, GroupCommand, GroupKey, GroupQuota, GroupStore, LogEpoch,
+    PartitionId, SendOrigin, StoredGroup,
 };
 
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -45,6 +45,8 @@ pub enum BackendError {
     NotCoordinator,
     /// A transient failure. A command that fails with it may still be applied.
     Unavailable,
+    /// The shard has refused a transaction's offsets.
+    Refused(ResponseError),
 }
 
 impl From<BackendError> for ResponseError {
@@ -52,8 +54,24 @@ impl From<BackendError> for ResponseError {
         match error {
             BackendError::NotCoordinator => Self::NotCoordinator,
             BackendError::Unavailable => Self::CoordinatorNotAvailable,
+            BackendError::Refused(error) => error,
         }
     }
+}
+
+/// The producer of a TxnOffsetCommit request.
+#[derive(Clone, Debug)]
+pub struct TransactionalProducer {
+    pub transactional_id: String,
+    pub producer_id: i64,
+    pub epoch: i16,
+}
+
+/// A group's offsets at one instant.
+pub struct GroupSnapshot {
+    pub group: Option<Arc<StoredGroup>>,
+    /// The partitions for which an open transaction has an offset.
+    pub unstable_partitions: BTreeSet<PartitionId>,
 }
 
 /// The sender and the API version of a request.
@@ -127,6 +145,18 @@ pub trait GroupBackend: Send + Sync + 'static {
         read: impl FnOnce(&GroupStore) -> T + Send + 'static,
     ) -> Result<T, BackendError>;
 
+    /// Reads as [`Self::read_store`] does.
+    async fn read_group(
+        &self,
+        shard_id: u32,
+        term: u64,
+        key: GroupKey,
+    ) -> Result<GroupSnapshot, BackendError> {
+        let group =
+            self.read_store(shard_id, term, move |store| store.get_group(&key).cloned()).await?;
+        Ok(GroupSnapshot { group, unstable_partitions: BTreeSet::new() })
+    }
+
     /// Like [`Self::read_store`], but at low priority, and the store may be outdated.
     async fn peek_store<T: Send + 'static>(
         &self,
@@ -173,6 +203,17 @@ pub trait GroupBackend: Send + Sync + 'static {
         term: u64,
         command: GroupCommand,
     ) -> BoxFuture<'static, Result<(), BackendError>>;
+
+    /// Like [`Self::commit_command`], for offsets that take effect when the producer's transaction commits.
+    fn stage_offsets(
+        &self,
+        _shard_id: u32,
+        _term: u64,
+        _producer: TransactionalProducer,
+        _offsets: (GroupKey, Vec<(PartitionId, CommittedOffset)>),
+    ) -> BoxFuture<'static, Result<(), BackendError>> {
+        Box::pin(async { Err(BackendError::Refused(ResponseError::InvalidTxnState)) })
+    }
 
     /// Changes whenever a production topic does.
     fn get_topics_version(&self) -> u64;

@@ -25,7 +25,8 @@ mod stored_group;
 mod table;
 
 pub use backend::{
-    BackendError, GroupBackend, Permit, RequestContext, ResolvedLog, TopicReference,
+    BackendError, GroupBackend, GroupSnapshot, Permit, RequestContext, ResolvedLog, TopicReference,
+    TransactionalProducer,
 };
 pub use command::{
     CommittedOffset, ConsumerChanges, GroupCommand, GroupKey, MemberRecord, Membership,
@@ -36,9 +37,10 @@ pub use consumer::{
     Assignor, ConsumerProfile, ConsumerRecord, ConsumerSettings, Partitions, SubscribedTopic,
 };
 pub use coordinator::Coordinator;
-pub use coordinator::FIRST_TOPIC_ID_VERSION;
+pub use coordinator::{FIRST_TOPIC_ID_VERSION, create_refusal_response};
 pub use forklog_kafka::LogEpoch;
-pub use quota::GroupQuota;
+pub use limits::MAX_IDENTIFIER_BYTES;
+pub use quota::{GroupQuota, is_within_share};
 pub use request_history::SendOrigin;
 pub use store::{GroupStore, list_stored_groups};
 pub use stored_group::StoredGroup;

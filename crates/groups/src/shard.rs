@@ -19,8 +19,9 @@ use crate::request_history::{RequestEffects, RequestHistory};
 use crate::stored_group::Header;
 use crate::table::{GroupTable, PendingWrite, ScopeWrite};
 use crate::{
-    ConsumerSettings, GroupBackend, GroupCommand, GroupKey, GroupStore, KafkaResult, Permit,
-    SendOrigin, StoredGroup, list_stored_groups,
+    CommittedOffset, ConsumerSettings, GroupBackend, GroupCommand, GroupKey, GroupSnapshot,
+    GroupStore, KafkaResult, PartitionId, Permit, SendOrigin, StoredGroup, TransactionalProducer,
+    list_stored_groups,
 };
 
 const LOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -213,13 +214,31 @@ impl<B: GroupBackend> Shard<B> {
         result.map_err(|_| ResponseError::CoordinatorLoadInProgress)
     }
 
-    /// Like [`Self::commit_command`]. It holds `permit` until the command ends, also if the result is dropped.
-    pub fn commit_with_permit(
+    /// See [`GroupBackend::read_group`].
+    pub async fn read_group(&self, key: GroupKey) -> KafkaResult<GroupSnapshot> {
+        Ok(self.dependencies.backend.read_group(self.id, self.term, key).await?)
+    }
+
+    /// See [`GroupBackend::stage_offsets`].
+    pub fn stage_offsets(
         &self,
-        command: GroupCommand,
+        producer: TransactionalProducer,
+        offsets: (GroupKey, Vec<(PartitionId, CommittedOffset)>),
+    ) -> BoxFuture<'static, KafkaResult<()>> {
+        self.command_enqueued.notify_one();
+        self.dependencies
+            .backend
+            .stage_offsets(self.id, self.term, producer, offsets)
+            .err_into()
+            .boxed()
+    }
+
+    /// Holds `permit` until `commit` ends, also if the result is dropped.
+    pub fn hold_permit(
+        &self,
+        commit: BoxFuture<'static, KafkaResult<()>>,
         permit: Option<Permit>,
     ) -> BoxFuture<'static, KafkaResult<()>> {
-        let commit = self.commit_command(command);
         let Some(permit) = permit else { return commit };
         let commit = commit.shared();
         let release = commit.clone().map(|_| drop(permit));

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use forklog_admission::{CacheUsage, ElasticCaches};
 use forklog_api::{ClusterFormation, RecoveredGroup, RecoveryRequest};
 use forklog_broker::{GroupRead, GroupStorage, LocalReplicas};
-use forklog_cluster::{Result, TrafficClass};
+use forklog_cluster::{Result, TrafficClass, get_transaction_error_code};
 use forklog_core::shard::{ShardCommand, ShardOutput};
 use forklog_core::{NodeId, ShardId, TopicId, encode};
 use forklog_groups::BackendError;
@@ -141,6 +141,9 @@ impl GroupStorage for StorageServices {
                 }
                 Err(ReplicaError::OutcomeUnknown | ReplicaError::Backlogged) => {
                     Err(BackendError::Unavailable)
+                }
+                Ok(ShardOutput::TransactionRefused(error)) => {
+                    Err(BackendError::Refused(get_transaction_error_code(error)))
                 }
                 Ok(_) => Ok(()),
             }

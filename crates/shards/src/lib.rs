@@ -41,6 +41,7 @@ mod summaries;
 mod tail_meter;
 mod tiering;
 mod time_search;
+mod transactions;
 
 pub use self::group_offsets::list_production_groups;
 pub use self::holdings::measure_logs;

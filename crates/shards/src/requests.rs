@@ -17,7 +17,7 @@ use forklog_cluster::protocol::{ShardRequest, encode_error};
 use forklog_cluster::{RequestError, dispatch_request};
 
 use crate::service::ShardService;
-use crate::{follower_reads, points, split, tiering};
+use crate::{follower_reads, points, split, tiering, transactions};
 
 impl ShardService {
     /// `Records` and `DirectAppend` are answered by higher layers, through the reader and the appender.
@@ -26,6 +26,13 @@ impl ShardService {
             self, request, ShardRequest {
                 AllocateProducerId => producers::allocate_producer_id,
                 ListEarlierBatches => producers::list_earlier_batches,
+
+                CoordinateTransaction => transactions::coordinate_transaction,
+                CommitToParticipants => transactions::commit_commands,
+                GetTransactionStatuses => transactions::read_statuses,
+                GetCoordinatorState => transactions::read_state,
+                ListCoordinatorStates => transactions::list_states,
+                DescribeProducers => transactions::describe_producers,
 
                 GetGroupOffsets => groups::get_offsets,
                 ListGroupOffsets => groups::list_offsets,

@@ -36,6 +36,7 @@ use crate::subscriptions::ShardCacheClients;
 use crate::summaries::{SUMMARY_QUEUE_LENGTH, summarize_segments};
 use crate::tail_meter::{TailMeter, TailReporter};
 use crate::tiering::{Tiering, spawn_tiering_tasks};
+use crate::transactions::finish_overdue_transactions;
 
 /// The receiving ends of the queues of a [`ShardService`].
 pub struct ShardTasks {
@@ -94,6 +95,7 @@ impl ShardTasks {
         let (environment, segments) = (&service.cluster.environment, service.segments.clone());
         environment.spawn(Pool::Background, watch_production_activity(service.clone()));
         environment.spawn(Pool::Background, archive_producers(service.clone()));
+        environment.spawn(Pool::Background, finish_overdue_transactions(service.clone()));
         environment.spawn(Pool::Background, enforce_retention(service.clone()));
         environment.spawn(Pool::Background, collect_garbage(service.clone()));
         environment.spawn(Pool::Background, measure_disk(service.clone()));

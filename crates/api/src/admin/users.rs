@@ -40,7 +40,8 @@ impl fmt::Debug for Secret {
 }
 
 /// Lists of patterns. A pattern is a name, or a prefix that is followed by `*`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Grants {
     /// Topics that the user may read, fork and branch.
@@ -51,6 +52,10 @@ pub struct Grants {
     pub manage: Vec<String>,
     /// Production groups that a service may use.
     pub groups: Vec<String>,
+    /// Production's values of `transactional.id` that a service may use.
+    #[tag(100)]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub transactional_ids: Vec<String>,
 }
 
 pub fn matches_any_pattern(patterns: &[String], name: &str) -> bool {

@@ -23,7 +23,7 @@ use crate::transport::RawRequest;
 use crate::versions::{answer_api_versions, is_supported};
 use crate::{
     admin_requests, configs, find_coordinator, log_dirs, metadata, offsets, partitions,
-    producer_ids,
+    producer_ids, transactions,
 };
 
 impl Connection {
@@ -117,6 +117,15 @@ impl Connection {
                 self.output.push_response(&header, &response)
             }};
         }
+        macro_rules! call_transaction_handler {
+            ($handler:path) => {{
+                let request = decode!();
+                let Self { client, seen_transactions, output, .. } = self;
+                let response =
+                    Box::pin($handler(client, seen_transactions, version, request)).await;
+                output.push_response(&header, &response)
+            }};
+        }
         match key {
             ApiKey::Fetch => {
                 let request = decode!();
@@ -162,7 +171,13 @@ impl Connection {
             ApiKey::DescribeLogDirs => call_handler!(log_dirs::describe_log_dirs),
             ApiKey::OffsetForLeaderEpoch => call_handler!(offsets::find_epoch_ends),
             ApiKey::DeleteRecords => call_handler!(offsets::delete_records),
-            ApiKey::InitProducerId => call_handler!(producer_ids::allocate_producer_id),
+            ApiKey::InitProducerId => call_handler!(producer_ids::allocate_producer_id, version),
+            ApiKey::AddPartitionsToTxn => call_transaction_handler!(transactions::add_partitions),
+            ApiKey::AddOffsetsToTxn => call_transaction_handler!(transactions::add_group),
+            ApiKey::EndTxn => call_transaction_handler!(transactions::end_transaction),
+            ApiKey::DescribeTransactions => call_handler!(transactions::describe_transactions),
+            ApiKey::ListTransactions => call_handler!(transactions::list_transactions),
+            ApiKey::DescribeProducers => call_handler!(transactions::describe_producers),
             ApiKey::CreatePartitions => call_handler!(partitions::create_partitions),
             ApiKey::AlterConfigs => call_handler!(configs::replace_configs),
             ApiKey::IncrementalAlterConfigs => call_handler!(configs::update_configs),

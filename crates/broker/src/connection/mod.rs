@@ -28,6 +28,7 @@ use crate::decoding::{check_version, create_protocol_error};
 use crate::fetch::Fetcher;
 use crate::produce::{ProduceOutcome, ProduceSession};
 use crate::topic_pipeline::{PendingNames, TopicOutcome};
+use crate::transactions::SeenTransactions;
 use crate::transport::{Output, Pipeline, RawRequest, RequestReader, Shutdown};
 
 enum Outcome {
@@ -49,6 +50,7 @@ struct Connection {
     fetcher: Fetcher,
     pending_names: PendingNames,
     group_flags: Arc<ConnectionFlags>,
+    seen_transactions: SeenTransactions,
 }
 
 impl Connection {
@@ -64,6 +66,7 @@ impl Connection {
             fetcher: Fetcher::new(&client),
             pending_names: PendingNames::default(),
             group_flags: Arc::default(),
+            seen_transactions: SeenTransactions::default(),
             client,
         }
     }

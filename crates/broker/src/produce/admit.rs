@@ -28,7 +28,7 @@ impl Admission {
     ) -> Self {
         let window_check =
             window.record_request(client, find_idempotent_partition(request, topics));
-        let request_check = check_request(request.acks, request.transactional_id.is_some());
+        let request_check = check_acks(request.acks);
         // Without a response, a refusal would lose the records.
         if request.acks == 0 {
             return Self { request_check, refresh_error: None };
@@ -58,13 +58,7 @@ fn find_idempotent_partition(
     (header.producer_id >= 0).then(|| (target.get_id(), data.index))
 }
 
-fn check_request(acks: i16, is_transactional: bool) -> Result<()> {
-    if is_transactional {
-        return Err(RequestError::new(
-            ResponseError::TransactionalIdAuthorizationFailed,
-            "transactions are not supported",
-        ));
-    }
+fn check_acks(acks: i16) -> Result<()> {
     if !(-1..=1).contains(&acks) {
         return Err(RequestError::new(
             ResponseError::InvalidRequiredAcks,

@@ -11,6 +11,7 @@ mod retries;
 mod sequence_only;
 mod session;
 mod sources;
+mod transaction;
 mod validate;
 
 pub(crate) use self::outcome::ProduceOutcome;

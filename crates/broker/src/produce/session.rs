@@ -18,6 +18,7 @@ use super::resolve::{TargetResolver, check_producer_cluster};
 use super::respond::ResponseBuilder;
 use super::retries::{RetryHistory, RetryTracker};
 use super::sources::ResolvedSources;
+use super::transaction::AddedLogs;
 use super::validate::{BatchContext, prepare_batch};
 use crate::broker_aliases::WindowTracker;
 use crate::client::Client;
@@ -28,6 +29,7 @@ pub(crate) struct ProduceSession {
     resolver: TargetResolver,
     retries: RetryTracker,
     window: WindowTracker,
+    added_logs: AddedLogs,
     /// `None` after a response that leaves the outcome of a batch unknown.
     session_id: Option<SessionId>,
 }
@@ -64,7 +66,16 @@ impl ProduceSession {
         let (cluster, is_response_expected) = (&client.access.cluster, request.acks != 0);
         let create_id =
             || SessionId((cluster.environment.generate_random_u64() as u32).to_le_bytes());
+        let mut transaction_key_digest = None;
+        if request.transactional_id.is_some() {
+            let deadline = if client.has_production_traffic { deadline } else { read_deadline };
+            let request = (&request, header.request_api_version);
+            let preparation =
+                self.added_logs.prepare_transaction(client, request, &topics, deadline);
+            transaction_key_digest = Some(Box::pin(preparation).await);
+        }
         let context = BatchContext {
+            transaction_key_digest,
             sources: ResolvedSources::look_up(client, &request, &topics, read_deadline).await,
             session_id: *self.session_id.get_or_insert_with(create_id),
             has_batch_timestamps: cluster.supports(Feature::BatchTimestamps),

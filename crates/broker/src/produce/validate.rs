@@ -20,6 +20,8 @@ use crate::client::Client;
 /// What the batches of one request share.
 pub(super) struct BatchContext {
     pub sources: ResolvedSources,
+    /// Present if the request has a `transactional_id`.
+    pub transaction_key_digest: Option<Result<u64>>,
     pub has_batch_timestamps: bool,
     pub session_id: SessionId,
     pub is_response_expected: bool,
@@ -90,6 +92,13 @@ pub(super) async fn prepare_batch(
         &batch,
         &client.access.cluster.map.load(),
     );
+    if header.is_transactional {
+        item.transaction_key_digest =
+            context.transaction_key_digest.clone().ok_or_else(|| {
+                let message = "the batch is transactional, but the request has no transactional_id";
+                RequestError::new(ResponseError::TransactionalIdAuthorizationFailed, message)
+            })??;
+    }
     if refusal.is_some() {
         item.first_sequence = FirstSequence::RetryOnly;
     } else if history.is_gap_confirmed {

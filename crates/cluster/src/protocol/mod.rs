@@ -18,6 +18,7 @@ mod replay_nodes;
 mod resolution;
 mod shard_caches;
 mod shards;
+mod transactions;
 mod typing;
 
 pub use self::controller::*;
@@ -35,4 +36,5 @@ pub use self::replay_nodes::*;
 pub use self::resolution::*;
 pub use self::shard_caches::*;
 pub use self::shards::*;
+pub use self::transactions::*;
 pub use self::typing::*;

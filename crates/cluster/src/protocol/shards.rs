@@ -7,8 +7,10 @@ use forklog_api::CopyState;
 use forklog_core::catalog::{PrefixClaim, ShardHoldings};
 use forklog_core::fork::{Extent, Prefix};
 use forklog_core::shard::{
-    AppendAttempt, AppendCondition, AppendResult, Chunk, EarlierBatch, LinkEntry, LogSource,
-    ObjectId, ObjectRange, SessionId, StopTable,
+    AppendAttempt, AppendCondition, AppendResult, Chunk, CoordinatorCommand, CoordinatorState,
+    EarlierBatch, LinkEntry, LogParticipant, LogSource, ObjectId, ObjectRange, ProducerDescription,
+    SessionId, StopTable, TransactionCommand, TransactionError, TransactionId, TransactionKey,
+    TransactionStatus,
 };
 use forklog_core::{LogId, ShardId, ShardSplit, TopicId};
 use forklog_encoding::wire_format;
@@ -18,6 +20,7 @@ use forklog_storage::{SegmentId, SegmentManifest, TransferClass};
 use super::objects::ObjectStatus;
 use super::promotion::{PartitionAnswer, PromotionQuery};
 use super::records::{PartitionAddress, PartitionRequest, RecordRequest};
+use super::transactions::{CoordinatorReply, CoordinatorSummary};
 use super::typing::{PeerRequest, define_requests};
 use crate::traffic_class::TrafficClass;
 
@@ -35,6 +38,31 @@ define_requests! {
         CloseTopic { shard_id: ShardId, topic_id: TopicId, #[tag(120)] split_count: usize } -> () = 2;
         /// With `fork_id`, it leaves out the tails of other live forks.
         GetHoldings { shard_id: ShardId, fork_id: Option<TopicId> } -> ShardHoldings = 3;
+        /// Commits `command`, and then the `Begin` or `End` that it causes. This and the next five
+        /// need `Feature::Transactions`.
+        CoordinateTransaction {
+            shard_id: ShardId,
+            key: TransactionKey,
+            command: CoordinatorCommand,
+        } -> Result<CoordinatorReply, TransactionError> = 100;
+        /// Returns the shards that have committed their command.
+        CommitToParticipants {
+            class: TrafficClass,
+            commands: Vec<(ShardId, TransactionCommand)>,
+        } -> Vec<ShardId> = 101;
+        GetTransactionStatuses {
+            shard_id: ShardId,
+            class: TrafficClass,
+            transactions: Vec<(TransactionKey, TransactionId)>,
+        } -> Vec<TransactionStatus> = 102;
+        GetCoordinatorState { shard_id: ShardId, key: TransactionKey } -> Option<CoordinatorState> = 103;
+        /// Lists the transactional IDs of `namespace`.
+        ListCoordinatorStates {
+            shard_id: ShardId,
+            split_count: usize,
+            namespace: String,
+        } -> Vec<(String, CoordinatorSummary)> = 104;
+        DescribeProducers { class: TrafficClass, log: LogParticipant } -> Vec<ProducerDescription> = 105;
         GetGroupOffsets { shard_id: ShardId, key: GroupKey } -> CommittedOffsets = 4;
         /// Reads the offsets of `topic_ids` in the groups of `namespace` that match `patterns`.
         ListGroupOffsets {

@@ -119,9 +119,12 @@ impl ShardTable {
     }
 
     pub fn get_shard_id(&self, placement: &Placement, partition: u32) -> ShardId {
-        self.follow_splits(placement.get_shard_id(partition), |split| {
-            split.has_partition(placement.root_id, partition)
-        })
+        self.follow_partition(placement.get_shard_id(partition), placement.root_id, partition)
+    }
+
+    /// The shard of a partition that `shard_id` has held.
+    pub fn follow_partition(&self, shard_id: ShardId, root_id: TopicId, partition: u32) -> ShardId {
+        self.follow_splits(shard_id, |split| split.has_partition(root_id, partition))
     }
 
     /// The shards that hold a partition of `placement`, ascending.

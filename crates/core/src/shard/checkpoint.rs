@@ -53,6 +53,9 @@ pub(super) enum Key<'a> {
     Compaction(LogId) = 90,
     /// By producer ID.
     OpenTransaction(LogId, i64) = 100,
+    /// By producer ID.
+    StagedOffsets(forklog_groups::GroupKey, i64) = 101,
+    Coordinator(super::TransactionKey) = 102,
     AbortedTransaction(LogId, i64) = 105,
 }
 
@@ -193,6 +196,12 @@ impl Shard {
                     merge_pages.extend([((log_id, index), decode(&value)?)])
                 }
                 Key::Compaction(log_id) => shard.compactions.extend([(log_id, decode(&value)?)]),
+                Key::StagedOffsets(key, id) => {
+                    shard.transactions.staged.restore_entry((key, id), decode(&value)?)
+                }
+                Key::Coordinator(key) => {
+                    shard.transactions.coordinated.restore_entry(key, decode(&value)?)
+                }
                 Key::OpenTransaction(log_id, id) => {
                     shard.transactions.open.restore_entry((log_id, id), decode(&value)?)
                 }

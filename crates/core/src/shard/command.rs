@@ -405,4 +405,7 @@ pub enum ShardOutput {
     Link(Option<Vec<bool>>),
     /// The entry deleted as much as one entry may. The same command deletes more.
     DeletionIncomplete,
+    /// The state of a transactional ID after the command.
+    Coordinated(Box<super::CoordinatorState>),
+    TransactionRefused(super::TransactionError),
 }

@@ -72,8 +72,10 @@ pub use self::shard_cache::{ChunkChanges, LogCursor, LogDelta};
 pub use self::split::{ImportPage, SplitCommand, SplitExport};
 pub use self::stops::StopTable;
 pub use self::transaction::{
-    AbortedTransaction, LogParticipant, OpenTransaction, Outcome, Participant, Transaction,
-    TransactionCommand, TransactionId, TransactionKey,
+    AbortedTransaction, CoordinatorCommand, CoordinatorState, EndTarget, LatestTransaction,
+    LogParticipant, MAX_KEY_COUNTS, MAX_PARTICIPANT_COUNT, OpenTransaction, Outcome, Participant,
+    ProducerDescription, ProducerEpoch, StagedOffsets, Transaction, TransactionCommand,
+    TransactionError, TransactionId, TransactionKey, TransactionStatus,
 };
 use self::uploads::UploadCursors;
 pub use self::uploads::{ObjectCommand, PendingChunks};

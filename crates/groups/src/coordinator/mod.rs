@@ -7,6 +7,7 @@ mod description;
 mod membership;
 mod offset_fetch_response;
 mod offsets;
+mod staged_offsets;
 mod subscription;
 mod topic_ids;
 
@@ -21,6 +22,7 @@ use kafka_protocol::ResponseError;
 use parking_lot::RwLock;
 use tokio::time::timeout;
 
+pub use self::staged_offsets::create_refusal_response;
 pub use self::topic_ids::FIRST_TOPIC_ID_VERSION;
 use crate::limits::MAX_IDENTIFIER_BYTES;
 use crate::scope::Resolution;

@@ -26,7 +26,14 @@ pub(super) type RequestedTopic = (TopicName, Uuid);
 /// Without duplicates, so that a small request cannot repeat large metadata in the response.
 pub(super) type RequestedPartitions = BTreeMap<RequestedTopic, BTreeSet<i32>>;
 /// For each topic: its name and ID, the error code of its partitions, and their offsets.
-pub(super) type FetchedOffsets = Vec<(RequestedTopic, i16, Vec<(i32, CommittedOffset)>)>;
+pub(super) type FetchedOffsets = Vec<(RequestedTopic, i16, Vec<FetchedOffset>)>;
+
+pub(super) struct FetchedOffset {
+    pub index: i32,
+    pub committed: CommittedOffset,
+    /// An open transaction has an offset of the partition.
+    pub is_unstable: bool,
+}
 
 /// The properties of a request that decide the form of an error.
 #[derive(Clone, Copy)]
@@ -44,7 +51,8 @@ impl ResponseFormat {
     ) -> OffsetFetchResponse {
         let (error_code, fetched) = self.expand_error(requested, result);
         let topics = fetched.into_iter().map(|((name, _), error_code, offsets)| {
-            let partitions = offsets.into_iter().map(|(index, committed)| {
+            let partitions = offsets.into_iter().map(|offset| {
+                let (index, committed, error_code) = self.hide_unstable_offset(offset, error_code);
                 OffsetFetchResponsePartition::default()
                     .with_partition_index(index)
                     .with_committed_offset(committed.offset)
@@ -67,7 +75,8 @@ impl ResponseFormat {
     ) -> OffsetFetchResponseGroup {
         let (error_code, fetched) = self.expand_error(requested, result);
         let topics = fetched.into_iter().map(|((name, uuid), error_code, offsets)| {
-            let partitions = offsets.into_iter().map(|(index, committed)| {
+            let partitions = offsets.into_iter().map(|offset| {
+                let (index, committed, error_code) = self.hide_unstable_offset(offset, error_code);
                 OffsetFetchResponsePartitions::default()
                     .with_partition_index(index)
                     .with_committed_offset(committed.offset)
@@ -83,6 +92,19 @@ impl ResponseFormat {
         OffsetFetchResponseGroup::default()
             .with_error_code(error_code)
             .with_topics(topics.collect())
+    }
+
+    /// Returns the partition's index, offset and error code. `error_code` is that of its topic.
+    fn hide_unstable_offset(
+        self,
+        offset: FetchedOffset,
+        error_code: i16,
+    ) -> (i32, CommittedOffset, i16) {
+        if offset.is_unstable && self.requires_stable {
+            let placeholder = CommittedOffset { offset: STORED_OFFSET, ..NO_OFFSET };
+            return (offset.index, placeholder, ResponseError::UnstableOffsetCommit.code());
+        }
+        (offset.index, offset.committed, error_code)
     }
 
     /// Returns the group's error code and its topics. A failure lists each requested partition with an
@@ -108,7 +130,11 @@ impl ResponseFormat {
             _ => (error, NO_OFFSET),
         };
         let topics = requested.into_iter().flatten().map(|(topic, indexes)| {
-            let offsets = indexes.into_iter().map(|index| (index, placeholder.clone()));
+            let offsets = indexes.into_iter().map(|index| FetchedOffset {
+                index,
+                committed: placeholder.clone(),
+                is_unstable: false,
+            });
             (topic, partition_error.code(), offsets.collect())
         });
         (error.code(), topics.collect())

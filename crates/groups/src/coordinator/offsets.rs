@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use uuid::Uuid;
 
 use super::offset_fetch_response::{
-    FetchedOffsets, NO_OFFSET, RequestedPartitions, RequestedTopic, ResponseFormat,
+    FetchedOffset, FetchedOffsets, NO_OFFSET, RequestedPartitions, RequestedTopic, ResponseFormat,
 };
 use super::topic_ids::{
     FIRST_TOPIC_ID_VERSION, Resolution, check_resolved_id, get_missing_topic_error,
@@ -33,8 +33,9 @@ use crate::scope::check_commit_topic;
 use crate::shard::Shard;
 use crate::store::OFFSET_RETENTION_MS;
 use crate::{
-    BackendError, CommittedOffset, GroupBackend, GroupCommand, GroupKey, KafkaResult, LogEpoch,
-    PartitionId, RequestContext, ResolvedLog, Scope, StoredGroup, TopicReference,
+    BackendError, CommittedOffset, GroupBackend, GroupCommand, GroupKey, GroupSnapshot,
+    KafkaResult, LogEpoch, PartitionId, RequestContext, ResolvedLog, Scope, StoredGroup,
+    TopicReference, TransactionalProducer,
 };
 
 /// Clients retry this error on the same connection, at the top level and for a partition.
@@ -48,7 +49,7 @@ impl<B: GroupBackend> Coordinator<B> {
         context: &RequestContext<B::Principal>,
         mut request: OffsetCommitRequest,
     ) -> OffsetCommitResponse {
-        let results = self.try_commit_offsets(context, &mut request).await;
+        let results = self.try_commit_offsets(context, &mut request, None).await;
         let results = self.confirm_fencing(context, &request.group_id, results).await;
         let mut error_codes = results.iter().flatten().map(get_error_code);
         let topics = request.topics.into_iter().map(|topic| {
@@ -112,11 +113,13 @@ impl<B: GroupBackend> Coordinator<B> {
             .with_topics(result.unwrap_or_default())
     }
 
-    /// Returns one result for each partition, in the order of the request.
-    async fn try_commit_offsets(
+    /// Returns one result for each partition, in the order of the request. With a `producer`, the
+    /// offsets wait for its transaction.
+    pub(super) async fn try_commit_offsets(
         &self,
         context: &RequestContext<B::Principal>,
         request: &mut OffsetCommitRequest,
+        producer: Option<TransactionalProducer>,
     ) -> KafkaResult<Vec<KafkaResult<()>>> {
         let (key, shard) = self.locate_group(context, &request.group_id).await?;
         let topics = request.topics.iter_mut().map(|topic| {
@@ -148,8 +151,11 @@ impl<B: GroupBackend> Coordinator<B> {
         let partitions = request.topics.iter().flat_map(|topic| {
             topic.partitions.iter().map(|entry| (topic.name.as_str(), entry.partition_index))
         });
-        let effects = match generation {
-            ..0 => RequestEffects::for_standalone_commit(
+        let effects = match (&producer, generation) {
+            (Some(producer), _) => {
+                RequestEffects::for_member_commit(&key, &producer.transactional_id, &names)
+            }
+            (None, ..0) => RequestEffects::for_standalone_commit(
                 &key,
                 &names,
                 partitions,
@@ -168,21 +174,27 @@ impl<B: GroupBackend> Coordinator<B> {
             if !is_simple_commit {
                 table.update_group(&key, scope, |group| match consumer_scope {
                     Some(_) => group.consumer.check_commit_epoch(member_id, generation),
-                    None => group.classic.handle_commit(
+                    None => match group.classic.handle_commit(
                         context.origin.connection_id,
                         identity,
                         generation,
                         now,
-                    ),
+                    ) {
+                        // It is fatal for a producer. The next owner of a partition waits for the transaction.
+                        Err(ResponseError::RebalanceInProgress) if producer.is_some() => Ok(()),
+                        result => result,
+                    },
                 })?;
             }
+            // Before version 3, TxnOffsetCommit cannot name the member.
+            let needs_empty_group = is_simple_commit && producer.is_none();
             let mut offsets = BTreeMap::new();
             for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
                 let (name, partitions) = (&requested_topic.name, &requested_topic.partitions);
                 let uuid = requested_topic.topic_id;
                 let log = self.require_log(context, (name, uuid), resolution).and_then(|log| {
                     let scopes = table.get_scopes(&key);
-                    check_commit_topic(&key, scopes, scope, is_simple_commit, name, log.topic)?;
+                    check_commit_topic(&key, scopes, scope, needs_empty_group, name, log.topic)?;
                     match reservation {
                         Err(error) if is_fork_class(&key, log) => Err(error),
                         _ => Ok(log),
@@ -205,11 +217,18 @@ impl<B: GroupBackend> Coordinator<B> {
                 return Ok(None);
             }
             let offsets = Vec::from_iter(offsets);
-            let command = match request.retention_time_ms {
-                ..=OFFSET_RETENTION_MS => GroupCommand::CommitOffsets { key, offsets },
-                retention_ms => GroupCommand::CommitRetainedOffsets { key, offsets, retention_ms },
+            let commit = match (producer, request.retention_time_ms) {
+                (Some(producer), _) => shard.stage_offsets(producer, (key, offsets)),
+                (None, ..=OFFSET_RETENTION_MS) => {
+                    shard.commit_command(GroupCommand::CommitOffsets { key, offsets })
+                }
+                (None, retention_ms) => shard.commit_command(GroupCommand::CommitRetainedOffsets {
+                    key,
+                    offsets,
+                    retention_ms,
+                }),
             };
-            Ok(Some(shard.commit_with_permit(command, permit)))
+            Ok(Some(shard.hold_permit(commit, permit)))
         })?;
         let commit_result = OptionFuture::from(commit).await.unwrap_or(Ok(()));
         if get_short_retention_ms(request).is_some() {
@@ -242,7 +261,7 @@ impl<B: GroupBackend> Coordinator<B> {
         let grants = Vec::from_iter(grants);
         let logs = logs.into_iter().map(|log| log.filter(|log| log.is_readable));
         let topics = requested.clone().into_iter().zip(logs.clone());
-        let group = shard.read_store(move |store| store.get_group(&key).cloned()).await?;
+        let GroupSnapshot { group, unstable_partitions } = shard.read_group(key).await?;
         let group = group.as_deref();
         let indexes_by_id = logs
             .zip(requested.values())
@@ -262,12 +281,16 @@ impl<B: GroupBackend> Coordinator<B> {
                 // The store can have an offset of a partition that an old cluster map lacks.
                 let partition =
                     PartitionId { topic_id: log?.topic.id, index: u32::try_from(index).ok()? };
-                group
+                let offset = group
                     .and_then(|group| group.offsets.get_offset(partition))
-                    .or_else(|| initial_offsets.get(&partition).cloned())
+                    .or_else(|| initial_offsets.get(&partition).cloned());
+                Some((offset, unstable_partitions.contains(&partition)))
             };
-            let offsets = (indexes.into_iter())
-                .map(|index| (index, find_offset(index).unwrap_or_else(|| no_offset.clone())));
+            let offsets = indexes.into_iter().map(|index| {
+                let (offset, is_unstable) = find_offset(index).unwrap_or_default();
+                let committed = offset.unwrap_or_else(|| no_offset.clone());
+                FetchedOffset { index, committed, is_unstable }
+            });
             (name, get_error_code(&grant), offsets.collect())
         });
         Ok(offsets.collect())
@@ -306,7 +329,7 @@ impl<B: GroupBackend> Coordinator<B> {
         shard: &Shard<B>,
     ) -> KafkaResult<FetchedOffsets> {
         let group_id = key.group_id.clone();
-        let committed = shard.read_store(move |store| store.get_group(&key).cloned()).await?;
+        let GroupSnapshot { group: committed, unstable_partitions } = shard.read_group(key).await?;
         let mut offsets =
             self.get_initial_offsets(context, &group_id, committed.as_deref(), |_| true).await?;
         let committed = &committed.unwrap_or_default().offsets;
@@ -314,9 +337,14 @@ impl<B: GroupBackend> Coordinator<B> {
             committed.iter_offsets().filter_map(|(id, _)| Some((id, committed.get_offset(id)?))),
         );
         let mut offsets_by_topic: BTreeMap<u64, Vec<_>> = BTreeMap::new();
-        for (partition, offset) in offsets {
+        for (partition, committed) in offsets {
+            let is_unstable = unstable_partitions.contains(&partition);
             let topic_offsets = offsets_by_topic.entry(partition.topic_id).or_default();
-            topic_offsets.push((partition.index.cast_signed(), offset));
+            topic_offsets.push(FetchedOffset {
+                index: partition.index.cast_signed(),
+                committed,
+                is_unstable,
+            });
         }
         let topic_ids: Vec<_> = offsets_by_topic.keys().copied().collect();
         let backend = &self.dependencies.backend;

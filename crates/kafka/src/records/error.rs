@@ -17,7 +17,7 @@ pub enum BatchError {
     CrcMismatch { stored: u32, computed: u32 },
     #[error("{0} bytes follow the record batch; a request holds exactly one batch per partition")]
     TrailingBytes(usize),
-    #[error("transactions are not supported: the batch is transactional or a control batch")]
+    #[error("the batch is a control batch, or is transactional outside a Produce request")]
     Transactional,
     #[error("record batch header is invalid: {field} is {value}")]
     InvalidHeaderField { field: &'static str, value: i64 },

@@ -29,10 +29,14 @@ fn check_user_name(name: &str) -> Result<()> {
     check_name(name)
 }
 
-fn check_settings(settings: &UserSettings) -> Result<()> {
+fn check_settings(cluster: &Cluster, settings: &UserSettings) -> Result<()> {
     check_user_name(&settings.name)?;
-    let Grants { read, write, manage, groups } = &settings.grants;
-    let production_patterns = || write.iter().chain(manage).chain(groups);
+    let Grants { read, write, manage, groups, transactional_ids } = &settings.grants;
+    if !transactional_ids.is_empty() {
+        cluster
+            .require_feature(forklog_core::Feature::Transactions, "a grant of transactional IDs")?;
+    }
+    let production_patterns = || write.iter().chain(manage).chain(groups).chain(transactional_ids);
     let patterns = || read.iter().chain(production_patterns());
     check_patterns(patterns())?;
     let message = match settings.role {
@@ -98,9 +102,9 @@ async fn enforce_revocation(
 
 /// Whether `new` keeps the role and every pattern of `old`.
 fn keeps_access(old: &UserSettings, new: &UserSettings) -> bool {
-    fn list_patterns(settings: &UserSettings) -> [&Vec<String>; 4] {
-        let Grants { read, write, manage, groups } = &settings.grants;
-        [read, write, manage, groups]
+    fn list_patterns(settings: &UserSettings) -> [&Vec<String>; 5] {
+        let Grants { read, write, manage, groups, transactional_ids } = &settings.grants;
+        [read, write, manage, groups, transactional_ids]
     }
     let mut pairs = list_patterns(old).into_iter().zip(list_patterns(new));
     old.role == new.role && pairs.all(|(old, new)| old.iter().all(|pattern| new.contains(pattern)))
@@ -117,7 +121,7 @@ pub(crate) async fn create_user(
     settings: UserSettings,
     password: Option<Secret>,
 ) -> Result<Credential> {
-    check_settings(&settings)?;
+    check_settings(&access.cluster, &settings)?;
     let (credential, password_hash) = access
         .security
         .create_credential(
@@ -193,7 +197,7 @@ pub(crate) async fn alter_user(
     settings: UserSettings,
     expected_version: Option<u64>,
 ) -> Result<UserSettings> {
-    check_settings(&settings)?;
+    check_settings(&access.cluster, &settings)?;
     let command = CatalogCommand::AlterUser { settings: settings.clone(), expected_version };
     let action = describe_change("user.alter", &settings);
     match access.cluster.find_user(&settings.name) {

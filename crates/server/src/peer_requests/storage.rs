@@ -22,10 +22,16 @@ impl Services {
             ShardRequest::QueryPoints(query) => {
                 (query.principal_key, &[ForkWork::CatalogChange; 2][..])
             }
+            ShardRequest::CoordinateTransaction(request) if !request.key.is_production() => {
+                (u64::from(peer), &[ForkWork::Request][..])
+            }
             ShardRequest::GetHoldings(_)
             | ShardRequest::GetGroupOffsets(_)
             | ShardRequest::ListGroupOffsets(_)
             | ShardRequest::AllocateProducerId(_)
+            | ShardRequest::GetCoordinatorState(_)
+            | ShardRequest::ListCoordinatorStates(_)
+            | ShardRequest::DescribeProducers(_)
             | ShardRequest::GetStops(_) => (u64::from(peer), &[ForkWork::Request][..]),
             _ => return,
         };

@@ -19,7 +19,7 @@ pub(super) use self::archive::ProducerPage;
 use self::rewinds::DisplacedBatches;
 pub(super) use self::sequence_only::SequenceOnlyProducer;
 pub(super) use self::table::{ProducedBatch, ProducerTable};
-use super::AppendError;
+use super::{AppendError, ProducerDescription, ProducerEpoch};
 
 /// Kafka clients have at most this many batches of a partition in flight on one connection.
 const WINDOW_SIZE: usize = 5;
@@ -189,6 +189,16 @@ impl Producer {
 
     fn get_last_batch(&self) -> RecentBatch {
         *self.batches.last().expect("a producer has appended a batch")
+    }
+
+    pub fn describe_state(&self, transaction_offset: Option<i64>) -> ProducerDescription {
+        let last_batch = self.get_last_batch();
+        ProducerDescription {
+            producer: ProducerEpoch { producer_id: self.id, epoch: last_batch.epoch },
+            last_sequence: add_sequences(last_batch.get_end_sequence(), -1),
+            last_append_time_ms: self.last_append_time_ms,
+            transaction_offset,
+        }
     }
 
     fn may_be_unanswered(&self, stored: &RecentBatch, session_id: SessionId) -> bool {

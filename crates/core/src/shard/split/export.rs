@@ -17,6 +17,8 @@ enum Scope<'a> {
     /// The child gets it with any log of this topic or fork.
     Owner(TopicId),
     Group(&'a [u8]),
+    /// That of a group or a transactional ID.
+    KeyHash(u32),
     BothShards,
     ParentOnly,
 }
@@ -36,6 +38,8 @@ fn get_scope<'a>(key: &Key<'a>) -> Scope<'a> {
         | Key::PromotionFence(log_id) => Scope::Log(log_id),
         Key::DroppedOwner(owner_id) => Scope::Owner(owner_id),
         Key::Group(key) => Scope::Group(key),
+        Key::StagedOffsets(ref key, _) => Scope::KeyHash(key.compute_hash()),
+        Key::Coordinator(ref key) => Scope::KeyHash(key.compute_hash()),
         // A digest does not show its partition, and expires in the shard that does not need it.
         Key::Idempotency(..) | Key::Refusal(..) => Scope::BothShards,
         Key::Counters | Key::ClosedTopic(_) | Key::ClosedFork(_) | Key::Stops(_) => {
@@ -102,6 +106,7 @@ impl SplitExport {
                 Scope::Group(key) => (GroupStore::decode_group_key(key)
                     .map_err(io::Error::other)?)
                 .is_none_or(|key| split.has_key(key.compute_hash())),
+                Scope::KeyHash(hash) => split.has_key(hash),
                 Scope::BothShards => true,
                 Scope::ParentOnly => false,
             };

@@ -50,7 +50,7 @@ pub(super) struct SplitState {
 impl ShardSplit {
     /// Whether the parent's log `log_id` has moved. At the freeze, no log had a later owner.
     /// It is false for a base, which moves with the log of its topic.
-    fn has_log(&self, log_id: LogId) -> bool {
+    pub(super) fn has_log(&self, log_id: LogId) -> bool {
         self.has_partition(log_id.owner_id, log_id.partition)
     }
 }
@@ -100,7 +100,12 @@ impl Shard {
     }
 
     pub fn check_group(&self, key: &GroupKey) -> Result<(), ReadError> {
-        let has_moved = self.get_splits().iter().any(|split| split.has_key(key.compute_hash()));
+        self.check_key_hash(key.compute_hash())
+    }
+
+    /// Fails if the group or the transactional ID with `key_hash` has moved.
+    pub fn check_key_hash(&self, key_hash: u32) -> Result<(), ReadError> {
+        let has_moved = self.get_splits().iter().any(|split| split.has_key(key_hash));
         if has_moved { Err(ReadError::Moved) } else { Ok(()) }
     }
 
@@ -131,7 +136,8 @@ impl Shard {
                     .keys()
                     .copied()
                     .rfind(|&id| !crate::fork::is_base_id(id))
-                    .unwrap_or(0);
+                    .unwrap_or(0)
+                    .max(self.transactions.get_last_owner_id());
                 self.freeze_split(ShardSplit {
                     last_root_id: split.last_root_id.max(last_owner_id),
                     ..split
@@ -172,6 +178,7 @@ impl Shard {
         for (log_id, _) in self.compactions.extract_if(.., |log_id, _| split.has_log(*log_id)) {
             self.changes.remove(&Key::Compaction(log_id));
         }
+        self.transactions.remove_moved_state(&split);
         self.split_state.released_count += 1;
         self.changes.set(&Key::SplitState, &self.split_state);
         self.objects.share_objects(split.first_object_epoch, &mut self.changes);

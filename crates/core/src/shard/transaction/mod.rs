@@ -3,22 +3,35 @@
 //! A shard coordinates the transactional IDs that hash to it, and is a participant of each transaction
 //! that writes to one of its logs or commits offsets of one of its groups.
 
+mod coordinator;
+mod error;
 mod index;
+mod inspection;
+mod offsets;
 mod participant;
 mod tracked_map;
 
+use std::sync::Arc;
+
 use forklog_encoding::wire_format;
-use forklog_groups::GroupKey;
+use forklog_groups::{CommittedOffset, GroupKey, PartitionId};
 use forklog_kafka::records::StoredBatch;
 
+pub use self::coordinator::{
+    CoordinatorCommand, CoordinatorState, EndTarget, LatestTransaction, MAX_KEY_COUNTS,
+    MAX_PARTICIPANT_COUNT, ProducerEpoch, TransactionStatus,
+};
+pub use self::error::TransactionError;
 pub use self::index::AbortedTransaction;
 pub(super) use self::index::TransactionIndex;
+pub use self::inspection::ProducerDescription;
+pub use self::offsets::StagedOffsets;
 pub use self::participant::OpenTransaction;
 use self::tracked_map::TrackedMap;
 use super::checkpoint::Key;
 use super::{Shard, ShardOutput};
 use crate::changes::ChangeList;
-use crate::{LogId, ShardId, TopicId, compute_digest};
+use crate::{LogId, ShardId, ShardSplit, TopicId, compute_digest};
 
 /// A `transactional.id` in the namespace of a principal's groups.
 #[wire_format]
@@ -29,6 +42,10 @@ pub struct TransactionKey {
 }
 
 impl TransactionKey {
+    pub fn is_production(&self) -> bool {
+        self.namespace.is_empty()
+    }
+
     /// Selects the coordinator's shard, like the hash of a group.
     pub fn compute_hash(&self) -> u32 {
         let (namespace, group_id) = (self.namespace.clone(), self.transactional_id.clone());
@@ -61,6 +78,12 @@ pub struct Transaction {
     pub timeout_ms: u32,
 }
 
+impl Transaction {
+    pub fn get_producer(&self) -> ProducerEpoch {
+        ProducerEpoch { producer_id: self.id.producer_id, epoch: self.epoch }
+    }
+}
+
 #[wire_format]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -85,15 +108,34 @@ pub enum Participant {
     Group(GroupKey) = 1,
 }
 
+impl Participant {
+    pub fn is_fork(&self) -> bool {
+        matches!(self, Self::Log(log) if log.log_id.owner_id != log.root_id)
+    }
+
+    fn is_topic(&self) -> bool {
+        matches!(self, Self::Log(_)) && !self.is_fork()
+    }
+}
+
 /// Each needs [`crate::Feature::Transactions`]. The output is [`ShardOutput::Moved`] if a split has
-/// moved one of the `participants`.
+/// moved its key or one of its `participants`.
 #[wire_format]
 pub enum TransactionCommand {
     /// Lets the producer write to `participants`.
-    Begin { transaction: Transaction, participants: Vec<Participant> } = 0,
+    Begin { transaction: Arc<Transaction>, participants: Vec<Participant> } = 0,
     /// Ends the transaction in those `participants` in which it is open. Each log that has records of
     /// it gets a marker.
     End { id: TransactionId, outcome: Outcome, participants: Vec<Participant> } = 1,
+    /// `cluster_uid` tags a new producer ID.
+    Coordinate { key: TransactionKey, cluster_uid: u64, command: CoordinatorCommand } = 2,
+    /// Adds `offsets`, which have distinct partitions, to the transaction that is open in the group.
+    StageOffsets {
+        group_key: GroupKey,
+        transactional_id: String,
+        producer: ProducerEpoch,
+        offsets: Vec<(PartitionId, CommittedOffset)>,
+    } = 3,
 }
 
 #[derive(Default)]
@@ -101,12 +143,28 @@ pub(super) struct Transactions {
     /// By log and producer ID.
     pub open: TrackedMap<(LogId, i64), OpenTransaction>,
     pub index: TransactionIndex,
+    /// By group and producer ID.
+    pub staged: TrackedMap<(GroupKey, i64), StagedOffsets>,
+    pub coordinated: TrackedMap<TransactionKey, CoordinatorState>,
 }
 
 impl Transactions {
     pub fn write_changes(&mut self, changes: &mut ChangeList) {
         self.open.write_changes(changes, |&(log_id, id)| Key::OpenTransaction(log_id, id));
         self.index.write_changes(changes);
+        self.staged.write_changes(changes, |(key, id)| Key::StagedOffsets(key.clone(), *id));
+        self.coordinated.write_changes(changes, |key| Key::Coordinator(key.clone()));
+    }
+
+    /// The highest ID among the topics and forks with an open transaction, which need not have a log.
+    pub fn get_last_owner_id(&self) -> TopicId {
+        self.open.last_key_value().map_or(0, |((log_id, _), _)| log_id.owner_id)
+    }
+
+    pub fn remove_moved_state(&mut self, split: &ShardSplit) {
+        self.open.remove_entries(|(log_id, _)| split.has_log(*log_id));
+        self.staged.remove_entries(|(key, _)| split.has_key(key.compute_hash()));
+        self.coordinated.remove_entries(|key| split.has_key(key.compute_hash()));
     }
 }
 
@@ -123,6 +181,22 @@ impl Shard {
             }
             TransactionCommand::End { id, outcome, participants } => {
                 self.end_transaction((id, outcome), &participants, (term, time_ms), on_change)
+            }
+            TransactionCommand::Coordinate { key, cluster_uid, command } => {
+                if self.check_key_hash(key.compute_hash()).is_err() {
+                    return ShardOutput::Moved;
+                }
+                match self.apply_coordinator_command(key, command, (cluster_uid, time_ms)) {
+                    Ok(state) => ShardOutput::Coordinated(Box::new(state)),
+                    Err(error) => ShardOutput::TransactionRefused(error),
+                }
+            }
+            TransactionCommand::StageOffsets { group_key, transactional_id, producer, offsets } => {
+                if self.check_group(&group_key).is_err() {
+                    return ShardOutput::Moved;
+                }
+                let result = self.stage_offsets(group_key, (&transactional_id, producer), offsets);
+                result.map_or_else(ShardOutput::TransactionRefused, |()| ShardOutput::None)
             }
         }
     }

@@ -1,5 +1,7 @@
 //! A shard as a participant: which producers may write transactional batches to a log, and the markers.
 
+use std::sync::Arc;
+
 use forklog_encoding::wire_format;
 use forklog_kafka::records::{BatchHeader, StoredBatch, create_marker};
 
@@ -12,7 +14,7 @@ use crate::{LogId, TopicId};
 #[wire_format]
 #[derive(Clone, Debug)]
 pub struct OpenTransaction {
-    pub transaction: Transaction,
+    pub transaction: Arc<Transaction>,
     /// The own offset of its first batch in the log.
     pub first_offset: Option<i64>,
     pub root_id: TopicId,
@@ -38,7 +40,7 @@ impl Shard {
 
     pub(super) fn begin_transaction(
         &mut self,
-        transaction: &Transaction,
+        transaction: &Arc<Transaction>,
         participants: &[Participant],
         entry_time: (u64, i64),
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
@@ -48,7 +50,13 @@ impl Shard {
         }
         let key_digest = transaction.key.compute_digest();
         for participant in participants {
-            let Participant::Log(log) = participant else { continue };
+            let log = match participant {
+                Participant::Log(log) => log,
+                Participant::Group(key) => {
+                    self.begin_in_group(key, transaction);
+                    continue;
+                }
+            };
             let key = (log.log_id, transaction.id.producer_id);
             if self.is_closed(log.log_id.owner_id)
                 || self
@@ -84,7 +92,13 @@ impl Shard {
             return ShardOutput::Moved;
         }
         for participant in participants {
-            let Participant::Log(log) = participant else { continue };
+            let log = match participant {
+                Participant::Log(log) => log,
+                Participant::Group(key) => {
+                    self.end_in_group(key, (id, outcome), entry_time.1);
+                    continue;
+                }
+            };
             let key = (log.log_id, id.producer_id);
             if self.transactions.open.get(&key).is_some_and(|open| open.transaction.id == id) {
                 self.end_in_log(key, outcome, Some(entry_time), on_change);

@@ -50,6 +50,11 @@ impl<K: Clone + Ord, V: Serialize> TrackedMap<K, V> {
         Some(value)
     }
 
+    pub fn remove_entries(&mut self, is_selected: impl Fn(&K) -> bool) {
+        let removed = self.entries.extract_if(.., |key, _| is_selected(key));
+        self.changed_keys.extend(removed.map(|(key, _)| key));
+    }
+
     pub fn write_changes(
         &mut self,
         changes: &mut ChangeList,

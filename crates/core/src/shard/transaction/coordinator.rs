@@ -1,0 +1,367 @@
+//! A shard as the coordinator of transactional IDs: their producers, participants and decisions.
+//!
+//! A command decides. Its proposer then writes `Begin` or `End` to the participants, and any later
+//! leader repeats `End` until `Complete` is committed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use forklog_encoding::wire_format;
+use forklog_groups::is_within_share;
+
+use super::{Outcome, Participant, Transaction, TransactionError, TransactionId, TransactionKey};
+use crate::shard::producer_ids::allocate_plain_id;
+use crate::shard::{Shard, is_foreign_producer_id, tag_producer_id};
+
+/// Partitions and groups together.
+pub const MAX_PARTICIPANT_COUNT: usize = 10_000;
+/// In one shard: production's, and those of all agents together.
+pub const MAX_KEY_COUNTS: [usize; 2] = [4096, 1024];
+/// In the unfinished transactions of agents that one shard coordinates.
+const MAX_AGENT_PARTICIPANT_COUNT: usize = 16_384;
+/// Kafka's clients expect no higher one.
+const MAX_EPOCH: i16 = i16::MAX - 1;
+
+#[wire_format]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProducerEpoch {
+    pub producer_id: i64,
+    pub epoch: i16,
+}
+
+/// How an EndTxn request identifies its transaction.
+#[wire_format]
+#[derive(Clone, Copy, Debug)]
+pub enum EndTarget {
+    /// KIP-890: each transaction has its own epoch.
+    Epoch = 0,
+    /// The transaction's number in the last response on the request's connection.
+    Number(Option<u64>) = 1,
+}
+
+#[wire_format]
+#[derive(Clone, Debug)]
+pub enum CoordinatorCommand {
+    /// Starts an epoch, and aborts the open transaction. Only `expected` may do so, if it is present.
+    Initialize {
+        timeout_ms: u32,
+        expected: Option<ProducerEpoch>,
+    } = 0,
+    /// Starts a transaction unless one is open.
+    Add {
+        producer: ProducerEpoch,
+        participants: Vec<Participant>,
+    } = 1,
+    Decide {
+        producer: ProducerEpoch,
+        outcome: Outcome,
+        target: EndTarget,
+    } = 2,
+    /// Aborts the transaction and fences its producer, unless it is decided.
+    Expire {
+        id: TransactionId,
+    } = 3,
+    /// All participants have ended the transaction.
+    Complete {
+        id: TransactionId,
+    } = 4,
+}
+
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LatestTransaction {
+    pub transaction: Arc<Transaction>,
+    /// Empty once it is complete.
+    pub participants: Arc<BTreeSet<Participant>>,
+    pub outcome: Option<Outcome>,
+}
+
+impl LatestTransaction {
+    pub fn is_complete(&self) -> bool {
+        self.outcome.is_some() && self.participants.is_empty()
+    }
+
+    /// Whether it is decided, and a participant can lack the outcome.
+    pub fn is_ending(&self) -> bool {
+        self.outcome.is_some() && !self.is_complete()
+    }
+}
+
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CoordinatorState {
+    pub producer: ProducerEpoch,
+    pub timeout_ms: u32,
+    /// All earlier transactions are complete.
+    pub latest: Option<LatestTransaction>,
+    /// The previous epoch, if its own producer has ended it, and the outcome if EndTxn has. That
+    /// producer can have missed the response.
+    previous: Option<(ProducerEpoch, Option<Outcome>)>,
+    update_time_ms: i64,
+}
+
+impl CoordinatorState {
+    /// The latest transaction, if it has the current epoch.
+    pub fn get_current_transaction(&self) -> Option<&LatestTransaction> {
+        self.latest.as_ref().filter(|latest| latest.transaction.get_producer() == self.producer)
+    }
+
+    pub fn get_unfinished_transaction(&self) -> Option<&LatestTransaction> {
+        self.latest.as_ref().filter(|latest| !latest.is_complete())
+    }
+
+    /// That of the last transaction that the current producer has ended.
+    pub fn get_last_outcome(&self) -> Option<Outcome> {
+        self.get_current_transaction()
+            .map_or(self.previous.and_then(|(_, outcome)| outcome), |current| current.outcome)
+    }
+
+    /// Has no effect on a decided transaction.
+    fn decide_transaction(&mut self, outcome: Outcome) {
+        if let Some(latest) = &mut self.latest {
+            latest.outcome.get_or_insert(outcome);
+        }
+    }
+
+    fn check_producer(&self, producer: ProducerEpoch) -> Result<(), TransactionError> {
+        if producer == self.producer { Ok(()) } else { Err(TransactionError::Fenced) }
+    }
+
+    fn check_decision(&self, outcome: Outcome, target: EndTarget) -> Result<(), TransactionError> {
+        let Some(current) = self.get_current_transaction() else {
+            return match outcome {
+                Outcome::Aborted => Ok(()),
+                Outcome::Committed => Err(TransactionError::NoTransaction),
+            };
+        };
+        let number = current.transaction.id.number;
+        match (current.outcome, target) {
+            // A forced recovery has lost the transaction.
+            (_, EndTarget::Number(Some(seen))) if seen > number => {
+                Err(TransactionError::NoTransaction)
+            }
+            (Some(decided), _) if decided != outcome => Err(TransactionError::OtherOutcome),
+            (None, EndTarget::Number(seen)) if seen != Some(number) => {
+                Err(TransactionError::Unconfirmed { number })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// What a coordinator knows about one transaction.
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    Open = 0,
+    Decided(Outcome) = 1,
+    /// It was complete, and its outcome is forgotten.
+    Ended = 2,
+}
+
+impl Shard {
+    pub fn get_coordinator_state(&self, key: &TransactionKey) -> Option<&CoordinatorState> {
+        self.transactions.coordinated.get(key)
+    }
+
+    /// Includes the keys that a split has frozen, and not yet released.
+    pub fn iter_coordinator_states(
+        &self,
+    ) -> impl Iterator<Item = (&TransactionKey, &CoordinatorState)> {
+        self.transactions.coordinated.iter()
+    }
+
+    pub fn get_transaction_status(
+        &self,
+        key: &TransactionKey,
+        id: TransactionId,
+    ) -> TransactionStatus {
+        let latest = self.get_coordinator_state(key).and_then(|state| state.latest.as_ref());
+        match latest.filter(|latest| latest.transaction.id == id) {
+            Some(latest) => {
+                latest.outcome.map_or(TransactionStatus::Open, TransactionStatus::Decided)
+            }
+            None => TransactionStatus::Ended,
+        }
+    }
+
+    /// Returns the new state. A command that fails changes nothing.
+    pub(super) fn apply_coordinator_command(
+        &mut self,
+        key: TransactionKey,
+        command: CoordinatorCommand,
+        allocation @ (_, time_ms): (u64, i64),
+    ) -> Result<CoordinatorState, TransactionError> {
+        let stored = self.get_coordinator_state(&key).cloned();
+        let mut state = match (stored, &command) {
+            (Some(state), _) => state,
+            (None, CoordinatorCommand::Initialize { .. }) => {
+                self.make_room_for_key(&key)?;
+                let producer = ProducerEpoch { producer_id: -1, epoch: MAX_EPOCH };
+                CoordinatorState { producer, ..CoordinatorState::default() }
+            }
+            (None, _) => return Err(TransactionError::UnknownProducer),
+        };
+        match command {
+            CoordinatorCommand::Initialize { timeout_ms, expected } => {
+                if let Some(expected) = expected.filter(|_| state.producer.producer_id >= 0) {
+                    if state.previous.is_some_and(|(previous, _)| previous == expected) {
+                        return Ok(state);
+                    }
+                    state.check_producer(expected)?;
+                }
+                state.decide_transaction(Outcome::Aborted);
+                state.timeout_ms = timeout_ms;
+                self.advance_epoch(
+                    &mut state,
+                    expected.map(|producer| (producer, None)),
+                    allocation,
+                );
+            }
+            CoordinatorCommand::Add { producer, participants } => {
+                state.check_producer(producer)?;
+                // The caller completes that transaction, and repeats the command.
+                if state.latest.as_ref().is_some_and(LatestTransaction::is_ending) {
+                    return Ok(state);
+                }
+                self.add_participants(&key, &mut state, participants, time_ms)?;
+            }
+            CoordinatorCommand::Decide { producer, outcome, target } => {
+                if let Some((previous, Some(decided))) = state.previous
+                    && previous == producer
+                {
+                    return (decided == outcome)
+                        .then_some(state)
+                        .ok_or(TransactionError::OtherOutcome);
+                }
+                state.check_producer(producer)?;
+                state.check_decision(outcome, target)?;
+                state.decide_transaction(outcome);
+                if matches!(target, EndTarget::Epoch) {
+                    self.advance_epoch(&mut state, Some((producer, Some(outcome))), allocation);
+                }
+            }
+            CoordinatorCommand::Expire { id } => {
+                if self.get_transaction_status(&key, id) == TransactionStatus::Open {
+                    state.decide_transaction(Outcome::Aborted);
+                    self.advance_epoch(&mut state, None, allocation);
+                }
+            }
+            CoordinatorCommand::Complete { id } => {
+                let latest = state.latest.as_mut();
+                if let Some(latest) = latest.filter(|l| l.transaction.id == id && l.is_ending()) {
+                    latest.participants = Arc::default();
+                }
+            }
+        }
+        state.update_time_ms = time_ms;
+        self.transactions.coordinated.insert(key, state.clone());
+        Ok(state)
+    }
+
+    /// Takes a new producer ID after the last epoch, and in a cluster that was restored from a backup.
+    fn advance_epoch(
+        &mut self,
+        state: &mut CoordinatorState,
+        previous: Option<(ProducerEpoch, Option<Outcome>)>,
+        (cluster_uid, time_ms): (u64, i64),
+    ) {
+        let ProducerEpoch { producer_id, epoch } = state.producer;
+        state.previous = previous;
+        state.producer = if epoch < MAX_EPOCH && !is_foreign_producer_id(producer_id, cluster_uid) {
+            ProducerEpoch { producer_id, epoch: epoch + 1 }
+        } else {
+            let next_sequence = &mut self.counters.next_producer_sequence;
+            let plain_id = allocate_plain_id(next_sequence, self.shard_id, time_ms);
+            ProducerEpoch { producer_id: tag_producer_id(plain_id, cluster_uid), epoch: 0 }
+        };
+    }
+
+    fn add_participants(
+        &self,
+        key: &TransactionKey,
+        state: &mut CoordinatorState,
+        participants: Vec<Participant>,
+        time_ms: i64,
+    ) -> Result<(), TransactionError> {
+        let mut latest = match state.latest.take() {
+            Some(open) if open.outcome.is_none() => open,
+            complete => {
+                // The time keeps a number from repeating after a forced recovery.
+                let next_number = complete.map_or(0, |latest| latest.transaction.id.number + 1);
+                let number = next_number.max(time_ms.max(0) as u64);
+                let transaction = Transaction {
+                    id: TransactionId { producer_id: state.producer.producer_id, number },
+                    epoch: state.producer.epoch,
+                    key: key.clone(),
+                    start_time_ms: time_ms,
+                    timeout_ms: state.timeout_ms,
+                };
+                let (transaction, participants) = (Arc::new(transaction), Arc::default());
+                LatestTransaction { transaction, participants, outcome: None }
+            }
+        };
+        let previous_count = latest.participants.len();
+        Arc::make_mut(&mut latest.participants).extend(participants);
+        let all = &latest.participants;
+        if all.len() > MAX_PARTICIPANT_COUNT {
+            return Err(TransactionError::TooManyParticipants);
+        }
+        if !key.is_production() {
+            self.check_agent_capacity(key, all.len() - previous_count)?;
+        } else if all.iter().any(Participant::is_fork) && all.iter().any(Participant::is_topic) {
+            return Err(TransactionError::MixedLogs);
+        }
+        state.latest = Some(latest);
+        Ok(())
+    }
+
+    /// The states of production, or those of all agents, whichever `key` belongs to.
+    fn iter_states_of_class(
+        &self,
+        key: &TransactionKey,
+    ) -> impl Iterator<Item = (&TransactionKey, &CoordinatorState)> + Clone {
+        // Production's namespace is the empty string, which sorts first.
+        let first_agent_key =
+            TransactionKey { namespace: "\0".into(), transactional_id: String::new() };
+        match key.is_production() {
+            true => self.transactions.coordinated.range(..first_agent_key),
+            false => self.transactions.coordinated.range(first_agent_key..),
+        }
+    }
+
+    fn check_agent_capacity(
+        &self,
+        key: &TransactionKey,
+        added_count: usize,
+    ) -> Result<(), TransactionError> {
+        let (mut total_count, mut own_count) = (0, 0);
+        for (other, state) in self.iter_states_of_class(key) {
+            let count = state.latest.as_ref().map_or(0, |latest| latest.participants.len());
+            total_count += count;
+            own_count += if other.namespace == key.namespace { count } else { 0 };
+        }
+        let has_capacity = added_count == 0
+            || is_within_share(MAX_AGENT_PARTICIPANT_COUNT, (total_count, own_count), added_count);
+        has_capacity.then_some(()).ok_or(TransactionError::AgentCapacity)
+    }
+
+    /// At the limit, removes the least recently used key without an unfinished transaction. A namespace
+    /// with a quarter of the limit replaces its own keys.
+    fn make_room_for_key(&mut self, key: &TransactionKey) -> Result<(), TransactionError> {
+        let max_count = MAX_KEY_COUNTS[usize::from(!key.is_production())];
+        let states = self.iter_states_of_class(key);
+        if states.clone().count() < max_count {
+            return Ok(());
+        }
+        let is_own = |other: &TransactionKey| other.namespace == key.namespace;
+        let has_share = states.clone().filter(|(other, _)| is_own(other)).count() >= max_count / 4;
+        let idle_states = states.filter(|(other, state)| {
+            state.get_unfinished_transaction().is_none() && (!has_share || is_own(other))
+        });
+        let oldest = idle_states.min_by_key(|(_, state)| state.update_time_ms);
+        let oldest_key = oldest.ok_or(TransactionError::TooManyKeys)?.0.clone();
+        self.transactions.coordinated.remove(&oldest_key);
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! Commits a coordinator's command, and passes its effect on to the participants.
+
+use forklog_cluster::protocol::{
+    CoordinateTransaction, CoordinatorReply, CoordinatorSummary, GetCoordinatorState,
+    GetTransactionStatuses, ListCoordinatorStates,
+};
+use forklog_cluster::{Result, TrafficClass};
+use forklog_core::shard::{
+    CoordinatorCommand, CoordinatorState, LatestTransaction, Participant, ReadError, ShardCommand,
+    ShardOutput, TransactionCommand, TransactionError, TransactionKey, TransactionStatus,
+};
+use forklog_core::{ShardId, encode};
+
+use super::delivery::deliver_command;
+use crate::machine::ShardMachine;
+use crate::service::ShardService;
+
+/// The class of the work on `participants`, which are never topics and forks together.
+pub(super) fn get_class<'a>(
+    key: &TransactionKey,
+    participants: impl IntoIterator<Item = &'a Participant>,
+) -> TrafficClass {
+    let is_fork_work = !key.is_production() || participants.into_iter().any(Participant::is_fork);
+    if is_fork_work { TrafficClass::Fork } else { TrafficClass::Production }
+}
+
+/// Queues `command` before it returns.
+fn propose_command(
+    service: &ShardService,
+    (shard_id, key): (ShardId, &TransactionKey),
+    command: CoordinatorCommand,
+) -> impl Future<Output = Result<Result<CoordinatorState, TransactionError>>> + use<> {
+    let cluster = &service.cluster;
+    let (priority, cluster_uid) =
+        (get_class(key, []).get_priority(), cluster.map.load().cluster_uid);
+    let command = ShardCommand::Transaction {
+        time_ms: cluster.gossip.get_view().clock.get_append_time_ms(),
+        command: Box::new(TransactionCommand::Coordinate {
+            key: key.clone(),
+            cluster_uid,
+            command,
+        }),
+    };
+    let output =
+        service.router.host_for(shard_id).propose(priority, shard_id, None, encode(&command));
+    async move {
+        match output.await? {
+            ShardOutput::Coordinated(state) => Ok(Ok(*state)),
+            ShardOutput::TransactionRefused(error) => Ok(Err(error)),
+            ShardOutput::Moved => Err(ReadError::Moved.into()),
+            output => unreachable!("a coordinator's command returned {output:?}"),
+        }
+    }
+}
+
+/// Returns once all participants have the outcome of `latest`, if it has one.
+pub(super) async fn complete_transaction(
+    service: &ShardService,
+    shard_id: ShardId,
+    latest: &LatestTransaction,
+) -> Result<()> {
+    let Some(outcome) = latest.outcome.filter(|_| latest.is_ending()) else { return Ok(()) };
+    let (key, id) = (&latest.transaction.key, latest.transaction.id);
+    let create_command = |participants| TransactionCommand::End { id, outcome, participants };
+    let participants = Vec::from_iter(latest.participants.iter().cloned());
+    deliver_command(&service.cluster, get_class(key, &participants), participants, create_command)
+        .await?;
+    // It precedes the producer's next command in the queue. If it is lost, `End` is repeated.
+    drop(propose_command(service, (shard_id, key), CoordinatorCommand::Complete { id }));
+    Ok(())
+}
+
+pub(crate) async fn coordinate_transaction(
+    service: &ShardService,
+    CoordinateTransaction { shard_id, key, command }: CoordinateTransaction,
+) -> Result<Result<CoordinatorReply, TransactionError>> {
+    service.cluster.check_cluster_time()?;
+    loop {
+        let state = match propose_command(service, (shard_id, &key), command.clone()).await? {
+            Ok(state) => state,
+            Err(error) => return Ok(Err(error)),
+        };
+        let number = state.latest.as_ref().map(|latest| latest.transaction.id.number);
+        match (state.latest, &command) {
+            (Some(open), CoordinatorCommand::Add { participants, .. })
+                if open.outcome.is_none() =>
+            {
+                let create_command = |participants| TransactionCommand::Begin {
+                    transaction: open.transaction.clone(),
+                    participants,
+                };
+                let class = get_class(&key, participants);
+                deliver_command(&service.cluster, class, participants.clone(), create_command)
+                    .await?;
+            }
+            (Some(latest), _) => {
+                complete_transaction(service, shard_id, &latest).await?;
+                if matches!(command, CoordinatorCommand::Add { .. }) {
+                    continue;
+                }
+            }
+            (None, _) => {}
+        }
+        return Ok(Ok(CoordinatorReply { producer: state.producer, number }));
+    }
+}
+
+pub(crate) async fn read_statuses(
+    service: &ShardService,
+    GetTransactionStatuses { shard_id, class, transactions }: GetTransactionStatuses,
+) -> Result<Vec<TransactionStatus>> {
+    let read = move |ShardMachine { shard, .. }: &mut ShardMachine, _| {
+        let get_status = |(key, id): &(TransactionKey, _)| {
+            shard.check_key_hash(key.compute_hash())?;
+            Ok(shard.get_transaction_status(key, *id))
+        };
+        transactions.iter().map(get_status).collect()
+    };
+    service.router.host_for(shard_id).read_confirmed(class.get_priority(), shard_id, read).await?
+}
+
+pub(crate) async fn read_state(
+    service: &ShardService,
+    GetCoordinatorState { shard_id, key }: GetCoordinatorState,
+) -> Result<Option<CoordinatorState>> {
+    let priority = get_class(&key, []).get_priority();
+    let read = move |ShardMachine { shard, .. }: &mut ShardMachine, _| {
+        shard.check_key_hash(key.compute_hash())?;
+        Ok(shard.get_coordinator_state(&key).cloned())
+    };
+    service.router.host_for(shard_id).read_confirmed(priority, shard_id, read).await?
+}
+
+pub(crate) async fn list_states(
+    service: &ShardService,
+    ListCoordinatorStates { shard_id, split_count, namespace }: ListCoordinatorStates,
+) -> Result<Vec<(String, CoordinatorSummary)>> {
+    let read = move |ShardMachine { shard, .. }: &mut ShardMachine, _| {
+        shard.check_split_count(split_count)?;
+        let states = shard.iter_coordinator_states().filter(|(key, _)| {
+            key.namespace == namespace && shard.check_key_hash(key.compute_hash()).is_ok()
+        });
+        Ok(states.map(|(key, state)| (key.transactional_id.clone(), state.into())).collect())
+    };
+    let priority = TrafficClass::Fork.get_priority();
+    service.router.host_for(shard_id).read_confirmed(priority, shard_id, read).await?
+}

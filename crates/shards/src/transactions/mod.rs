@@ -1,0 +1,12 @@
+//! The leaders' work for transactions. `docs/internals/transactions.md` has the protocol.
+
+mod coordinator;
+mod delivery;
+mod participant;
+mod timeouts;
+
+pub(crate) use self::coordinator::{
+    coordinate_transaction, list_states, read_state, read_statuses,
+};
+pub(crate) use self::participant::{commit_commands, describe_producers};
+pub(crate) use self::timeouts::finish_overdue_transactions;

@@ -1,0 +1,75 @@
+//! Requests to the leader of a transaction's participants.
+
+use forklog_cluster::Result;
+use forklog_cluster::TrafficClass;
+use forklog_cluster::protocol::{CommitToParticipants, DescribeProducers};
+use forklog_core::shard::{
+    Participant, ProducerDescription, ShardCommand, ShardOutput, TransactionCommand,
+};
+use forklog_core::{ShardId, TopicId, encode};
+use futures::future::join_all;
+use tokio::sync::oneshot;
+
+use crate::machine::ShardMachine;
+use crate::service::ShardService;
+
+/// The forks in which `command` can append a marker.
+fn list_marked_forks(command: &TransactionCommand) -> Vec<TopicId> {
+    let TransactionCommand::End { participants, .. } = command else { return Vec::new() };
+    let get_fork_id = |participant: &Participant| match participant {
+        Participant::Log(log) if participant.is_fork() => Some(log.log_id.owner_id),
+        _ => None,
+    };
+    participants.iter().filter_map(get_fork_id).collect()
+}
+
+/// It passes no admission and no disk budget: a transaction that could not end would block readers.
+async fn commit_command(
+    service: &ShardService,
+    class: TrafficClass,
+    (shard_id, command): (ShardId, TransactionCommand),
+) -> Option<ShardId> {
+    let (fork_ids, cluster) = (list_marked_forks(&command), &service.cluster);
+    let time_ms = cluster.gossip.get_view().clock.get_append_time_ms();
+    let entry = encode(&ShardCommand::Transaction { time_ms, command: Box::new(command) });
+    let end_leases = (!fork_ids.is_empty()).then(|| service.end_leases.clone());
+    let (reply, output) = oneshot::channel();
+    service.router.host_for(shard_id).run_before_round(class.get_priority(), move |replicas| {
+        let Ok(replica) = replicas.get_mut(shard_id) else { return };
+        if let Some((end_leases, lease)) = end_leases.zip(replica.get_lease()) {
+            end_leases.record_leadership_start(lease.get_start_time());
+        }
+        replica.propose(entry, reply);
+    });
+    if matches!(output.await.ok()?.ok()?, ShardOutput::Moved) {
+        return None;
+    }
+    if !fork_ids.is_empty() {
+        service.end_leases.wait_for_expiry(&cluster.environment, fork_ids).await;
+    }
+    Some(shard_id)
+}
+
+pub(crate) async fn commit_commands(
+    service: &ShardService,
+    CommitToParticipants { class, commands }: CommitToParticipants,
+) -> Result<Vec<ShardId>> {
+    service.cluster.check_cluster_time()?;
+    let commits = commands.into_iter().map(|command| commit_command(service, class, command));
+    Ok(join_all(commits).await.into_iter().flatten().collect())
+}
+
+pub(crate) async fn describe_producers(
+    service: &ShardService,
+    DescribeProducers { class, log }: DescribeProducers,
+) -> Result<Vec<ProducerDescription>> {
+    let read = move |ShardMachine { shard, .. }: &mut ShardMachine, _| {
+        shard.check_partition(log.root_id, log.log_id.partition)?;
+        Ok(shard.describe_producers(log.log_id))
+    };
+    service
+        .router
+        .host_for(log.shard_id)
+        .read_confirmed(class.get_priority(), log.shard_id, read)
+        .await?
+}
