@@ -107,6 +107,7 @@ pub fn list_appended_batches(
         | ShardCommand::PromoteUnlessFenced { .. }
         | ShardCommand::FencePromotions { .. }
         | ShardCommand::Object(_)
+        | ShardCommand::Transaction { .. }
         | ShardCommand::Origin(_)
         | ShardCommand::Split(_)
         | ShardCommand::StageBatch { .. }
