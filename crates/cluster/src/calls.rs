@@ -1,10 +1,12 @@
 //! Routes a peer request to a node, which can be this one, or to the leader of a Raft group.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::{NodeId, ShardId, encode};
 use forklog_kafka::protocol::ResponseError;
+use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
@@ -19,6 +21,7 @@ use crate::view::ClusterView;
 /// A leader is looked for during about two elections.
 const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 const LEADER_SEARCH_DELAY: Duration = Duration::from_millis(20);
+const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Cluster {
     /// Calls a node, which can be this one.
@@ -88,6 +91,38 @@ impl Cluster {
         request: R,
     ) -> Result<R::Response> {
         self.call_controller(TrafficClass::Fork, request).await
+    }
+
+    /// Sends one request to each leader of `shards`, and returns the responses.
+    pub async fn call_leaders<T, Response, F: Future<Output = Result<Response>>>(
+        &self,
+        shards: impl IntoIterator<Item = (ShardId, T)>,
+        call: impl Fn(NodeId, BTreeMap<ShardId, T>) -> F,
+    ) -> Result<Vec<Response>> {
+        let mut shards_by_leader = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (shard_id, item) in shards {
+            let leader = self.gossip.get_view().get_shard(shard_id).leader;
+            let create_error =
+                || RequestError::not_leader(format!("shard {shard_id} has no leader"));
+            shards_by_leader
+                .entry(leader.ok_or_else(create_error)?)
+                .or_default()
+                .insert(shard_id, item);
+        }
+        let calls = shards_by_leader.into_iter().map(|(leader, shards)| {
+        let response = call(leader, shards);
+        // Its successors can answer long before the call times out.
+        let wait_for_loss = async move {
+            while self.gossip.get_view().live_nodes.contains_key(&leader) {
+                sleep(LIVENESS_CHECK_INTERVAL).await;
+            }
+            Err(RequestError::not_leader(format!("node {leader} is down")))
+        };
+        async {
+            tokio::select! { biased; result = response => result, error = wait_for_loss => error }
+        }
+    });
+        try_join_all(Vec::from_iter(calls)).await
     }
 
     pub async fn call_shard_leader<R: PeerRequest<Service = ShardRequest>>(

@@ -5,58 +5,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cluster::protocol::{GetEndOffsets, GroupOffsets, ListProductionOffsets};
-use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_cluster::{Cluster, Result, TrafficClass, TransactionObserver};
 use forklog_core::branch_point::{
     BranchPoint, BranchPointChange, EncodedOffsets, PointSize, TopicOffsets, list_excess_points,
 };
 use forklog_core::catalog::{Catalog, CatalogCommand};
-use forklog_core::{Feature, LogId, NodeId, Placement, ShardId, TopicId};
-use futures::future::try_join_all;
-use tokio::time::{Instant, sleep, sleep_until};
+use forklog_core::{Feature, LogId, Placement, TopicId};
+use tokio::time::{Instant, sleep_until};
 
 use crate::replica::CatalogReplica;
 
 /// It leaves time for a failover within the promised 10 s.
 const RECORDING_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A point is one Raft entry.
 const MAX_POINT_BYTES: u64 = 4 << 20;
 /// Bounds one call on the controller's task.
 const SWEPT_BYTES_PER_ROUND: u64 = 1 << 20;
 
 type EncodedTopics = BTreeMap<TopicId, EncodedOffsets>;
-
-/// Sends one request to each leader of `shards`, and returns the responses.
-async fn call_leaders<T, Response, F: Future<Output = Result<Response>>>(
-    cluster: &Cluster,
-    shards: impl IntoIterator<Item = (ShardId, T)>,
-    call: impl Fn(NodeId, BTreeMap<ShardId, T>) -> F,
-) -> Result<Vec<Response>> {
-    let mut shards_by_leader = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for (shard_id, item) in shards {
-        let leader = cluster.gossip.get_view().get_shard(shard_id).leader;
-        let create_error = || RequestError::not_leader(format!("shard {shard_id} has no leader"));
-        shards_by_leader
-            .entry(leader.ok_or_else(create_error)?)
-            .or_default()
-            .insert(shard_id, item);
-    }
-    let calls = shards_by_leader.into_iter().map(|(leader, shards)| {
-        let response = call(leader, shards);
-        // Its successors can answer long before the call times out.
-        let wait_for_loss = async move {
-            while cluster.gossip.get_view().live_nodes.contains_key(&leader) {
-                sleep(LIVENESS_CHECK_INTERVAL).await;
-            }
-            Err(RequestError::not_leader(format!("node {leader} is down")))
-        };
-        async {
-            tokio::select! { biased; result = response => result, error = wait_for_loss => error }
-        }
-    });
-    try_join_all(Vec::from_iter(calls)).await
-}
 
 async fn query_group_offsets(
     cluster: &Cluster,
@@ -69,21 +36,21 @@ async fn query_group_offsets(
         cluster.call(leader, TrafficClass::Fork, ListProductionOffsets { split_counts, topic_ids })
     };
     let shards = Vec::from_iter(shard_ids.map(|id| (id, map.shard_table.count_splits(id))));
-    Ok(call_leaders(cluster, shards, call).await?.into_iter().flatten().collect())
+    Ok(cluster.call_leaders(shards, call).await?.into_iter().flatten().collect())
 }
 
-/// Reads the end offsets of `topics`, which come with their start offsets, and adds `groups`.
-async fn query_topics(
+/// Reads the end offsets of `topics`, which come with their start offsets.
+async fn query_end_offsets(
     cluster: &Cluster,
     topics: &[(Placement, Vec<i64>)],
-    groups: &GroupOffsets,
     requires_quorum: bool,
-) -> Result<EncodedTopics> {
+) -> Result<BTreeMap<TopicId, TopicOffsets>> {
     let (mut offsets_by_topic, mut shards) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     let table = cluster.map.load().shard_table.clone();
     for (placement, start_offsets) in topics {
         // A partition that was never written has no log, and ends at its start.
-        let offsets = TopicOffsets { end_offsets: start_offsets.clone(), groups: BTreeMap::new() };
+        let offsets =
+            TopicOffsets { end_offsets: start_offsets.clone(), ..TopicOffsets::default() };
         offsets_by_topic.insert(placement.root_id, offsets);
         for partition in 0..placement.partition_count {
             let log_id = LogId { owner_id: placement.root_id, partition };
@@ -93,19 +60,28 @@ async fn query_topics(
     let call = |leader, shards| {
         cluster.call(leader, TrafficClass::Fork, GetEndOffsets { shards, requires_quorum })
     };
-    for (log_id, end_offset) in call_leaders(cluster, shards, call).await?.into_iter().flatten() {
+    for (log_id, end_offset) in cluster.call_leaders(shards, call).await?.into_iter().flatten() {
         let offsets = offsets_by_topic.get_mut(&log_id.owner_id).expect("the log was requested");
         offsets.end_offsets[log_id.partition as usize] = end_offset;
     }
+    Ok(offsets_by_topic)
+}
+
+fn encode_topics(
+    mut offsets_by_topic: BTreeMap<TopicId, TopicOffsets>,
+    groups: &GroupOffsets,
+) -> EncodedTopics {
     for (group_id, offsets) in groups {
         for offsets in offsets.chunk_by(|left, right| left.0.topic_id == right.0.topic_id) {
             let Some(topic) = offsets_by_topic.get_mut(&offsets[0].0.topic_id) else { continue };
             let offsets = offsets.iter().map(|(partition, offset)| (partition.index, *offset));
-            let offsets = offsets.filter(|(index, _)| (*index as usize) < topic.end_offsets.len());
+            let offsets = offsets.filter(|&(index, offset)| {
+                (index as usize) < topic.end_offsets.len() && offset >= 0
+            });
             topic.groups.insert(group_id.clone(), offsets.collect());
         }
     }
-    Ok(offsets_by_topic.into_iter().map(|(id, offsets)| (id, offsets.encode())).collect())
+    offsets_by_topic.into_iter().map(|(id, offsets)| (id, offsets.encode())).collect()
 }
 
 /// Returns `None` if no offset has changed since the latest point.
@@ -117,9 +93,13 @@ async fn read_new_point(replica: &CatalogReplica) -> Result<Option<BranchPoint>>
         return Ok(None);
     }
     let now_ms = cluster.read_current_time_ms(true).await?;
+    let observer = match cluster.supports(Feature::Transactions) {
+        true => Some(TransactionObserver::start(cluster, topic_ids.clone(), None).await?),
+        false => None,
+    };
     // Each later step must see the output of all input below these offsets: first the partitions
     // that it can be in, and then their ends.
-    let groups = query_group_offsets(cluster, &topic_ids).await?;
+    let mut groups = query_group_offsets(cluster, &topic_ids).await?;
     let read_catalog = move |catalog: &Catalog| {
         let topics = topic_ids.iter().filter_map(|&topic_id| {
             let placement = catalog.get_map().get_topic_by_id(topic_id)?.placement;
@@ -129,13 +109,21 @@ async fn read_new_point(replica: &CatalogReplica) -> Result<Option<BranchPoint>>
     };
     // An idle cluster takes no quorum round.
     let (topics, latest_point) = replica.read_local(read_catalog.clone()).await;
-    let unconfirmed_topics = query_topics(cluster, &topics, &groups, false).await?;
-    if latest_point.is_some_and(|point| point.topics == unconfirmed_topics) {
+    let unconfirmed_topics =
+        encode_topics(query_end_offsets(cluster, &topics, false).await?, &groups);
+    if latest_point.as_ref().is_some_and(|point| point.topics == unconfirmed_topics) {
         return Ok(None);
     }
     let (topics, _) = replica.read_confirmed(read_catalog).await?;
-    let topics = query_topics(cluster, &topics, &groups, true).await?;
-    Ok(Some(BranchPoint { time_ms: cluster.get_current_time_ms(), topics }))
+    let mut topics = query_end_offsets(cluster, &topics, true).await?;
+    if let Some(observer) = observer {
+        let selection = observer.finish().await?;
+        selection.correct_offsets("", &mut groups);
+        topics.iter_mut().for_each(|(&id, offsets)| offsets.add_cuts(id, &selection));
+    }
+    let topics = encode_topics(topics, &groups);
+    let is_new = latest_point.is_none_or(|point| point.topics != topics);
+    Ok(is_new.then(|| BranchPoint { time_ms: cluster.get_current_time_ms(), topics }))
 }
 
 /// A search for the points with topics that were deleted or trimmed.

@@ -65,6 +65,10 @@ impl StoredGroup {
         self.offsets.iter_offsets()
     }
 
+    pub fn find_offset(&self, partition: PartitionId) -> Option<i64> {
+        self.offsets.get_offset(partition).map(|committed| committed.offset)
+    }
+
     /// The store keeps no empty group.
     pub(crate) fn is_empty(&self) -> bool {
         !self.has_members() && self.offsets.is_empty()

@@ -42,6 +42,7 @@ mod tail_meter;
 mod tiering;
 mod time_search;
 mod transaction_cuts;
+mod transactions;
 
 pub use self::group_offsets::list_production_groups;
 pub use self::holdings::measure_logs;

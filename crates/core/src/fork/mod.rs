@@ -7,6 +7,7 @@ mod cuts;
 mod edits;
 mod merges;
 mod prefix;
+mod selection;
 
 use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ pub use self::cuts::{TransactionActivity, TransactionCut};
 pub use self::edits::{EditedPartition, ForkEdits};
 pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};
 pub use self::prefix::{Extent, Prefix, PrefixTable};
+pub use self::selection::{DecidedTransactions, TransactionSelection};
 use crate::catalog::{NameHistory, UserReference};
 use crate::shard::LogSource;
 use crate::{LogId, Placement, TopicId};

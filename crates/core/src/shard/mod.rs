@@ -72,8 +72,11 @@ pub use self::shard_cache::{ChunkChanges, LogCursor, LogDelta};
 pub use self::split::{ImportPage, SplitCommand, SplitExport};
 pub use self::stops::StopTable;
 pub use self::transaction::{
-    LogBoundary, LogParticipant, OpenAtOffset, OpenTransaction, Outcome, Participant, Transaction,
-    TransactionCommand, TransactionId, TransactionKey, TransactionStart,
+    CoordinatorCommand, CoordinatorState, EndTarget, LatestTransaction, LogBoundary,
+    LogParticipant, MAX_KEY_COUNTS, MAX_PARTICIPANT_COUNT, OffsetChange, OpenAtOffset,
+    OpenTransaction, Outcome, Participant, ProducerDescription, ProducerEpoch, StagedOffsets,
+    Transaction, TransactionCommand, TransactionError, TransactionId, TransactionKey,
+    TransactionStart, TransactionStatus, TransactionWrite, WriteTarget,
 };
 use self::uploads::UploadCursors;
 pub use self::uploads::{ObjectCommand, PendingChunks};

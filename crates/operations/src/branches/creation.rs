@@ -33,9 +33,11 @@ use super::rerun::{
     count_uncommitted_records, is_rerun_topic,
 };
 use super::start::BranchStart;
+use super::transactions::WholeBranch;
 use crate::edits::{IndexedEdit, apply_edits, group_edits, select_exact_point};
 use crate::forks::{
-    commit_creation, confirm_fork_starts, create_new_fork, prepare_fork, reserve_creation_memory,
+    PreparedFork, commit_creation, confirm_fork_starts, create_new_fork, prepare_fork,
+    reserve_creation_memory,
 };
 use crate::records::TargetReader;
 use crate::topics::DELETION_TIMEOUT;
@@ -159,7 +161,7 @@ async fn prepare_forks(
     start: &BranchStart,
     timestamp: Option<i64>,
     edits: &[Vec<IndexedEdit<'_>>],
-) -> Result<Vec<NewFork>> {
+) -> Result<Vec<PreparedFork>> {
     let now_ms = access.cluster.get_current_time_ms();
     let preparations = parents.iter().zip(edits).map(|((topic, parent), edits)| async move {
         let name = format!("{}{BRANCH_SEPARATOR}{topic}", options.name);
@@ -174,7 +176,10 @@ async fn prepare_forks(
                 select_exact_point(edits, partition, point)
             },
         )
-        .await;
+        .await
+        .and_then(|mut prepared| {
+            start.apply_cuts(options, topic, &mut prepared.fork).map(|()| prepared)
+        });
         result.map_err(|error| RequestError {
             message: format!("{topic}: {}", error.message),
             ..error
@@ -184,7 +189,7 @@ async fn prepare_forks(
         futures::stream::iter(Vec::from_iter(preparations)).buffered(CONCURRENT_POINT_QUERIES);
     let (mut prepared, mut byte_count) = (Vec::new(), 0);
     while let Some(fork) = forks.try_next().await? {
-        byte_count += fork.prefixes.get_heap_size();
+        byte_count += fork.fork.prefixes.get_heap_size();
         if byte_count > MAX_BRANCH_BYTES {
             let message =
                 format!("the fork points exceed {MAX_BRANCH_BYTES} bytes; select fewer topics");
@@ -259,19 +264,21 @@ async fn commit_branch(
     let parents = resolve_parents(&access.names, principal, topics, parent.as_ref()).await?;
     let topics = Vec::from_iter(parents.iter().map(|(topic, _)| topic.as_str()));
     let edits = group_edits(&access.cluster, &options.edits, &topics, None)?;
-    let targets = Vec::from_iter(parents.iter().map(|(_, target)| target.clone()));
+    let targets = Vec::from_iter(parents.iter().map(|(_, target)| target));
     let partition_count =
         targets.iter().map(|target| target.get_placement().partition_count as usize).sum();
     let _permit = reserve_creation_memory(access, principal, partition_count).await;
     let (timestamp, patterns) =
         (resolve_timestamp(&access.cluster, options).await?, &options.copy_groups);
+    let query_offsets =
+        || query_current_offsets(access, principal, parent.as_ref(), &targets, patterns);
     let start = match timestamp.filter(|_| !patterns.is_empty()) {
         Some(time_ms) => {
             BranchStart::query_branch_point(access, principal, options, &parents, time_ms).await?
         }
         // Before the fork points, so that the branch has the output of all input below these offsets.
         None => BranchStart::from_current_offsets(
-            query_current_offsets(access, principal, parent.as_ref(), targets, patterns).await?,
+            query_offsets().await?.merge_groups(principal, patterns),
         ),
     };
     let query_forks =
@@ -280,10 +287,17 @@ async fn commit_branch(
         let (mut forks, mut groups) = (query_forks().await?, start.groups.clone());
         // A group can have processed the deleted input after the query of its output's fork point.
         // The catalog refuses the command if a later deletion passes these offsets too.
-        if let Some(raised_groups) = start.skip_deleted_input(&forks) {
+        if let Some(raised_groups) = start.skip_deleted_input(forks.iter().map(|p| &p.fork)) {
             groups = raised_groups;
             forks = query_forks().await?;
         }
+        let mut forks = if forks.iter().any(PreparedFork::has_transactions) {
+            let patterns = if start.point_time_ms.is_some() { &[][..] } else { patterns };
+            let branch = WholeBranch { access, principal, parents: &targets, patterns };
+            Box::pin(branch.prepare_again(forks, &mut groups, query_offsets, query_forks)).await?
+        } else {
+            Vec::from_iter(forks.into_iter().map(|prepared| prepared.fork))
+        };
         let inputs = topics.iter().zip(&forks).filter(|(topic, _)| is_rerun_topic(options, topic));
         let (rerun_topics, inputs): (Vec<_>, Vec<_>) =
             inputs.map(|(topic, fork)| (topic.to_string(), fork)).unzip();

@@ -5,6 +5,7 @@ mod group_offsets;
 mod management;
 mod rerun;
 mod start;
+mod transactions;
 
 pub(crate) use self::creation::{create_branch, create_private_topic};
 pub use self::group_offsets::{clamp_copied_offsets, get_initial_offsets};

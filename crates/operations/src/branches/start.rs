@@ -7,11 +7,13 @@ use forklog_api::{BranchOptions, format_time_ms, matches_any_pattern};
 use forklog_cluster::protocol::{FindBranchPoint, GroupOffsets, PointRequest};
 use forklog_cluster::{RequestError, Result};
 use forklog_core::catalog::NewFork;
+use forklog_core::fork::TransactionCut;
 use forklog_core::{Feature, TopicId};
 use forklog_groups::PartitionId;
 use forklog_logs::Target;
 
 use super::rerun::is_rerun_topic;
+use crate::forks::{PreparedFork, find_compacted_cut, replace_cuts};
 
 pub(super) struct BranchStart {
     /// By the IDs of the parents. No offset is negative.
@@ -20,6 +22,8 @@ pub(super) struct BranchStart {
     pub point_time_ms: Option<i64>,
     /// The branch point's end offsets, by topic and partition.
     pub end_offsets: BTreeMap<TopicId, Vec<i64>>,
+    /// Its cuts, by topic and partition.
+    cuts: BTreeMap<(TopicId, u32), Vec<TransactionCut>>,
 }
 
 fn check_has_branch_points(options: &BranchOptions, parents: &[(&String, Target)]) -> Result<()> {
@@ -38,7 +42,7 @@ fn check_has_branch_points(options: &BranchOptions, parents: &[(&String, Target)
 
 impl BranchStart {
     pub fn from_current_offsets(groups: GroupOffsets) -> Self {
-        Self { groups, point_time_ms: None, end_offsets: BTreeMap::new() }
+        Self { groups, point_time_ms: None, end_offsets: BTreeMap::new(), cuts: BTreeMap::new() }
     }
 
     /// Starts from the latest branch point at or before `time_ms`.
@@ -65,6 +69,9 @@ impl BranchStart {
             };
             let offsets = offsets.decode().expect("a committed branch point is valid");
             start.end_offsets.insert(topic_id, offsets.end_offsets);
+            for (partition, cut) in offsets.cuts {
+                start.cuts.entry((topic_id, partition)).or_default().push(cut);
+            }
             for (group_id, offsets) in offsets.groups {
                 if matches_any_pattern(&options.copy_groups, &group_id)
                     && principal.can_use_group(&group_id)
@@ -110,9 +117,34 @@ impl BranchStart {
         }
     }
 
+    /// Gives `fork` the cuts of the branch point, if it ends there.
+    pub fn apply_cuts(
+        &self,
+        options: &BranchOptions,
+        topic: &str,
+        fork: &mut NewFork,
+    ) -> Result<()> {
+        if self.point_time_ms.is_none() || is_rerun_topic(options, topic) {
+            return Ok(());
+        }
+        let topic_id = fork.parent_id;
+        replace_cuts(fork, |partition, prefix| {
+            prefix.cuts.clear();
+            prefix.add_cuts(self.cuts.get(&(topic_id, partition)).into_iter().flatten().copied());
+        });
+        find_compacted_cut(fork).map_or(Ok(()), |partition| {
+            Err(RequestError::invalid_config(format!(
+                "the branch point lies within a transaction of which partition {partition} has compacted a part; choose a later time"
+            )))
+        })
+    }
+
     /// Returns the groups with each offset raised to its start in `forks`, or `None` if none is lower.
-    pub fn skip_deleted_input(&self, forks: &[NewFork]) -> Option<GroupOffsets> {
-        let forks = BTreeMap::from_iter(forks.iter().map(|fork| (fork.parent_id, fork)));
+    pub fn skip_deleted_input<'a>(
+        &self,
+        forks: impl IntoIterator<Item = &'a NewFork>,
+    ) -> Option<GroupOffsets> {
+        let forks = BTreeMap::from_iter(forks.into_iter().map(|fork| (fork.parent_id, fork)));
         let mut groups = self.groups.clone();
         for (PartitionId { topic_id, index }, offset) in groups.values_mut().flatten() {
             *offset = forks[topic_id].prefixes.get(*index).start.max(*offset);
@@ -125,12 +157,12 @@ impl BranchStart {
         &self,
         options: &BranchOptions,
         parents: &[(&String, Target)],
-        forks: &[NewFork],
+        forks: &[PreparedFork],
     ) -> Result<()> {
-        let forks = parents
-            .iter()
-            .zip(forks)
-            .map(|((topic, parent), fork)| (fork.parent_id, (topic, parent, fork)));
+        let forks =
+            parents.iter().zip(forks).map(|((topic, parent), PreparedFork { fork, .. })| {
+                (fork.parent_id, (topic, parent, fork))
+            });
         let forks = BTreeMap::from_iter(
             forks.filter(|(_, (topic, ..))| self.can_exclude_offsets(options, topic)),
         );

@@ -1,5 +1,7 @@
 //! A shard as a participant: which producers may write transactional batches to a log, and the markers.
 
+use std::sync::Arc;
+
 use forklog_encoding::wire_format;
 use forklog_kafka::records::{BatchHeader, GAP_TIMESTAMP, StoredBatch, create_marker};
 
@@ -12,7 +14,7 @@ use crate::{LogId, TopicId};
 #[wire_format]
 #[derive(Clone, Debug)]
 pub struct OpenTransaction {
-    pub transaction: Transaction,
+    pub transaction: Arc<Transaction>,
     /// The own offset of its first batch in the log.
     pub first_offset: Option<i64>,
     pub root_id: TopicId,
@@ -38,7 +40,7 @@ impl Shard {
 
     pub(super) fn begin_transaction(
         &mut self,
-        transaction: &Transaction,
+        transaction: &Arc<Transaction>,
         participants: &[Participant],
         entry_time: (u64, i64),
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
@@ -48,7 +50,13 @@ impl Shard {
         }
         let key_digest = transaction.key.compute_digest();
         for participant in participants {
-            let Participant::Log(log) = participant else { continue };
+            let log = match participant {
+                Participant::Log(log) => log,
+                Participant::Group(key) => {
+                    self.begin_in_group(key, transaction);
+                    continue;
+                }
+            };
             let key = (log.log_id, transaction.id.producer_id);
             if self.is_closed(log.log_id.owner_id)
                 || self
@@ -60,7 +68,7 @@ impl Shard {
                 continue;
             }
             // The coordinator has ended the earlier transaction here, so a delayed `Begin` reopened it.
-            self.end_in_log(key, Outcome::Aborted, Some(entry_time), on_change);
+            self.end_in_log(key, Outcome::Aborted, entry_time, on_change);
             let open = OpenTransaction {
                 transaction: transaction.clone(),
                 first_offset: None,
@@ -84,39 +92,40 @@ impl Shard {
             return ShardOutput::Moved;
         }
         for participant in participants {
-            let Participant::Log(log) = participant else { continue };
+            let log = match participant {
+                Participant::Log(log) => log,
+                Participant::Group(key) => {
+                    self.end_in_group(key, (id, outcome), entry_time.1);
+                    continue;
+                }
+            };
             let key = (log.log_id, id.producer_id);
             if self.transactions.open.get(&key).is_some_and(|open| open.transaction.id == id) {
-                self.end_in_log(key, outcome, Some(entry_time), on_change);
+                self.end_in_log(key, outcome, entry_time, on_change);
             }
         }
         ShardOutput::None
     }
 
-    /// Appends a marker with the term and the time of `entry_time`, if that is present.
+    /// A dropped log gets its marker too, since forks can still read it.
     fn end_in_log(
         &mut self,
         key @ (log_id, producer_id): (LogId, i64),
         outcome: Outcome,
-        entry_time: Option<(u64, i64)>,
+        (term, time_ms): (u64, i64),
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) {
         let Some(open) = self.transactions.open.remove(&key) else { return };
-        let Some(log) = open.first_offset.and(self.get_log(log_id)) else { return };
-        let end_offset = log.end_offset;
-        let marker = entry_time.and_then(|(term, time_ms)| {
-            let producer = (producer_id, open.transaction.epoch);
-            let marker = create_marker(producer, outcome == Outcome::Committed, GAP_TIMESTAMP);
-            self.append_marker(
-                log_id,
-                open.followed.as_deref(),
-                create_batch(term, marker),
-                time_ms,
-            )
-        });
-        let outcome = if marker.is_some() { outcome } else { Outcome::Aborted };
-        let position = marker.as_ref().and(entry_time).map(|(_, time_ms)| (end_offset, time_ms));
+        let Some((first_offset, log)) = open.first_offset.zip(self.get_log(log_id)) else { return };
+        let (own_offset, is_commit) = (log.end_offset, outcome == Outcome::Committed);
+        let marker = create_marker((producer_id, open.transaction.epoch), is_commit, GAP_TIMESTAMP);
+        let marker = create_batch(term, marker);
+        let marker = self.append_marker(log_id, open.followed.as_deref(), marker, time_ms);
+        let position = marker.is_some().then_some((own_offset, time_ms));
         self.index_transaction_end(log_id, (producer_id, outcome), position);
+        if is_commit {
+            self.record_log_commit(open.transaction.id, (log_id, first_offset), time_ms);
+        }
         on_change((log_id, marker.as_ref()));
     }
 
@@ -139,19 +148,6 @@ impl Shard {
         }
         self.get_log_for_update(log_id)?.push_batch(marker.clone(), time_ms);
         Some(StoredBatch { base_offset: self.get_visible_offset(log_id, own_offset), ..marker })
-    }
-
-    /// Call it when a topic or fork stops accepting appends, so that its followers' reads go on.
-    pub(in crate::shard) fn abort_open_transactions(
-        &mut self,
-        owner_id: TopicId,
-        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
-    ) {
-        let [first, last] = [0, u32::MAX].map(|partition| LogId { owner_id, partition });
-        let open = self.transactions.open.range((first, 0)..=(last, i64::MAX));
-        for key in Vec::from_iter(open.map(|(key, _)| *key)) {
-            self.end_in_log(key, Outcome::Aborted, None, on_change);
-        }
     }
 
     /// Fails unless the transaction of a transactional batch is open in the item's log.
