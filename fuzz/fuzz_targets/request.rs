@@ -22,6 +22,8 @@ libfuzzer_sys::fuzz_target!(|frame: &[u8]| {
     let mut body = Bytes::copy_from_slice(frame);
     let Ok(header) = decode_request_header(&mut body) else { return };
     let checks = [
+        check_request::<AddOffsetsToTxnRequest>,
+        check_request::<AddPartitionsToTxnRequest>,
         check_request::<AlterConfigsRequest>,
         check_request::<ApiVersionsRequest>,
         check_request::<ConsumerGroupDescribeRequest>,
@@ -35,6 +37,9 @@ libfuzzer_sys::fuzz_target!(|frame: &[u8]| {
         check_request::<DescribeConfigsRequest>,
         check_request::<DescribeGroupsRequest>,
         check_request::<DescribeLogDirsRequest>,
+        check_request::<DescribeProducersRequest>,
+        check_request::<DescribeTransactionsRequest>,
+        check_request::<EndTxnRequest>,
         check_request::<FetchRequest>,
         check_request::<FindCoordinatorRequest>,
         check_request::<HeartbeatRequest>,
@@ -44,6 +49,7 @@ libfuzzer_sys::fuzz_target!(|frame: &[u8]| {
         check_request::<LeaveGroupRequest>,
         check_request::<ListGroupsRequest>,
         check_request::<ListOffsetsRequest>,
+        check_request::<ListTransactionsRequest>,
         check_request::<MetadataRequest>,
         check_request::<OffsetCommitRequest>,
         check_request::<OffsetDeleteRequest>,
@@ -53,6 +59,7 @@ libfuzzer_sys::fuzz_target!(|frame: &[u8]| {
         check_request::<SaslAuthenticateRequest>,
         check_request::<SaslHandshakeRequest>,
         check_request::<SyncGroupRequest>,
+        check_request::<TxnOffsetCommitRequest>,
     ];
     checks.iter().for_each(|check| check(&header, &body));
 });

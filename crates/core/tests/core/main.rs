@@ -30,5 +30,6 @@ mod retention;
 mod slowness;
 mod split_release;
 mod timestamp_limits;
+mod transaction_coordinator;
 mod usage;
 mod wide_forks;

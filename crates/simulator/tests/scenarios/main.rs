@@ -43,4 +43,5 @@ mod reused_names;
 mod revocation;
 mod scenario;
 mod security;
+mod transactions;
 mod upgrades;

@@ -25,7 +25,7 @@ pub enum Caller {
     Branch,
     /// May read `GrantedTopic`, and owns the fork and the branch.
     Agent,
-    /// May do anything with `GrantedTopic` and its group.
+    /// May do anything with `GrantedTopic`, and with the group and the transactional ID of its name.
     Service,
     Admin,
 }
@@ -83,7 +83,7 @@ impl TestUsers {
             anonymous: admin.with_token(None),
             other_agent: create_user("reviewer", "agent", &["read"]).await,
             agent: create_user("planner", "agent", &["read"]).await,
-            service: create_user("router", "service", &["read", "write", "manage", "groups"]).await,
+            service: create_user("router", "service", &["read", "write", "manage", "groups", "transactional_ids"]).await,
             admin,
             client,
             name_count: Cell::new(0),

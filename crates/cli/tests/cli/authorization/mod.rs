@@ -126,6 +126,8 @@ async fn check_row(users: &TestUsers, operation: Operation, rule: Rule) -> Vec<S
             }
             has_succeeded |= is_allowed
                 && (answer.outcome == Outcome::Succeeded
+                    // Its producer ID is unknown to the coordinator, which is asked last.
+                    || operation == Operation::Kafka(ApiKey::AddPartitionsToTxn)
                     || !matches!(rule, Rule::Target(_) | Rule::TargetOrId(_)));
             let may_have_dropped = matches!(
                 rule,

@@ -37,8 +37,8 @@ macro_rules! build {
     }};
 }
 
-/// With `is_variant`, the API's second form: a fork instead of a topic for CreateTopics, and all
-/// topics for Metadata. Returns `None` for an API without a request here.
+/// With `is_variant`, the API's second form: a fork instead of a topic for CreateTopics, all topics for
+/// Metadata, and `group_id` as the transactional ID. Returns `None` for an API without a request here.
 #[rustfmt::skip]
 pub fn visit_kafka_request<V: RequestVisitor>(
     key: ApiKey,
@@ -52,6 +52,8 @@ pub fn visit_kafka_request<V: RequestVisitor>(
     let mut batch = BatchBuilder::new();
     batch.append_record(1, None, Some(b"appended"), &[]);
     let batch = batch.finish(Compression::None, ProducerStamp::NONE);
+    let transactional_id = TransactionalId(if is_variant { group.0.clone() } else { text("granted-id") });
+    let transaction_group = if is_variant { GroupId(text("granted-group")) } else { group.clone() };
     macro_rules! visit {
         ($version:expr, $($fields:tt)*) => { visitor.visit_request(build!($($fields)*), $version) };
     }
@@ -60,6 +62,18 @@ pub fn visit_kafka_request<V: RequestVisitor>(
         ApiKey::SaslHandshake => visit!(1, SaslHandshakeRequest, mechanism = text("PLAIN")),
         ApiKey::SaslAuthenticate => visit!(2, SaslAuthenticateRequest, auth_bytes = "\0admin\0x".into()),
         ApiKey::DescribeCluster => visit!(1, DescribeClusterRequest),
+        ApiKey::InitProducerId if is_variant => visit!(4, InitProducerIdRequest, transactional_id = Some(transactional_id), transaction_timeout_ms = 1000),
+        ApiKey::FindCoordinator if is_variant => visit!(4, FindCoordinatorRequest, key_type = 1, coordinator_keys = vec![transactional_id.0]),
+        ApiKey::AddPartitionsToTxn => visit!(3, AddPartitionsToTxnRequest, v3_and_below_transactional_id = transactional_id, v3_and_below_topics = vec![
+            build!(add_partitions_to_txn_request::AddPartitionsToTxnTopic, name = name, partitions = vec![0])]),
+        ApiKey::AddOffsetsToTxn => visit!(3, AddOffsetsToTxnRequest, transactional_id = transactional_id, group_id = transaction_group),
+        ApiKey::TxnOffsetCommit => visit!(3, TxnOffsetCommitRequest, transactional_id = transactional_id, group_id = transaction_group, topics = vec![
+            build!(txn_offset_commit_request::TxnOffsetCommitRequestTopic, name = name, partitions = vec![Default::default()])]),
+        ApiKey::EndTxn => visit!(3, EndTxnRequest, transactional_id = transactional_id),
+        ApiKey::DescribeTransactions => visit!(0, DescribeTransactionsRequest, transactional_ids = vec![transactional_id]),
+        ApiKey::ListTransactions => visit!(1, ListTransactionsRequest),
+        ApiKey::DescribeProducers => visit!(0, DescribeProducersRequest, topics = vec![
+            build!(describe_producers_request::TopicRequest, name = name, partition_indexes = vec![0])]),
         ApiKey::InitProducerId => visit!(4, InitProducerIdRequest, transactional_id = None),
         ApiKey::DescribeLogDirs => visit!(4, DescribeLogDirsRequest, topics = None),
         ApiKey::Metadata if is_variant => visit!(12, MetadataRequest, topics = None),

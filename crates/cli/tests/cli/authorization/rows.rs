@@ -31,7 +31,7 @@ pub enum Rule {
     Branch,
     Share,
     Promote,
-    /// Names a consumer group.
+    /// Names a consumer group or a transactional ID.
     Group,
 }
 
@@ -83,6 +83,17 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Kafka(ApiKey::DescribeGroups), Group),
     (Kafka(ApiKey::ConsumerGroupDescribe), Group),
     (Kafka(ApiKey::DeleteGroups), Group),
+    (KafkaVariant(ApiKey::FindCoordinator), Group),
+    (KafkaVariant(ApiKey::InitProducerId), Group),
+    (Kafka(ApiKey::AddPartitionsToTxn), Target(Write)),
+    (Kafka(ApiKey::AddOffsetsToTxn), Group),
+    (KafkaVariant(ApiKey::AddOffsetsToTxn), Group),
+    (Kafka(ApiKey::TxnOffsetCommit), Group),
+    (KafkaVariant(ApiKey::TxnOffsetCommit), Group),
+    (KafkaVariant(ApiKey::EndTxn), Group),
+    (KafkaVariant(ApiKey::DescribeTransactions), Group),
+    (Kafka(ApiKey::ListTransactions), Authenticated),
+    (Kafka(ApiKey::DescribeProducers), Target(Read)),
     (Operation::Admin("cluster_status"), Authenticated),
     (Operation::Admin("get_throughput"), Admin),
     (Operation::Admin("get_traffic"), Authenticated),

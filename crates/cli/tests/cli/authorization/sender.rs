@@ -66,6 +66,7 @@ fn classify_kafka_response(text: &str) -> Outcome {
         }
         Some(
             ResponseError::TopicAuthorizationFailed
+            | ResponseError::TransactionalIdAuthorizationFailed
             | ResponseError::GroupAuthorizationFailed
             | ResponseError::ClusterAuthorizationFailed,
         ) => Outcome::Forbidden,

@@ -1,0 +1,162 @@
+//! Transactions over several shards while nodes fail and shards split.
+
+use std::cell::Cell;
+
+use forklog_api::AdminRequest;
+use futures::future::{try_join, try_join_all};
+use tokio::time::timeout;
+
+use super::*;
+
+const WIDE: &str = "wide";
+const PARTITION_COUNT: i32 = 6;
+
+fn list_partitions() -> Vec<TopicPartition> {
+    (0..PARTITION_COUNT).map(|index| TopicPartition::new(WIDE, index)).collect()
+}
+
+/// Writes `record_id` to each partition, and as the group's offset.
+async fn write_everywhere(producer: &Producer<'_>, record_id: i64) -> Result<()> {
+    for partition in list_partitions() {
+        producer.write_records(&partition, record_id..record_id + 1).await?;
+    }
+    producer.write_offset(record_id).await
+}
+
+async fn check_everywhere(scenario: &Scenario, expected: &[i64]) -> Result<()> {
+    for partition in list_partitions() {
+        assert_eq!(scenario.read_committed(&partition).await?, expected, "{partition:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn decided_transaction_completes_without_its_producer_or_its_coordinator() {
+    run_scenario_with(&create_settings(3, 0, 6), async |scenario| {
+        scenario.client.create_topic(WIDE, PARTITION_COUNT as _, &[]).await?;
+        let mut committed_ids = Vec::new();
+        // The power fails before the decision, before the markers, among them, and after them.
+        for delay_ms in 0..12 {
+            let generation = GENERATIONS[delay_ms as usize % 2];
+            let producer = Producer::start_with_timeout(scenario, "orders", generation, 15_000).await?;
+            write_everywhere(&producer, delay_ms).await?;
+            let coordinator = scenario.cluster.get_node(producer.find_coordinator().await?.0);
+            let result = timeout(Duration::from_millis(2 * delay_ms as u64), producer.end_transaction(true)).await;
+            coordinator.host.cut_power();
+            let offset = wait_until(TIMEOUT, async || {
+                scenario.fetch_stable_offset().await?.ok_or_else(|| anyhow::anyhow!("it is unstable"))
+            });
+            let is_committed = offset.await? == delay_ms;
+            assert!(is_committed || result.is_err(), "the acknowledged commit {delay_ms} is lost");
+            committed_ids.extend(is_committed.then_some(delay_ms));
+            coordinator.start_server()?;
+            scenario.cluster.wait_until_healthy().await?;
+            sleep(Duration::from_secs(3)).await;
+            check_everywhere(scenario, &committed_ids).await?;
+        }
+        ensure!((1..12).contains(&committed_ids.len()), "{committed_ids:?}");
+        Ok(())
+    });
+}
+
+/// Runs transactions of both generations during `cause_faults`, and checks that exactly the committed
+/// ones are visible.
+async fn run_transactions_during(scenario: &Scenario, cause_faults: impl Future<Output = Result<()>>) -> Result<()> {
+    scenario.client.create_topic(WIDE, PARTITION_COUNT as _, &[]).await?;
+    let is_done = &Cell::new(false);
+    let run_producer = async |index: i64| {
+        let producer = Producer::start(scenario, &format!("orders-{index}"), GENERATIONS[index as usize % 2]).await?;
+        let mut committed_ids = Vec::new();
+        for record_id in (index * 100_000..).take_while(|_| !is_done.get()) {
+            write_everywhere(&producer, record_id).await?;
+            producer.end_transaction(record_id % 3 != 0).await?;
+            committed_ids.extend((record_id % 3 != 0).then_some(record_id));
+            sleep(Duration::from_millis(300)).await;
+        }
+        anyhow::Ok(committed_ids)
+    };
+    let faults = async { cause_faults.await.map(|()| is_done.set(true)) };
+    let (committed_ids, ()) = try_join(try_join_all((0..4).map(run_producer)), faults).await?;
+    let committed_ids = committed_ids.concat();
+    ensure!(committed_ids.len() > 8, "only {committed_ids:?} were committed");
+    for partition in list_partitions() {
+        let mut record_ids = scenario.read_committed(&partition).await?;
+        record_ids.sort_by_key(|record_id| record_id / 100_000);
+        assert_eq!(record_ids, committed_ids, "{partition:?}");
+    }
+    let offset = scenario.fetch_stable_offset().await?;
+    ensure!(offset.is_some_and(|offset| committed_ids.contains(&offset)), "the offset is {offset:?}");
+    Ok(())
+}
+
+#[test]
+fn transactions_stay_whole_while_nodes_are_killed_paused_and_cut_off() {
+    run_scenario_with(&create_settings(3, 0, 6), async |scenario| {
+        let cluster = &scenario.cluster;
+        let cause_faults = async {
+            let pause = || sleep(Duration::from_secs(4));
+            for node in &cluster.nodes {
+                pause().await;
+                node.host.cut_power();
+                pause().await;
+                node.start_server()?;
+                cluster.wait_until_healthy().await?;
+                node.host.set_paused(true);
+                pause().await;
+                node.host.set_paused(false);
+                pause().await;
+                cluster.isolate_node(node);
+                pause().await;
+                cluster.get_network().heal_links(0.0);
+            }
+            Ok(())
+        };
+        run_transactions_during(scenario, cause_faults).await
+    });
+}
+
+#[test]
+fn open_transactions_follow_the_splits_of_all_their_shards() {
+    run_scenario_with(&create_settings(3, 0, 2), async |scenario| {
+        let split_shards = async {
+            // Its fork has no tail yet, and a higher ID than any log.
+            scenario.create_fork(FORK, WIDE).await?;
+            let (partition, idle) = (&TopicPartition::new(FORK, 5), Producer::start(scenario, "idle", Generation::Classic).await?);
+            idle.add_partition(partition).await?;
+            for (shard_id, first_partition) in [(0, 2), (1, 2), (2, 4), (3, 4)] {
+                sleep(Duration::from_secs(2)).await;
+                let request = AdminRequest::SplitShard { shard_id, first_partition };
+                scenario.cluster.get_node(1).execute_admin(request).await?;
+                scenario.cluster.wait_until_healthy().await?;
+            }
+            scenario.restart_cluster().await?;
+            idle.send_batch(partition, idle.prepare_batch(partition, 7..8)).await?;
+            idle.end_transaction(true).await?;
+            assert_eq!(scenario.read_committed(partition).await?.last(), Some(&7));
+            Ok(())
+        };
+        run_transactions_during(scenario, split_shards).await
+    });
+}
+
+#[test]
+fn transactional_id_works_after_a_forced_recovery_has_lost_its_transaction() {
+    run_scenario_with(&create_settings(3, 0, 6), async |scenario| {
+        scenario.client.create_topic(WIDE, PARTITION_COUNT as _, &[]).await?;
+        let producer = Producer::start(scenario, "orders", Generation::Classic).await?;
+        write_everywhere(&producer, 1).await?;
+        producer.end_transaction(true).await?;
+        let nodes = &scenario.cluster.nodes;
+        sleep(Duration::from_secs(1)).await;
+        nodes[0].host.kill_process();
+        write_everywhere(&producer, 2).await?;
+        nodes[1..].iter().for_each(|node| node.host.erase_disk());
+        scenario.cluster.start_servers()?;
+        scenario.accept_data_loss().await?;
+
+        let successor = Producer::start(scenario, "orders", Generation::Classic).await?;
+        write_everywhere(&successor, 3).await?;
+        successor.end_transaction(true).await?;
+        check_everywhere(scenario, &[1, 3]).await
+    });
+}
