@@ -44,7 +44,9 @@ fn describe_coordinator(
         Ok(key_hash) => routes.map.find_coordinator_shard(key_hash),
         Err(error) if error.is_retriable() => None,
         Err(error) => {
-            return entry.with_error_code(error.code).with_error_message(Some(error.message.into()));
+            return entry
+                .with_error_code(error.code)
+                .with_error_message(Some(error.message.into()));
         }
     };
     let leader = shard_id.and_then(|shard_id| routes.find_coordinator(shard_id));

@@ -21,7 +21,11 @@ fn create_key(namespace: &str, name: impl ToString) -> TransactionKey {
 }
 
 fn list_logs(count: usize) -> Vec<Participant> {
-    let create_log = |partition| LogParticipant { log_id: LogId { partition, ..LOG_ID }, root_id: 1, shard_id: 0 };
+    let create_log = |partition| LogParticipant {
+        log_id: LogId { partition, ..LOG_ID },
+        root_id: 1,
+        shard_id: 0,
+    };
     (0..count as u32).map(create_log).map(Participant::Log).collect()
 }
 
@@ -32,12 +36,24 @@ fn get_transaction(state: &CoordinatorState) -> Arc<Transaction> {
 impl Cluster {
     fn commit_step(&mut self, command: TransactionCommand) -> ShardOutput {
         self.time_ms += 1;
-        let command = ShardCommand::Transaction { time_ms: 1_800_000_000_000 + self.time_ms, command: Box::new(command) };
+        let command = ShardCommand::Transaction {
+            time_ms: 1_800_000_000_000 + self.time_ms,
+            command: Box::new(command),
+        };
         self.commit_to_shard(0, &command)
     }
 
-    fn coordinate_in(&mut self, cluster_uid: u64, key: &TransactionKey, command: CoordinatorCommand) -> Reply {
-        match self.commit_step(TransactionCommand::Coordinate { key: key.clone(), cluster_uid, command }) {
+    fn coordinate_in(
+        &mut self,
+        cluster_uid: u64,
+        key: &TransactionKey,
+        command: CoordinatorCommand,
+    ) -> Reply {
+        match self.commit_step(TransactionCommand::Coordinate {
+            key: key.clone(),
+            cluster_uid,
+            command,
+        }) {
             ShardOutput::Coordinated(state) => Ok(*state),
             ShardOutput::TransactionRefused(error) => Err(error),
             output => panic!("a coordinator returned {output:?}"),
@@ -48,8 +64,14 @@ impl Cluster {
         self.coordinate_in(1, key, command)
     }
 
-    fn initialize(&mut self, key: &TransactionKey, expected: Option<ProducerEpoch>) -> Result<ProducerEpoch, TransactionError> {
-        Ok(self.coordinate(key, CoordinatorCommand::Initialize { timeout_ms: 1000, expected })?.producer)
+    fn initialize(
+        &mut self,
+        key: &TransactionKey,
+        expected: Option<ProducerEpoch>,
+    ) -> Result<ProducerEpoch, TransactionError> {
+        Ok(self
+            .coordinate(key, CoordinatorCommand::Initialize { timeout_ms: 1000, expected })?
+            .producer)
     }
 
     fn add_logs(&mut self, key: &TransactionKey, producer: ProducerEpoch, count: usize) -> Reply {
@@ -57,7 +79,10 @@ impl Cluster {
     }
 
     fn decide(&mut self, key: &TransactionKey, producer: ProducerEpoch, outcome: Outcome) -> Reply {
-        self.coordinate(key, CoordinatorCommand::Decide { producer, outcome, target: EndTarget::Epoch })
+        self.coordinate(
+            key,
+            CoordinatorCommand::Decide { producer, outcome, target: EndTarget::Epoch },
+        )
     }
 }
 
@@ -76,10 +101,19 @@ fn every_end_of_the_last_epoch_takes_a_new_producer_id() {
         }
         cluster.restart();
         let state = cluster.coordinate(key, CoordinatorCommand::Expire { id }).unwrap();
-        assert!(state.producer.epoch == 0 && state.producer.producer_id != last.producer_id, "{cause}");
-        assert_eq!(cluster.shards[0][0].shard.get_transaction_status(key, id), TransactionStatus::Decided(Outcome::Aborted));
+        assert!(
+            state.producer.epoch == 0 && state.producer.producer_id != last.producer_id,
+            "{cause}"
+        );
+        assert_eq!(
+            cluster.shards[0][0].shard.get_transaction_status(key, id),
+            TransactionStatus::Decided(Outcome::Aborted)
+        );
         let retry = cluster.decide(key, last, Outcome::Aborted).map(|state| state.producer);
-        assert_eq!(retry, if cause == "abort" { Ok(state.producer) } else { Err(TransactionError::Fenced) });
+        assert_eq!(
+            retry,
+            if cause == "abort" { Ok(state.producer) } else { Err(TransactionError::Fenced) }
+        );
         assert!(cluster.decide(key, last, Outcome::Committed).is_err());
     }
 }
@@ -101,7 +135,10 @@ fn restored_cluster_replaces_the_producer_id_of_its_predecessor() {
     let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
     let old = cluster.initialize(key, None).unwrap();
     let command = CoordinatorCommand::Initialize { timeout_ms: 1000, expected: None };
-    assert_ne!(cluster.coordinate_in(2, key, command).unwrap().producer.producer_id, old.producer_id);
+    assert_ne!(
+        cluster.coordinate_in(2, key, command).unwrap().producer.producer_id,
+        old.producer_id
+    );
 }
 
 #[test]
@@ -110,13 +147,24 @@ fn late_begin_and_end_leave_the_next_transaction_open() {
     let producer = cluster.initialize(key, None).unwrap();
     let first = get_transaction(&cluster.add_logs(key, producer, 1).unwrap());
     let producer = cluster.decide(key, producer, Outcome::Committed).unwrap().producer;
-    assert_eq!(get_transaction(&cluster.add_logs(key, producer, 1).unwrap()), first, "it is not complete");
+    assert_eq!(
+        get_transaction(&cluster.add_logs(key, producer, 1).unwrap()),
+        first,
+        "it is not complete"
+    );
     cluster.coordinate(key, CoordinatorCommand::Complete { id: first.id }).unwrap();
     let second = get_transaction(&cluster.add_logs(key, producer, 1).unwrap());
     for transaction in [&first, &second, &first] {
-        cluster.commit_step(TransactionCommand::Begin { transaction: transaction.clone(), participants: list_logs(1) });
+        cluster.commit_step(TransactionCommand::Begin {
+            transaction: transaction.clone(),
+            participants: list_logs(1),
+        });
     }
-    cluster.commit_step(TransactionCommand::End { id: first.id, outcome: Outcome::Committed, participants: list_logs(1) });
+    cluster.commit_step(TransactionCommand::End {
+        id: first.id,
+        outcome: Outcome::Committed,
+        participants: list_logs(1),
+    });
     cluster.coordinate(key, CoordinatorCommand::Complete { id: first.id }).unwrap();
     cluster.restart();
     let shard = &cluster.shards[0][1].shard;
@@ -128,21 +176,27 @@ fn late_begin_and_end_leave_the_next_transaction_open() {
 #[test]
 fn limits_refuse_participants_and_change_nothing() {
     let mut cluster = Cluster::new();
-    let keys = [("", 0), ("agent-1", 0), ("agent-1", 1), ("agent-2", 0)].map(|(namespace, id)| create_key(namespace, id));
+    let keys = [("", 0), ("agent-1", 0), ("agent-1", 1), ("agent-2", 0)]
+        .map(|(namespace, id)| create_key(namespace, id));
     let producers = keys.each_ref().map(|key| cluster.initialize(key, None).unwrap());
-    let mut add_logs = |index: usize, count| cluster.add_logs(&keys[index], producers[index], count).map(drop);
+    let mut add_logs =
+        |index: usize, count| cluster.add_logs(&keys[index], producers[index], count).map(drop);
     assert_eq!(add_logs(0, MAX_PARTICIPANT_COUNT + 1), Err(TransactionError::TooManyParticipants));
     assert_eq!(add_logs(0, MAX_PARTICIPANT_COUNT), Ok(()));
     assert_eq!(add_logs(1, MAX_PARTICIPANT_COUNT), Ok(()));
     assert_eq!(add_logs(2, 3000), Err(TransactionError::AgentCapacity));
     assert_eq!(add_logs(3, 3000), Ok(()));
-    assert_eq!(cluster.decide(&keys[2], producers[2], Outcome::Committed), Err(TransactionError::NoTransaction));
+    assert_eq!(
+        cluster.decide(&keys[2], producers[2], Outcome::Committed),
+        Err(TransactionError::NoTransaction)
+    );
 }
 
 #[test]
 fn agent_with_many_ids_evicts_only_its_own_idle_ones() {
     let mut cluster = Cluster::new();
-    let keys = [("", "idle"), ("agent-1", "idle"), ("agent-2", "open"), ("agent-2", "idle")].map(|(namespace, id)| create_key(namespace, id));
+    let keys = [("", "idle"), ("agent-1", "idle"), ("agent-2", "open"), ("agent-2", "idle")]
+        .map(|(namespace, id)| create_key(namespace, id));
     let producers = keys.each_ref().map(|key| cluster.initialize(key, None).unwrap());
     cluster.add_logs(&keys[2], producers[2], 1).unwrap();
     for index in 0..MAX_KEY_COUNTS[1] {
@@ -150,7 +204,11 @@ fn agent_with_many_ids_evicts_only_its_own_idle_ones() {
     }
     cluster.restart();
     assert_eq!(cluster.shards[0][1].shard.iter_coordinator_states().count(), 1 + MAX_KEY_COUNTS[1]);
-    let errors = [0, 1, 2, 3].map(|index| cluster.add_logs(&keys[index], producers[index], 1).err());
+    let errors =
+        [0, 1, 2, 3].map(|index| cluster.add_logs(&keys[index], producers[index], 1).err());
     assert_eq!(errors, [None, None, None, Some(TransactionError::UnknownProducer)]);
-    assert_eq!(cluster.initialize(&keys[3], Some(producers[3])).map(|producer| producer.epoch), Ok(0));
+    assert_eq!(
+        cluster.initialize(&keys[3], Some(producers[3])).map(|producer| producer.epoch),
+        Ok(0)
+    );
 }

@@ -132,6 +132,14 @@ impl Scenario {
         }
     }
 
+    /// Without authentication, `client_id` selects the principal.
+    pub fn with_client_id(&self, client_id: &str) -> Self {
+        let config =
+            ClientConfig { client_id: client_id.into(), ..self.client.get_config().clone() };
+        let client = Client::new(self.client.get_environment().clone(), config);
+        Self { cluster: self.cluster.clone(), client }
+    }
+
     /// Creates a user, and logs in as it.
     pub async fn create_user(&self, name: &str, mut settings: Value) -> Result<Self> {
         settings["name"] = name.into();

@@ -83,7 +83,12 @@ impl TestUsers {
             anonymous: admin.with_token(None),
             other_agent: create_user("reviewer", "agent", &["read"]).await,
             agent: create_user("planner", "agent", &["read"]).await,
-            service: create_user("router", "service", &["read", "write", "manage", "groups", "transactional_ids"]).await,
+            service: create_user(
+                "router",
+                "service",
+                &["read", "write", "manage", "groups", "transactional_ids"],
+            )
+            .await,
             admin,
             client,
             name_count: Cell::new(0),

@@ -38,13 +38,19 @@ fn decided_transaction_completes_without_its_producer_or_its_coordinator() {
         // The power fails before the decision, before the markers, among them, and after them.
         for delay_ms in 0..12 {
             let generation = GENERATIONS[delay_ms as usize % 2];
-            let producer = Producer::start_with_timeout(scenario, "orders", generation, 15_000).await?;
+            let producer =
+                Producer::start_with_timeout(scenario, "orders", generation, 15_000).await?;
             write_everywhere(&producer, delay_ms).await?;
             let coordinator = scenario.cluster.get_node(producer.find_coordinator().await?.0);
-            let result = timeout(Duration::from_millis(2 * delay_ms as u64), producer.end_transaction(true)).await;
+            let result =
+                timeout(Duration::from_millis(2 * delay_ms as u64), producer.end_transaction(true))
+                    .await;
             coordinator.host.cut_power();
             let offset = wait_until(TIMEOUT, async || {
-                scenario.fetch_stable_offset().await?.ok_or_else(|| anyhow::anyhow!("it is unstable"))
+                scenario
+                    .fetch_stable_offset()
+                    .await?
+                    .ok_or_else(|| anyhow::anyhow!("it is unstable"))
             });
             let is_committed = offset.await? == delay_ms;
             assert!(is_committed || result.is_err(), "the acknowledged commit {delay_ms} is lost");
@@ -61,11 +67,16 @@ fn decided_transaction_completes_without_its_producer_or_its_coordinator() {
 
 /// Runs transactions of both generations during `cause_faults`, and checks that exactly the committed
 /// ones are visible.
-async fn run_transactions_during(scenario: &Scenario, cause_faults: impl Future<Output = Result<()>>) -> Result<()> {
+async fn run_transactions_during(
+    scenario: &Scenario,
+    cause_faults: impl Future<Output = Result<()>>,
+) -> Result<()> {
     scenario.client.create_topic(WIDE, PARTITION_COUNT as _, &[]).await?;
     let is_done = &Cell::new(false);
     let run_producer = async |index: i64| {
-        let producer = Producer::start(scenario, &format!("orders-{index}"), GENERATIONS[index as usize % 2]).await?;
+        let producer =
+            Producer::start(scenario, &format!("orders-{index}"), GENERATIONS[index as usize % 2])
+                .await?;
         let mut committed_ids = Vec::new();
         for record_id in (index * 100_000..).take_while(|_| !is_done.get()) {
             write_everywhere(&producer, record_id).await?;
@@ -85,7 +96,10 @@ async fn run_transactions_during(scenario: &Scenario, cause_faults: impl Future<
         assert_eq!(record_ids, committed_ids, "{partition:?}");
     }
     let offset = scenario.fetch_stable_offset().await?;
-    ensure!(offset.is_some_and(|offset| committed_ids.contains(&offset)), "the offset is {offset:?}");
+    ensure!(
+        offset.is_some_and(|offset| committed_ids.contains(&offset)),
+        "the offset is {offset:?}"
+    );
     Ok(())
 }
 
@@ -121,7 +135,10 @@ fn open_transactions_follow_the_splits_of_all_their_shards() {
         let split_shards = async {
             // Its fork has no tail yet, and a higher ID than any log.
             scenario.create_fork(FORK, WIDE).await?;
-            let (partition, idle) = (&TopicPartition::new(FORK, 5), Producer::start(scenario, "idle", Generation::Classic).await?);
+            let (partition, idle) = (
+                &TopicPartition::new(FORK, 5),
+                Producer::start(scenario, "idle", Generation::Classic).await?,
+            );
             idle.add_partition(partition).await?;
             for (shard_id, first_partition) in [(0, 2), (1, 2), (2, 4), (3, 4)] {
                 sleep(Duration::from_secs(2)).await;

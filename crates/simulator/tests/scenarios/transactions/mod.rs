@@ -41,9 +41,16 @@ impl Scenario {
                 check_error_code(data.error_code, None)?;
                 let batches = split_batches(data.records.unwrap_or_default());
                 let batches: Vec<_> = batches.collect::<Result<_, _>>()?;
-                let next_offset = batches.last().map_or(start_offset, |batch| batch.get_end_offset());
+                let next_offset =
+                    batches.last().map_or(start_offset, |batch| batch.get_end_offset());
                 let (partition, high_watermark) = (partition.clone(), data.high_watermark);
-                let records = FetchedRecords { partition, start_offset, next_offset, high_watermark, batches };
+                let records = FetchedRecords {
+                    partition,
+                    start_offset,
+                    next_offset,
+                    high_watermark,
+                    batches,
+                };
                 record_ids.extend(parse_record_ids(&records).expect("served records are intact"));
                 if next_offset >= data.last_stable_offset {
                     return Ok(record_ids);
@@ -71,8 +78,16 @@ impl Scenario {
         Ok(self.client.retry_on_coordinator(GROUP, fetch).await?)
     }
 
-    async fn check_committed(&self, topic: &str, expected: impl IntoIterator<Item = i64>) -> Result<()> {
-        assert_eq!(self.read_committed(&get_partition(topic)).await?, Vec::from_iter(expected), "{topic}");
+    async fn check_committed(
+        &self,
+        topic: &str,
+        expected: impl IntoIterator<Item = i64>,
+    ) -> Result<()> {
+        assert_eq!(
+            self.read_committed(&get_partition(topic)).await?,
+            Vec::from_iter(expected),
+            "{topic}"
+        );
         Ok(())
     }
 }

@@ -62,8 +62,15 @@ impl<'a> Producer<'a> {
             .with_transactional_id(Some(transactional_id.clone()))
             .with_transaction_timeout_ms(timeout_ms);
         let identity = Cell::new(ProducerIdentity { producer_id: -1, producer_epoch: -1 });
-        let producer = Self { scenario, transactional_id, generation, identity, sequences: RefCell::default() };
-        let response = producer.call_coordinator(&request, 4, |response| response.error_code).await?;
+        let producer = Self {
+            scenario,
+            transactional_id,
+            generation,
+            identity,
+            sequences: RefCell::default(),
+        };
+        let response =
+            producer.call_coordinator(&request, 4, |response| response.error_code).await?;
         producer.set_identity(response.producer_id, response.producer_epoch);
         Ok(producer)
     }
@@ -79,13 +86,15 @@ impl<'a> Producer<'a> {
 
     /// Returns the coordinator's ID and address.
     pub async fn find_coordinator(&self) -> forklog_client::Result<(u32, String)> {
-        let request = FindCoordinatorRequest::default().with_key_type(1).with_key(self.transactional_id.0.clone());
-        let find = async |connection: Connection| {
-            let response = connection.send(&request).await?;
-            check_error_code(response.error_code, response.error_message.as_ref())?;
-            Ok((response.node_id.0 as u32, format!("{}:{}", response.host.as_str(), response.port)))
-        };
-        self.scenario.client.call_any_node(find).await
+        let request = FindCoordinatorRequest::default()
+            .with_key_type(1)
+            .with_key(self.transactional_id.0.clone());
+        let (client, addresses) =
+            (&self.scenario.client, self.scenario.cluster.list_kafka_addresses());
+        let index = client.get_environment().generate_random_u64() as usize % addresses.len();
+        let response = client.get_connection_to(&addresses[index]).await?.send(&request).await?;
+        check_error_code(response.error_code, response.error_message.as_ref())?;
+        Ok((response.node_id.0 as u32, format!("{}:{}", response.host.as_str(), response.port)))
     }
 
     pub async fn call_coordinator<R: Request>(
@@ -105,7 +114,8 @@ impl<'a> Producer<'a> {
 
     pub async fn add_partition(&self, partition: &TopicPartition) -> Result<()> {
         let ProducerIdentity { producer_id, producer_epoch } = self.identity.get();
-        let topic = AddPartitionsToTxnTopic::default().with_name(TopicName(partition.topic.clone()));
+        let topic =
+            AddPartitionsToTxnTopic::default().with_name(TopicName(partition.topic.clone()));
         let request = AddPartitionsToTxnRequest::default()
             .with_v3_and_below_transactional_id(self.transactional_id.clone())
             .with_v3_and_below_producer_id(producer_id.into())
@@ -121,13 +131,16 @@ impl<'a> Producer<'a> {
     pub fn prepare_batch(&self, partition: &TopicPartition, record_ids: Range<i64>) -> Bytes {
         let mut sequences = self.sequences.borrow_mut();
         let next_sequence = sequences.entry(partition.clone()).or_default();
-        let sequence = std::mem::replace(next_sequence, *next_sequence + record_ids.clone().count() as i32);
+        let sequence =
+            std::mem::replace(next_sequence, *next_sequence + record_ids.clone().count() as i32);
         mark_transactional(&create_batch(self.identity.get(), sequence, record_ids))
     }
 
     /// Returns the batch's offset.
     pub async fn send_batch(&self, partition: &TopicPartition, batch: Bytes) -> Result<i64> {
-        let data = PartitionProduceData::default().with_index(partition.partition).with_records(Some(batch));
+        let data = PartitionProduceData::default()
+            .with_index(partition.partition)
+            .with_records(Some(batch));
         let topic = TopicProduceData::default().with_name(TopicName(partition.topic.clone()));
         let request = ProduceRequest::default()
             .with_transactional_id(Some(self.transactional_id.clone()))
@@ -139,14 +152,21 @@ impl<'a> Producer<'a> {
             client.invalidate_topic_metadata(&partition.topic);
             let metadata = client.try_get_topic_metadata(&partition.topic).await?;
             let leader = client.get_connection(metadata.get_leader(partition.partition)?).await?;
-            let response = leader.send_with_version(&request, self.select_version(11, 12), REQUEST_TIMEOUT).await?;
+            let response = leader
+                .send_with_version(&request, self.select_version(11, 12), REQUEST_TIMEOUT)
+                .await?;
             let result = &response.responses[0].partition_responses[0];
-            check_error_code(result.error_code, result.error_message.as_ref()).map(|()| result.base_offset)
+            check_error_code(result.error_code, result.error_message.as_ref())
+                .map(|()| result.base_offset)
         })
         .await
     }
 
-    pub async fn write_records(&self, partition: &TopicPartition, record_ids: Range<i64>) -> Result<i64> {
+    pub async fn write_records(
+        &self,
+        partition: &TopicPartition,
+        record_ids: Range<i64>,
+    ) -> Result<i64> {
         if self.generation == Generation::Classic {
             self.add_partition(partition).await?;
         }
@@ -180,8 +200,11 @@ impl<'a> Producer<'a> {
             .with_topics(vec![topic.with_partitions(vec![partition])]);
         let client = &self.scenario.client;
         retry_request(async || {
-            let coordinator = client.get_connection_to(&client.find_coordinator(GROUP).await?).await?;
-            let response = coordinator.send_with_version(&request, self.select_version(3, 5), REQUEST_TIMEOUT).await?;
+            let coordinator =
+                client.get_connection_to(&client.find_coordinator(GROUP).await?).await?;
+            let response = coordinator
+                .send_with_version(&request, self.select_version(3, 5), REQUEST_TIMEOUT)
+                .await?;
             check_error_code(response.topics[0].partitions[0].error_code, None)
         })
         .await
@@ -200,7 +223,8 @@ impl<'a> Producer<'a> {
 
     pub async fn end_transaction(&self, is_commit: bool) -> Result<()> {
         let (request, version) = self.prepare_end(is_commit);
-        let response = self.call_coordinator(&request, version, |response| response.error_code).await?;
+        let response =
+            self.call_coordinator(&request, version, |response| response.error_code).await?;
         if self.generation == Generation::EpochPerTransaction {
             self.set_identity(response.producer_id, response.producer_epoch);
         }

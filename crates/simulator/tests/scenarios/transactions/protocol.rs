@@ -13,13 +13,15 @@ fn delayed_end_does_not_end_the_next_transaction() {
         for generation in GENERATIONS {
             let name = &format!("{generation:?}");
             scenario.client.create_topic(name, 1, &[]).await?;
-            let (partition, producer) = (&get_partition(name), Producer::start(scenario, name, generation).await?);
+            let (partition, producer) =
+                (&get_partition(name), Producer::start(scenario, name, generation).await?);
             for (first_id, is_commit) in [(0, true), (100, false)] {
                 producer.write_records(partition, first_id..first_id + 10).await?;
                 let (request, version) = producer.prepare_end(is_commit);
                 let coordinator = scenario.cluster.get_node(producer.find_coordinator().await?.0);
                 // One connection has carried nothing, and the other a duplicate of the request.
-                let connections = [scenario.connect(coordinator).await?, scenario.connect(coordinator).await?];
+                let connections =
+                    [scenario.connect(coordinator).await?, scenario.connect(coordinator).await?];
                 connections[1].send_with_version(&request, version, TIMEOUT).await?;
                 producer.end_transaction(is_commit).await?;
 
@@ -88,7 +90,9 @@ fn new_producer_fences_every_request_of_its_predecessor() {
             let batch = zombie.prepare_batch(partition, 10..20);
             assert_eq!(get_error_code(zombie.send_batch(partition, batch).await), FENCED);
             assert_eq!(get_error_code(zombie.send_offset(20).await), FENCED);
-            for result in [zombie.add_partition(partition).await, zombie.end_transaction(true).await] {
+            for result in
+                [zombie.add_partition(partition).await, zombie.end_transaction(true).await]
+            {
                 assert_eq!(get_error_code(result), Some(ResponseError::ProducerFenced));
             }
             successor.end_transaction(false).await?;
@@ -103,7 +107,8 @@ fn timeout_aborts_records_and_offsets_once_and_fences_the_producer() {
     run_scenario(async |scenario| {
         let partition = &get_partition(TOPIC);
         for (generation, end_offset) in GENERATIONS.into_iter().zip([21, 42]) {
-            let producer = Producer::start_with_timeout(scenario, "orders", generation, 20_000).await?;
+            let producer =
+                Producer::start_with_timeout(scenario, "orders", generation, 20_000).await?;
             let stable_ids = scenario.read_committed(partition).await?;
             producer.write_records(partition, 0..10).await?;
             producer.write_offset(10).await?;
@@ -118,7 +123,8 @@ fn timeout_aborts_records_and_offsets_once_and_fences_the_producer() {
             assert_eq!(scenario.fetch_stable_offset().await?, Some(-1));
             let result = producer.end_transaction(true).await;
             assert_eq!(get_error_code(result), Some(ResponseError::ProducerFenced));
-            let list_end = async |leader: Connection| leader.list_offset(partition, OffsetQuery::Latest).await;
+            let list_end =
+                async |leader: Connection| leader.list_offset(partition, OffsetQuery::Latest).await;
             assert_eq!(scenario.retry_on_leader(partition, list_end).await?.offset, end_offset);
         }
         Ok(())
@@ -188,7 +194,8 @@ fn agents_and_other_ids_can_neither_fence_nor_join_a_transaction() {
 fn transaction_ends_after_the_drop_of_a_participant() {
     run_scenario(async |scenario| {
         for generation in GENERATIONS {
-            let (name, follower) = (&format!("{generation:?}"), &format!("{generation:?}-follower"));
+            let (name, follower) =
+                (&format!("{generation:?}"), &format!("{generation:?}-follower"));
             scenario.client.create_topic(name, 1, &[]).await?;
             scenario.execute_json(json!({"create_fork": {"name": follower, "parent": name, "mode": "continuous"}})).await?;
             let producer = Producer::start(scenario, "orders", generation).await?;
