@@ -11,6 +11,10 @@ use forklog_api::{ConflictCheck, PartitionPromotion};
 use kafka_protocol::ResponseError;
 use serde::{Deserialize, Serialize};
 
+pub use crate::transaction_history::{
+    INPUT_PARTITION, Marker, ProducerSession, TransactionStep, TransactionalRequest,
+};
+
 /// Operations in any order. It must include the creation of every topic that it names.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct History {
@@ -168,6 +172,8 @@ pub enum Request {
         quota: i64,
     },
     DropUser,
+    /// A log with such a request, and its forks, have a checker of their own.
+    Transactional(Box<TransactionalRequest>),
     /// Not a request: from invocation to completion, the only fault was one cut link between nodes.
     CutLink,
 }
@@ -200,6 +206,9 @@ pub struct ForkSpecification {
     pub is_continuous: bool,
     #[serde(default)]
     pub accepts_promotions: bool,
+    /// Of a branch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub copied_groups: Vec<Arc<str>>,
 }
 
 impl ForkSpecification {
@@ -267,6 +276,11 @@ pub struct Records {
     /// `None` if an incremental response left the partition out.
     pub high_watermark: Option<i64>,
     pub start_offset: Option<i64>,
+    /// These two are only in the response to a [`Request::Transactional`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stable_offset: Option<i64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub markers: Vec<Marker>,
 }
 
 impl Records {
@@ -367,6 +381,7 @@ impl Request {
             | Self::CreateUser { .. }
             | Self::DropUser
             | Self::CutLink => None,
+            Self::Transactional(request) => request.get_partition(),
             Self::Append { partition, .. }
             | Self::Read { partition, .. }
             | Self::GetStartOffset { partition }
@@ -393,7 +408,7 @@ impl Request {
                 | Self::AlterSetting { .. }
                 | Self::CreateUser { .. }
                 | Self::DropUser
-        )
+        ) || matches!(self, Self::Transactional(request) if request.is_write())
     }
 
     /// Whether it says nothing about the topic whose name the user has.
@@ -428,6 +443,7 @@ impl Request {
             Self::DescribeSetting { .. } => "describe_setting",
             Self::CreateUser { .. } => "create_user",
             Self::DropUser => "drop_user",
+            Self::Transactional(request) => request.get_kind(),
             Self::CutLink => "cut_link",
         }
     }

@@ -5,6 +5,7 @@ mod checker;
 mod clock_offsets;
 mod command;
 pub mod history;
+mod transaction_history;
 mod workload;
 
 pub use checker::{Promise, Report, Violation, check_history};

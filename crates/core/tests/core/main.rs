@@ -31,5 +31,6 @@ mod slowness;
 mod split_release;
 mod timestamp_limits;
 mod transaction_coordinator;
+mod transaction_index;
 mod usage;
 mod wide_forks;

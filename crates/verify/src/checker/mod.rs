@@ -23,6 +23,7 @@ mod searches;
 mod slots;
 mod start_offsets;
 mod timeline;
+mod transactions;
 
 use std::rc::Rc;
 
@@ -50,6 +51,7 @@ pub fn check_history(history: &History) -> Report {
         check_reply(operation, &mut findings);
     }
     compaction::check_compacted_logs(&mut operations, &mut findings);
+    transactions::check_transactional_logs(&mut operations, &mut findings);
     let batches = BatchIndex::new(&operations);
     let incarnations = names::resolve_names(&operations, &mut findings);
     for (index, incarnation) in incarnations.iter().enumerate() {

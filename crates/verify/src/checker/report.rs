@@ -72,6 +72,18 @@ pub enum Promise {
     /// Compaction removes only a replaced record or an expired tombstone, after the lag, and with all
     /// earlier records of its key. A fork has each key's latest record below its fork point.
     Compaction,
+    /// A log or a fork at its end has all records and offsets of a transaction or none, and a log has
+    /// each one whose commit was acknowledged.
+    TransactionAtomicity,
+    /// A committed read shows no record of an aborted or open transaction.
+    NoAbortedRead,
+    /// A transaction that has ended does not hold back the last stable offset.
+    FreshStableOffset,
+    /// No request of a producer succeeds after a later instance was initialized.
+    Fencing,
+    /// A fork at an offset shows the transactions whose commit markers are below it, and one at the
+    /// end shows at least those that had committed.
+    ForkedTransaction,
     /// A fork exists, on every node, until it is dropped or its lease has expired.
     ForkExists,
     /// No final answer denies a topic or one of its partitions before the topic is deleted.

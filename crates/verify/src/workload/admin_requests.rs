@@ -15,7 +15,7 @@ use crate::history::{
     Batch, Failure, Outcome, RecordRun, Records, Request, RequestContext, Response, Setting,
 };
 
-const PAGE_LIMITS: PageLimits = PageLimits {
+pub const PAGE_LIMITS: PageLimits = PageLimits {
     record_count: MAX_PAGE_RECORD_COUNT,
     byte_count: MAX_PAGE_BYTES,
     max_value_bytes: None,
@@ -66,6 +66,7 @@ fn convert_request(
                 Some(name) => AdminRequest::CreateBranch(BranchOptions {
                     name,
                     topics: vec![parent],
+                    copy_groups: fork.copied_groups.iter().map(|id| id.to_string()).collect(),
                     lease_ms,
                     mode,
                     password,
@@ -137,7 +138,7 @@ fn convert_request(
     })
 }
 
-fn convert_records(records: &[Record]) -> anyhow::Result<Vec<RecordRun>> {
+pub fn convert_records(records: &[Record]) -> anyhow::Result<Vec<RecordRun>> {
     let mut runs = Vec::new();
     for Record { offset, key, timestamp_ms, value, .. } in records {
         add_record(&mut runs, *offset, key.as_deref(), *timestamp_ms, value.as_deref())?;
@@ -155,10 +156,10 @@ fn convert_response(request: &Request, response: AdminResponse) -> Reply {
         AdminResponse::AppendRecords(receipt) => Response::Offset(receipt.base_offset),
         AdminResponse::ReadRecords(page) => match convert_records(&page.records) {
             Ok(runs) => Response::Records(Box::new(Records {
-                gaps: Vec::new(),
                 runs,
                 high_watermark: Some(page.end_offset),
                 start_offset: Some(page.start_offset),
+                ..Records::default()
             })),
             Err(error) => Response::Corrupt(error.to_string()),
         },

@@ -80,7 +80,7 @@ impl NodeConnection {
     }
 }
 
-fn is_retriable(outcome: &Outcome) -> bool {
+pub fn is_retriable(outcome: &Outcome) -> bool {
     outcome.get_failure().is_some_and(|failure| {
         let error = failure.error_code.and_then(ResponseError::try_from_code);
         error.is_none_or(|error| error.is_retriable())

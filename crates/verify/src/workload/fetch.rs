@@ -10,7 +10,7 @@ use super::connection::{NodeConnection, Reply};
 use super::payload::decode_records;
 use super::requests::{check_error, to_outcome, to_topic_name};
 use super::shared::Topic;
-use crate::history::{Failure, Outcome, Records, Request, Response};
+use crate::history::{Failure, Outcome, Records, Request, Response, TransactionalRequest};
 
 /// The state of consecutive fetches of one topic on one connection.
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub struct Fetcher {
     pub uses_session: bool,
     /// It sends a leader epoch that is never outdated, so a follower serves it too.
     pub accepts_follower: bool,
+    /// Present for a log with transactions.
+    pub is_committed: Option<bool>,
     pub session: FetchSession,
 }
 
@@ -55,6 +57,7 @@ impl Fetcher {
         FetchRequest::default()
             .with_max_wait_ms(self.max_wait_ms)
             .with_min_bytes(1)
+            .with_isolation_level((self.is_committed == Some(true)).into())
             .with_session_id(self.session.id)
             .with_session_epoch(if self.uses_session { self.session.epoch } else { -1 })
             .with_topics(topic.into_iter().collect())
@@ -70,7 +73,7 @@ fn has_records(data: &PartitionData) -> bool {
 fn extract_partition(
     response: &FetchResponse,
     partition: i32,
-    is_incremental: bool,
+    (is_incremental, has_transactions): (bool, bool),
 ) -> Option<Reply> {
     let mut partitions = response.responses.iter().flat_map(|topic| &topic.partitions);
     let data = partitions.clone().find(|data| data.partition_index == partition);
@@ -95,6 +98,7 @@ fn extract_partition(
         Ok(records) => Response::Records(Box::new(Records {
             high_watermark: Some(data.high_watermark),
             start_offset: Some(data.log_start_offset),
+            stable_offset: has_transactions.then_some(data.last_stable_offset),
             ..records
         })),
         Err(error) => Response::Corrupt(error.to_string()),
@@ -110,7 +114,10 @@ impl NodeConnection {
                 &self.client_id,
                 self.node_id,
                 &topic.name,
-                Request::Read { partition, offset },
+                fetcher.is_committed.map_or(Request::Read { partition, offset }, |is_committed| {
+                    let read = TransactionalRequest::Read { partition, offset, is_committed };
+                    Request::Transactional(Box::new(read))
+                }),
                 self.context,
             )
         };
@@ -125,10 +132,10 @@ impl NodeConnection {
             },
             _ => FetchSession::default(),
         };
-        let mut outcomes = Vec::new();
+        let (mut outcomes, flags) = (Vec::new(), (is_incremental, fetcher.is_committed.is_some()));
         for ((&partition, offset), id) in fetcher.offsets.iter_mut().zip(ids) {
             let reply = match &response {
-                Ok(response) => extract_partition(response, partition, is_incremental),
+                Ok(response) => extract_partition(response, partition, flags),
                 Err(failure) => Some(Err(failure.clone())),
             };
             let Some(outcome) = reply.map(|reply| to_outcome(reply, false)) else {

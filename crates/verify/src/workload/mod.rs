@@ -23,6 +23,7 @@ mod requests;
 mod roles;
 mod setting_requests;
 mod shared;
+mod transaction_requests;
 
 use std::collections::BTreeSet;
 use std::fmt;

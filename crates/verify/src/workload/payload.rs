@@ -9,7 +9,7 @@ use forklog_kafka::records::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::history::{Batch, RecordRun, Records, is_tombstone};
+use crate::history::{Batch, Marker, RecordRun, Records, is_tombstone};
 
 /// Years in the past, so that retention by record timestamp would remove records at once.
 const BASE_TIMESTAMP: i64 = 1_600_000_000_000;
@@ -93,12 +93,16 @@ fn restore_value<'a>(
 
 /// Fails if a batch is malformed or a record differs from the one that its ID generates.
 pub fn decode_records(bytes: Bytes) -> anyhow::Result<Records> {
-    let (mut runs, mut gaps) = (Vec::new(), Vec::new());
+    let (mut runs, mut gaps, mut markers) = (Vec::new(), Vec::new(), Vec::new());
     for batch in split_batches(bytes) {
         let batch = batch?;
         batch.check_crc()?;
         if batch.is_control() {
             gaps.push(batch.base_offset..batch.get_end_offset());
+            if let producer_id @ 0.. = batch.parse_header()?.producer_id {
+                let is_commit = !batch.is_abort_marker()?;
+                markers.push(Marker { offset: batch.base_offset, producer_id, is_commit });
+            }
             continue;
         }
         let decoded = batch.decode()?;
@@ -119,7 +123,7 @@ pub fn decode_records(bytes: Bytes) -> anyhow::Result<Records> {
             batch.base_offset
         );
     }
-    Ok(Records { runs, gaps, ..Records::default() })
+    Ok(Records { runs, gaps, markers, ..Records::default() })
 }
 
 #[cfg(test)]

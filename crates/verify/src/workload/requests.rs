@@ -388,19 +388,21 @@ impl NodeConnection {
         .await
     }
 
-    pub async fn fetch_offset(&self, topic: &Topic, partition: i32, group: &str) -> Outcome {
+    pub async fn send_offset_fetch(&self, topic: &Topic, partition: i32, group: &str) -> Reply {
         let query = OffsetFetchRequestTopic::default()
             .with_name(to_topic_name(&topic.name))
             .with_partition_indexes(vec![partition]);
         let request = OffsetFetchRequest::default()
             .with_group_id(GroupId(to_text(group)))
             .with_topics(Some(vec![query]));
-        let exchange = async {
-            let response = self.send(request).await?;
-            check_error(response.error_code, None, None)?;
-            let result = get_first(&get_first(&response.topics)?.partitions)?;
-            check_offset(result.error_code, result.committed_offset)
-        };
+        let response = self.send(request).await?;
+        check_error(response.error_code, None, None)?;
+        let result = get_first(&get_first(&response.topics)?.partitions)?;
+        check_offset(result.error_code, result.committed_offset)
+    }
+
+    pub async fn fetch_offset(&self, topic: &Topic, partition: i32, group: &str) -> Outcome {
+        let exchange = self.send_offset_fetch(topic, partition, group);
         self.record(topic, Request::FetchOffset { partition, group: group.into() }, exchange).await
     }
 }

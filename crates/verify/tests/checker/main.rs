@@ -5,3 +5,4 @@ mod compaction;
 mod forks;
 mod logs;
 mod reuse;
+mod transactions;

@@ -1,8 +1,11 @@
 //! Transactions of both protocol generations, driven request by request.
 
 mod faults;
+mod forks;
+mod pipeline;
 mod producer;
 mod protocol;
+mod reads;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,8 +29,17 @@ const GENERATIONS: [Generation; 2] = [Generation::Classic, Generation::EpochPerT
 impl Scenario {
     /// The records below the last stable offset that a `read_committed` consumer gets.
     async fn read_committed(&self, partition: &TopicPartition) -> Result<Vec<i64>> {
+        Ok(self.read_committed_from(partition, 0).await?.0)
+    }
+
+    /// Also returns the offset at which the read has ended.
+    async fn read_committed_from(
+        &self,
+        partition: &TopicPartition,
+        offset: i64,
+    ) -> Result<(Vec<i64>, i64)> {
         let read = async |leader: Connection| {
-            let (mut record_ids, mut start_offset) = (Vec::new(), 0);
+            let (mut record_ids, mut start_offset) = (Vec::new(), offset);
             loop {
                 let entry = FetchPartition::default()
                     .with_partition(partition.partition)
@@ -53,7 +65,7 @@ impl Scenario {
                 };
                 record_ids.extend(parse_record_ids(&records).expect("served records are intact"));
                 if next_offset >= data.last_stable_offset {
-                    return Ok(record_ids);
+                    return Ok((record_ids, next_offset));
                 }
                 start_offset = next_offset;
             }

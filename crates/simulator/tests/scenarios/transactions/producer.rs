@@ -189,19 +189,30 @@ impl<'a> Producer<'a> {
 
     /// Sends only TxnOffsetCommit.
     pub async fn send_offset(&self, offset: i64) -> Result<()> {
+        self.send_group_offset((GROUP, &get_partition(TOPIC)), offset).await
+    }
+
+    pub async fn send_group_offset(
+        &self,
+        (group, input): (&str, &TopicPartition),
+        offset: i64,
+    ) -> Result<()> {
         let ProducerIdentity { producer_id, producer_epoch } = self.identity.get();
-        let partition = TxnOffsetCommitRequestPartition::default().with_committed_offset(offset);
-        let topic = TxnOffsetCommitRequestTopic::default().with_name(create_topic_name(TOPIC));
+        let partition = TxnOffsetCommitRequestPartition::default()
+            .with_partition_index(input.partition)
+            .with_committed_offset(offset);
+        let topic =
+            TxnOffsetCommitRequestTopic::default().with_name(create_topic_name(&input.topic));
         let request = TxnOffsetCommitRequest::default()
             .with_transactional_id(self.transactional_id.clone())
             .with_producer_id(producer_id.into())
             .with_producer_epoch(producer_epoch)
-            .with_group_id(GroupId(GROUP.into()))
+            .with_group_id(GroupId(group.to_owned().into()))
             .with_topics(vec![topic.with_partitions(vec![partition])]);
         let client = &self.scenario.client;
         retry_request(async || {
             let coordinator =
-                client.get_connection_to(&client.find_coordinator(GROUP).await?).await?;
+                client.get_connection_to(&client.find_coordinator(group).await?).await?;
             let response = coordinator
                 .send_with_version(&request, self.select_version(3, 5), REQUEST_TIMEOUT)
                 .await?;

@@ -9,6 +9,8 @@ mod forks_in_use;
 mod new_partitions;
 mod reused_names;
 mod reused_sequences;
+mod transaction_writer;
+mod transactions;
 mod unsequenced_appends;
 
 use std::time::Duration;
@@ -33,6 +35,8 @@ pub enum Generator {
     UnsequencedAppends,
     /// The keys of a compacted topic are overwritten and deleted, and it is forked at every offset.
     Compaction,
+    /// Transactions commit, abort and are fenced while their topic is read, forked and branched.
+    Transactions,
 }
 
 impl Generator {
@@ -59,6 +63,9 @@ impl Generator {
             })],
             Self::Compaction => {
                 vec![("key-overwriter", 1, |client, _| compaction::run_episodes(client).boxed())]
+            }
+            Self::Transactions => {
+                vec![("transactor", 1, |client, _| transactions::run_episodes(client).boxed())]
             }
             Self::NewPartitions => vec![
                 ("partition-creator", 1, |client, _| new_partitions::run_episodes(client).boxed()),
