@@ -44,6 +44,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Following another cluster with links](decisions/links.md)
 - [Gap batches](decisions/gap-batches.md)
 - [Compaction](decisions/compaction.md)
+- [The coordinator of transactions](decisions/transaction-coordinator.md)
 - [Generated names](decisions/generated-names.md)
 - [Group requests through replay nodes](decisions/group-proxy.md)
 - [Handover and failover](decisions/failover.md)

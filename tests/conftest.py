@@ -27,6 +27,7 @@ REPLAY_MODULES = {
     "test_queries",
     "test_security",
     "test_topic_ids",
+    "test_transactional_producers",
 }
 # To save time, these do so only with --all-through-replay-nodes.
 OPTIONAL_REPLAY_MODULES = {

@@ -22,10 +22,21 @@ config.storage.topic=connect-configs
 offset.storage.topic=connect-offsets
 status.storage.topic=connect-status
 """
+# Connect turns idempotence off, and only its connectors' producers can turn it on.
+IDEMPOTENCE_SETTINGS = """
+config.storage.producer.idempotence.required=false
+offset.storage.producer.idempotence.required=false
+status.storage.producer.idempotence.required=false
+"""
+SOURCE_SETTINGS = {
+    "at-least-once": "producer.enable.idempotence=true",
+    "exactly-once": "exactly.once.source.support=enabled\nconsumer.isolation.level=read_committed",
+}
 
 
 @pytest.mark.skipif(not JETTY_DIRECTORY.exists(), reason="Jetty 12.0 is not installed")
-def test_connect_resumes_from_compacted_topics(tmp_path: Path) -> None:
+@pytest.mark.parametrize("guarantee", SOURCE_SETTINGS)
+def test_connect_resumes_from_compacted_topics(guarantee: str, tmp_path: Path) -> None:
     input_path, output_path = tmp_path / "input.txt", tmp_path / "output.txt"
     output_path.touch()
     line_numbers = itertools.count()
@@ -46,12 +57,13 @@ def test_connect_resumes_from_compacted_topics(tmp_path: Path) -> None:
             return True
         return False
 
-    # Connect turns idempotence off for its internal topics.
-    with run_cluster(tmp_path, ["producer.idempotence.required=false"]) as cluster:
+    with run_cluster(tmp_path) as cluster:
         cluster.create_topic("lines", 1)
         address, settings_path = cluster.allocate_address(), tmp_path / "worker.properties"
         settings = f"bootstrap.servers={cluster.bootstrap_servers}\nlisteners=http://{address}"
-        settings_path.write_text(settings + WORKER_SETTINGS)
+        settings_path.write_text(
+            settings + WORKER_SETTINGS + IDEMPOTENCE_SETTINGS + SOURCE_SETTINGS[guarantee]
+        )
         command = [*build_connect_command(), settings_path]
         with run_program(command, tmp_path / "first"):
             source = {"file": str(input_path), "topic": "lines"}

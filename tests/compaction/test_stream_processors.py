@@ -29,6 +29,12 @@ PROCESSORS = {
         ["java", "-Xmx512m", "-cp", f"{STREAMS_JARS}/*", SOURCE_DIRECTORY / "StreamsCounter.java"],
     ),
 }
+GUARANTEES = [
+    ("quix", "at-least-once"),
+    ("quix", "exactly-once"),
+    ("kafka-streams", "at_least_once"),
+    ("kafka-streams", "exactly_once_v2"),
+]
 KEYS = [f"key-{index}".encode() for index in range(20)]
 # Kafka Streams commits every 30 s, and stays in its group for 45 s after it has closed.
 RESULT_TIMEOUT_S = 150
@@ -59,8 +65,10 @@ def wait_for_counts(config: Config, expected_count: int) -> None:
 
 
 @pytest.mark.timeout(450)
-@pytest.mark.parametrize("processor", PROCESSORS)
-def test_state_survives_kills_and_continues_on_a_branch(processor: str, tmp_path: Path) -> None:
+@pytest.mark.parametrize(("processor", "guarantee"), GUARANTEES)
+def test_state_survives_kills_and_continues_on_a_branch(
+    processor: str, guarantee: str, tmp_path: Path
+) -> None:
     required_path, command = PROCESSORS[processor]
     if not os.path.exists(required_path):
         pytest.skip(f"{processor} is not installed")
@@ -68,7 +76,7 @@ def test_state_survives_kills_and_continues_on_a_branch(processor: str, tmp_path
     @contextlib.contextmanager
     def run_processor(name: str, config: Config) -> Iterator[None]:
         """Each run starts without local state."""
-        with run_program([*command, json.dumps(config)], tmp_path / name):
+        with run_program([*command, json.dumps(config), guarantee], tmp_path / name):
             send_events(config)
             yield
 

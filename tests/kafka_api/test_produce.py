@@ -5,8 +5,6 @@ import time
 
 import pytest
 import snappy
-from confluent_kafka import KafkaException
-from confluent_kafka import Producer as LibrdkafkaProducer
 from kafka.codec import snappy_encode
 
 from support.clients import ConfluentClient, ConfluentProducer, make_records, make_values
@@ -277,15 +275,3 @@ def test_topic_config_admits_producer_without_idempotence(
     expected = [] if is_required else make_records([b"value"])
     assert len(producer.errors) == int(is_required)
     assert producer.acknowledged == confluent.read_topic(name) == expected
-
-
-def test_transactions_are_refused(confluent: ConfluentClient, raw: RawClient, name: str) -> None:
-    result = raw.connect_node().init_producer(transactional_id=name)
-    assert result.error_code != ErrorCode.NONE
-    assert not is_retriable(result.error_code)
-    assert result.producer_id == -1
-
-    config = {"bootstrap.servers": confluent.bootstrap_servers, "transactional.id": name}
-    with pytest.raises(KafkaException) as failure:
-        LibrdkafkaProducer(config).init_transactions(15)
-    assert failure.value.args[0].fatal(), "the client got a timeout, not an explicit error"

@@ -303,6 +303,9 @@ impl NodeProgress {
 const REVOCATION_NOTICE: &str = "Revocations may have been lost. `forklog audit` lists the shares and \
     branch credentials that the recovery revoked. Repeat each change of a user that had not succeeded.\n";
 
+const TRANSACTION_NOTICE: &str = "A transaction that ran near the time of the loss may be committed in \
+    only some of its partitions and groups. Restart the transactional producers.\n";
+
 fn format_recovery(groups: &[RecoveredGroup], lost_ids: &[u32], is_done: bool) -> String {
     if groups.is_empty() && lost_ids.is_empty() {
         return "No group has lost the data of its majority, so nothing was changed.".into();
@@ -340,8 +343,12 @@ fn format_recovery(groups: &[RecoveredGroup], lost_ids: &[u32], is_done: bool) -
             true => REVOCATION_NOTICE,
             false => "",
         };
+        let transactions = match groups.iter().any(|group| group.shard_id.is_some()) {
+            true => TRANSACTION_NOTICE,
+            false => "",
+        };
         format!(
-            "{lines}{revocations}Recovered {} groups, dropped {fork_count} forks, and removed {removed}.",
+            "{lines}{revocations}{transactions}Recovered {} groups, dropped {fork_count} forks, and removed {removed}.",
             groups.len()
         )
     } else {

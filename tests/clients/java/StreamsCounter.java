@@ -1,4 +1,5 @@
-// Counts the records of each key of `events` into `counts`. Its argument is librdkafka's config.
+// Counts the records of each key of `events` into `counts`. Its arguments are librdkafka's config
+// and the processing guarantee.
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.Properties;
@@ -15,6 +16,7 @@ public class StreamsCounter {
                             .formatted(settings.get("sasl.username"), settings.get("sasl.password")));
         }
         settings.put("application.id", "counter");
+        settings.put("processing.guarantee", arguments[1]);
         settings.put("state.dir", "state");
         settings.put("default.key.serde", Serdes.StringSerde.class);
         settings.put("default.value.serde", Serdes.StringSerde.class);

@@ -1,0 +1,38 @@
+# The coordinator of transactions
+
+## Problem
+
+No application that needs exactly-once started on forklog. The write side had to serve both of Kafka's protocol generations, since librdkafka
+sends only EndTxn 0 and 1. It had to need no controller, and exclude the hanging and torn transactions that other brokers have had.
+[The internals page](../../docs/internals/transactions.md) has the result.
+
+## Decisions
+
+The rejected options were reasoned about, and not measured.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How a partition knows that a batch belongs to an open transaction | A `Begin` entry in its shard, which apply checks | Kafka's verification call before the append. The transaction can end between the two, which is how Kafka's hang. `Begin` costs one more commit for each transaction and shard. |
+| When EndTxn is answered | After all markers | After the decision, as in Kafka. A fork that is created after the answer could lack the transaction, and the next one would meet `CONCURRENT_TRANSACTIONS` and its backoff. |
+| A delayed EndTxn of the older protocol | The connection remembers the transaction that it has seen, and another one needs a confirmation | Refusing a connection that a later one has superseded. A request that is the first on its connection has no order against those on another node without clocks. |
+| A delayed `Begin` | The participant asks the coordinator after 5 s | A table of ended transactions in each participant, which needs its own expiry by time. |
+| Staged offsets | In the shard, beside the group | In the group's state. Its expiry, deletion and quota would each need a rule for them. |
+| Idle transactional IDs | The least recently used one is replaced at a limit | Kafka's expiry after 7 days. It bounds no memory: Flink takes an ID for each checkpoint, and each branch has its own. |
+| Timeouts | The cluster's time or the leader's monotonic time, whichever passes first | The first alone waits for a clock that was set back, and the second restarts with each leader. |
+| The longest timeout | 1 hour | Kafka's 15 minutes, which refuses Flink's default. |
+
+## What failed
+
+- The first version aborted the open transactions of a dropped log, without markers. That is wrong for a decided commit whose marker is still in flight:
+  a fork has already shown its records. `End` now reaches closed logs too, by a shard ID that the coordinator stores with each participant.
+
+## Kafka Connect without idempotence
+
+Connect sets `enable.idempotence=false` for its three internal topics after it has read the worker's settings, so no setting changes that
+(`KafkaConfigBackingStore`, `KafkaOffsetBackingStore`, `KafkaStatusBackingStore`). It does the same for source connectors, where a setting does.
+
+| Option | Assessment |
+| --- | --- |
+| Recognize Connect by its client IDs or topic names | A guess at the client. |
+| Accept such producers on all compacted topics | A delayed retry would restore a key's older value for good, silently and for every application. |
+| **Four worker settings** | Chosen. Connect passes `config.storage.*`, `offset.storage.*` and `status.storage.*` to the topics that it creates, so only those three relax the rule, and the nodes keep their defaults. |
