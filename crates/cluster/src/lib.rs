@@ -35,6 +35,7 @@ mod upgrade;
 mod users;
 mod view;
 mod view_updates;
+mod whole_transactions;
 
 pub use self::catalog_changes::{change_topology, commit_change, commit_command};
 pub use self::cluster::{Cluster, LocalNode};
@@ -70,3 +71,4 @@ pub use self::upgrade::{check_protocol_version, raise_protocol_version};
 pub use self::users::get_role_of_client_id;
 pub use self::view::{ClusterView, DiskReport, LedShard, NodeReport};
 pub use self::view_updates::{handle_disconnection, handle_report};
+pub use self::whole_transactions::TransactionObserver;

@@ -33,6 +33,8 @@ impl ShardService {
                 GetCoordinatorState => transactions::read_state,
                 ListCoordinatorStates => transactions::list_states,
                 DescribeProducers => transactions::describe_producers,
+                GetHistoryPositions => transactions::read_positions,
+                ListTransactionWrites => transactions::list_writes,
 
                 GetGroupOffsets => groups::get_offsets,
                 ListGroupOffsets => groups::list_offsets,

@@ -10,7 +10,7 @@ use forklog_core::shard::{
     AppendAttempt, AppendCondition, AppendResult, Chunk, CoordinatorCommand, CoordinatorState,
     EarlierBatch, LinkEntry, LogParticipant, LogSource, ObjectId, ObjectRange, ProducerDescription,
     SessionId, StopTable, TransactionCommand, TransactionError, TransactionId, TransactionKey,
-    TransactionStatus,
+    TransactionStatus, TransactionWrite,
 };
 use forklog_core::{LogId, ShardId, ShardSplit, TopicId};
 use forklog_encoding::wire_format;
@@ -20,7 +20,7 @@ use forklog_storage::{SegmentId, SegmentManifest, TransferClass};
 use super::objects::ObjectStatus;
 use super::promotion::{PartitionAnswer, PromotionQuery};
 use super::records::{PartitionAddress, PartitionRequest, RecordRequest};
-use super::transactions::{CoordinatorReply, CoordinatorSummary};
+use super::transactions::{CoordinatorReply, CoordinatorSummary, HistoryPosition};
 use super::typing::{PeerRequest, define_requests};
 use crate::traffic_class::TrafficClass;
 
@@ -63,6 +63,17 @@ define_requests! {
             namespace: String,
         } -> Vec<(String, CoordinatorSummary)> = 104;
         DescribeProducers { class: TrafficClass, log: LogParticipant } -> Vec<ProducerDescription> = 105;
+        /// This and the next need `Feature::Transactions`.
+        GetHistoryPositions {
+            split_counts: BTreeMap<ShardId, usize>,
+        } -> Vec<(ShardId, HistoryPosition)> = 108;
+        /// See `Shard::list_transaction_writes`. Without `requires_quorum`, a lease suffices.
+        ListTransactionWrites {
+            positions: BTreeMap<ShardId, HistoryPosition>,
+            owner_ids: BTreeSet<TopicId>,
+            includes_groups: bool,
+            requires_quorum: bool,
+        } -> Vec<TransactionWrite> = 109;
         GetGroupOffsets { shard_id: ShardId, key: GroupKey } -> CommittedOffsets = 4;
         /// Reads the offsets of `topic_ids` in the groups of `namespace` that match `patterns`.
         ListGroupOffsets {

@@ -46,3 +46,13 @@ impl From<&CoordinatorState> for CoordinatorSummary {
         Self { producer_id: state.producer.producer_id, phase, start_time_ms }
     }
 }
+
+/// A point in the history of commits that a shard's leader keeps.
+#[wire_format]
+#[derive(Clone, Copy)]
+pub struct HistoryPosition {
+    pub term: u64,
+    pub index: u64,
+    /// The splits of the shard that the sender knew.
+    pub split_count: usize,
+}

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 pub use self::table::BranchPointTable;
 pub(crate) use self::table::EntryKey;
 pub use self::thinning::{PointSize, list_excess_points};
-use crate::{TopicId, decode, encode};
+use crate::fork::{TransactionCut, TransactionSelection};
+use crate::{LogId, TopicId, decode, encode};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BranchPoint {
@@ -37,6 +38,8 @@ pub struct TopicOffsets {
     pub end_offsets: Vec<i64>,
     /// By group ID: partitions, each with the committed offset.
     pub groups: BTreeMap<String, Vec<(u32, i64)>>,
+    /// Ascending by partition: the transactions below the end offsets that the point lacks.
+    pub cuts: Vec<(u32, TransactionCut)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,10 +47,18 @@ pub struct EncodedOffsets {
     /// Each group's ID and partitions. Consecutive points usually share it.
     layout: Bytes,
     /// The end offsets, and then each committed offset of `layout` as its distance from the end.
+    /// The cuts follow if there are any.
     values: Bytes,
 }
 
 impl TopicOffsets {
+    pub fn add_cuts(&mut self, owner_id: TopicId, selection: &TransactionSelection) {
+        for (partition, &end_offset) in (0..).zip(&self.end_offsets) {
+            let cuts = selection.iter_cuts(LogId { owner_id, partition }, end_offset);
+            self.cuts.extend(cuts.map(|cut| (partition, cut)));
+        }
+    }
+
     /// Each partition in `groups` must have an end offset.
     pub fn encode(&self) -> EncodedOffsets {
         let layout = Vec::from_iter(self.groups.iter().map(|(group_id, offsets)| {
@@ -59,14 +70,24 @@ impl TopicOffsets {
         });
         let end_offsets = self.end_offsets.iter().map(|&offset| offset as u64);
         let values = (Vec::from_iter(end_offsets), Vec::from_iter(lags));
-        EncodedOffsets { layout: encode(&layout), values: encode(&values) }
+        let values =
+            if self.cuts.is_empty() { encode(&values) } else { encode(&(values, &self.cuts)) };
+        EncodedOffsets { layout: encode(&layout), values }
     }
+}
+
+#[derive(Deserialize)]
+struct StoredValues {
+    end_offsets: Vec<u64>,
+    lags: Vec<u64>,
+    #[serde(deserialize_with = "forklog_encoding::deserialize_trailing")]
+    cuts: Option<Vec<(u32, TransactionCut)>>,
 }
 
 impl EncodedOffsets {
     pub fn decode(&self) -> io::Result<TopicOffsets> {
         let layout: Vec<(String, Vec<u32>)> = decode(&self.layout)?;
-        let (end_offsets, lags): (Vec<u64>, Vec<u64>) = decode(&self.values)?;
+        let StoredValues { end_offsets, lags, cuts } = decode(&self.values)?;
         let mut lags = lags.into_iter();
         let mut read_offset = |partition: u32| {
             let end_offset = end_offsets.get(partition as usize)?;
@@ -79,7 +100,7 @@ impl EncodedOffsets {
             io::Error::other("the layout of a branch point names an offset that its values lack")
         })?;
         let end_offsets = end_offsets.into_iter().map(|offset| offset as i64).collect();
-        Ok(TopicOffsets { end_offsets, groups })
+        Ok(TopicOffsets { end_offsets, groups, cuts: cuts.unwrap_or_default() })
     }
 }
 

@@ -3,18 +3,22 @@
 
 mod base;
 mod column;
+mod cuts;
 mod edits;
 mod merges;
 mod prefix;
+mod selection;
 
 use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 pub use self::base::{Base, is_base_id};
 pub(crate) use self::column::{Baseline, Column};
+pub use self::cuts::{TransactionActivity, TransactionCut};
 pub use self::edits::{EditedPartition, ForkEdits};
 pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};
 pub use self::prefix::{Extent, Prefix, PrefixTable};
+pub use self::selection::{DecidedTransactions, TransactionSelection};
 use crate::catalog::{NameHistory, UserReference};
 use crate::shard::LogSource;
 use crate::{LogId, Placement, TopicId};

@@ -72,10 +72,11 @@ pub use self::shard_cache::{ChunkChanges, LogCursor, LogDelta};
 pub use self::split::{ImportPage, SplitCommand, SplitExport};
 pub use self::stops::StopTable;
 pub use self::transaction::{
-    AbortedTransaction, CoordinatorCommand, CoordinatorState, EndTarget, LatestTransaction,
-    LogParticipant, MAX_KEY_COUNTS, MAX_PARTICIPANT_COUNT, OpenTransaction, Outcome, Participant,
-    ProducerDescription, ProducerEpoch, StagedOffsets, Transaction, TransactionCommand,
-    TransactionError, TransactionId, TransactionKey, TransactionStatus,
+    CoordinatorCommand, CoordinatorState, EndTarget, LatestTransaction, LogBoundary,
+    LogParticipant, MAX_KEY_COUNTS, MAX_PARTICIPANT_COUNT, OffsetChange, OpenAtOffset,
+    OpenTransaction, Outcome, Participant, ProducerDescription, ProducerEpoch, StagedOffsets,
+    Transaction, TransactionCommand, TransactionError, TransactionId, TransactionKey,
+    TransactionStart, TransactionStatus, TransactionWrite, WriteTarget,
 };
 use self::uploads::UploadCursors;
 pub use self::uploads::{ObjectCommand, PendingChunks};

@@ -10,6 +10,7 @@ use forklog_api::{BranchSummary, matches_any_pattern};
 use forklog_cluster::protocol::{GetCopiedOffsets, GroupOffsets, ListGroupOffsets};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::catalog::CopiedOffsets;
+use forklog_core::fork::TransactionSelection;
 use forklog_core::{TopicId, encode};
 use forklog_groups::PartitionId;
 use forklog_logs::Target;
@@ -20,24 +21,71 @@ use crate::forks::resolve_inherited_offsets;
 const CONCURRENT_SHARD_QUERIES: usize = 16;
 const MAX_COPIED_BYTES: usize = 1 << 20;
 
-/// Returns the offsets of `targets` in the groups that match `patterns`, in `parent` or in production.
+/// The offsets that groups have committed for some topics in one namespace.
+struct NamespaceOffsets {
+    namespace: String,
+    topic_ids: Vec<TopicId>,
+    groups: GroupOffsets,
+}
+
+/// What [`query_current_offsets`] has read. Each part takes precedence over the earlier ones.
+#[derive(Default)]
+pub(super) struct CurrentOffsets {
+    initial: GroupOffsets,
+    namespaces: Vec<NamespaceOffsets>,
+    is_in_branch: bool,
+}
+
+impl CurrentOffsets {
+    pub fn apply_selection(&mut self, selection: &TransactionSelection) {
+        for NamespaceOffsets { namespace, groups, .. } in &mut self.namespaces {
+            selection.correct_offsets(namespace, groups);
+        }
+    }
+
+    /// Returns the offsets of the groups that match `patterns`.
+    pub fn merge_groups(&self, principal: &Principal, patterns: &[String]) -> GroupOffsets {
+        let initial = self.namespaces.first().map(|first| (&first.topic_ids, &self.initial));
+        let committed = self.namespaces.iter().map(|part| (&part.topic_ids, &part.groups));
+        let mut groups = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (topic_ids, part) in initial.into_iter().chain(committed) {
+            for (group_id, offsets) in part {
+                if matches_any_pattern(patterns, group_id)
+                    && (self.is_in_branch || principal.can_use_group(group_id))
+                {
+                    let selected =
+                        offsets.iter().filter(|(id, _)| topic_ids.contains(&id.topic_id));
+                    groups.entry(group_id).or_default().extend(selected.copied());
+                }
+            }
+        }
+        let groups = groups.into_iter().map(|(group_id, mut offsets)| {
+            // A negative offset, such as -1, means that the group has none.
+            offsets.retain(|_, offset| *offset >= 0);
+            (group_id.clone(), Vec::from_iter(offsets))
+        });
+        groups.filter(|(_, offsets)| !offsets.is_empty()).collect()
+    }
+}
+
+/// Reads the offsets of `targets` in the groups that match `patterns`, in `parent` or in production.
 /// For a fork outside a branch, those of the principal's own groups take precedence.
-pub(crate) async fn query_current_offsets(
+pub(super) async fn query_current_offsets(
     access: &LogAccess,
     principal: &Principal,
     parent: Option<&BranchSummary>,
-    targets: Vec<Target>,
+    targets: &[&Target],
     patterns: &[String],
-) -> Result<GroupOffsets> {
+) -> Result<CurrentOffsets> {
     if patterns.is_empty() {
-        return Ok(GroupOffsets::new());
+        return Ok(CurrentOffsets::default());
     }
-    let topic_ids: Vec<_> = targets.iter().map(Target::get_id).collect();
+    let topic_ids: Vec<_> = targets.iter().map(|target| target.get_id()).collect();
     let namespace =
         parent.map(|parent| Principal::format_branch_namespace(parent.id)).unwrap_or_default();
     let (own_namespace, mut sources) =
-        (principal.get_group_namespace(), vec![(namespace.clone(), topic_ids.clone())]);
-    let fork_ids = Vec::from_iter(targets.iter().filter(|t| t.is_fork()).map(Target::get_id));
+        (principal.get_group_namespace(), vec![(namespace.clone(), topic_ids)]);
+    let fork_ids = Vec::from_iter(targets.iter().filter(|t| t.is_fork()).map(|t| t.get_id()));
     if parent.is_none() && own_namespace != namespace && !fork_ids.is_empty() {
         sources.push((own_namespace, fork_ids));
     }
@@ -51,9 +99,10 @@ pub(crate) async fn query_current_offsets(
         )
     };
     let shard_ids = map.list_coordinator_shards().into_iter();
+    let shard_count = shard_ids.len();
     let queries = Vec::from_iter(
         sources
-            .into_iter()
+            .iter()
             .flat_map(|source| shard_ids.clone().map(move |shard_id| (shard_id, source.clone()))),
     );
     let committed: Vec<_> = futures::stream::iter(queries)
@@ -65,23 +114,12 @@ pub(crate) async fn query_current_offsets(
         Some(parent) => get_initial_offsets(access, principal, parent.id, None).await?,
         None => GroupOffsets::new(),
     };
-    let mut groups = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for (group_id, offsets) in initial.into_iter().chain(committed.into_iter().flatten()) {
-        if matches_any_pattern(patterns, &group_id)
-            && (parent.is_some() || principal.can_use_group(&group_id))
-        {
-            let selected = offsets
-                .into_iter()
-                .filter(|(partition, _)| topic_ids.contains(&partition.topic_id));
-            groups.entry(group_id).or_default().extend(selected);
-        }
-    }
-    let groups = groups.into_iter().map(|(group_id, mut offsets)| {
-        // A negative offset, such as -1, means that the group has none.
-        offsets.retain(|_, offset| *offset >= 0);
-        (group_id, Vec::from_iter(offsets))
+    let mut committed = committed.into_iter();
+    let namespaces = sources.into_iter().map(|(namespace, topic_ids)| {
+        let groups = committed.by_ref().take(shard_count).flatten().collect();
+        NamespaceOffsets { namespace, topic_ids, groups }
     });
-    Ok(groups.filter(|(_, offsets)| !offsets.is_empty()).collect())
+    Ok(CurrentOffsets { initial, namespaces: namespaces.collect(), is_in_branch: parent.is_some() })
 }
 
 pub(crate) fn encode_copied_offsets(groups: &GroupOffsets) -> Result<CopiedOffsets> {

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 use super::options::ForkOptions;
 use super::parent_starts::confirm_fork_starts;
 use super::points::{query_points, query_prefixes};
+use super::whole_transactions::{PreparedFork, prepare_whole_fork};
 use crate::edits::{apply_edits, group_edits, select_exact_point};
 use crate::name_reuse::{check_name_history, parse_name_reuse};
 use crate::operations::Operations;
@@ -160,8 +161,9 @@ async fn attempt_creation(
     let name = principal.get_stored_name(name.into());
     let prepare_command = || async {
         let select_point = |partition, point| select_exact_point(sorted_edits, partition, point);
-        let mut fork =
-            prepare_fork(access, principal, name.clone(), &parent, configs, select_point).await?;
+        let prepare =
+            || prepare_fork(access, principal, name.clone(), &parent, configs, select_point);
+        let mut fork = prepare_whole_fork(&access.cluster, &parent, prepare).await?;
         if !edits.is_empty() {
             let reader =
                 TargetReader { access, principal, target: &parent, class: TrafficClass::Fork };
@@ -243,7 +245,7 @@ pub(crate) async fn prepare_fork(
     parent: &Target,
     configs: &BTreeMap<String, String>,
     select_point: impl Fn(u32, PointRequest) -> PointRequest,
-) -> Result<NewFork> {
+) -> Result<PreparedFork> {
     let parent_partition_count = parent.get_placement().partition_count;
     let options =
         ForkOptions::parse(&access.cluster, principal, configs, parent_partition_count).await?;
@@ -274,7 +276,7 @@ pub(crate) async fn prepare_fork(
     let inherited = parent.get_key_placement(&access.cluster.map.load()).partitioner;
     let partitioner =
         options.partitioner.or(inherited).map(|value| (PARTITIONER.into(), value.to_string()));
-    Ok(NewFork {
+    let fork = NewFork {
         parent_id: parent.get_id(),
         expected_partition_count: Some(parent_partition_count),
         lease_ms: options.lease_ms,
@@ -288,7 +290,8 @@ pub(crate) async fn prepare_fork(
         name_reuse: parse_name_reuse(&access.cluster, principal, configs)?,
         request_digest: compute_request_digest(principal, configs, &[]),
         ..create_new_fork(&access.cluster, principal, name, prefixes)
-    })
+    };
+    Ok(PreparedFork::new(fork, &rows))
 }
 
 /// Returns how far the topics of `forks` can be trimmed without moving a fork point that is a time.

@@ -32,6 +32,8 @@ impl Services {
             | ShardRequest::GetCoordinatorState(_)
             | ShardRequest::ListCoordinatorStates(_)
             | ShardRequest::DescribeProducers(_)
+            | ShardRequest::GetHistoryPositions(_)
+            | ShardRequest::ListTransactionWrites(_)
             | ShardRequest::GetStops(_) => (u64::from(peer), &[ForkWork::Request][..]),
             _ => return,
         };

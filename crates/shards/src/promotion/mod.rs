@@ -8,6 +8,8 @@ mod permits;
 mod scan;
 mod search;
 mod skipping;
+mod transactions;
 
 pub use self::leader::answer_promotion_query;
 pub(crate) use self::leader::fence_promotions;
+pub(crate) use self::own_records::read_paced;

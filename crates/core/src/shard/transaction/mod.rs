@@ -5,11 +5,13 @@
 
 mod coordinator;
 mod error;
+mod history;
 mod index;
 mod inspection;
 mod offsets;
 mod participant;
 mod tracked_map;
+mod visibility;
 
 use std::sync::Arc;
 
@@ -22,12 +24,14 @@ pub use self::coordinator::{
     MAX_PARTICIPANT_COUNT, ProducerEpoch, TransactionStatus,
 };
 pub use self::error::TransactionError;
-pub use self::index::AbortedTransaction;
-pub(super) use self::index::TransactionIndex;
+pub use self::history::{OffsetChange, TransactionWrite, WriteTarget};
+pub use self::index::{OpenAtOffset, TransactionStart};
+pub(super) use self::index::{Section, TransactionIndex};
 pub use self::inspection::ProducerDescription;
 pub use self::offsets::StagedOffsets;
 pub use self::participant::OpenTransaction;
 use self::tracked_map::TrackedMap;
+pub use self::visibility::LogBoundary;
 use super::checkpoint::Key;
 use super::{Shard, ShardOutput};
 use crate::changes::ChangeList;
@@ -143,6 +147,7 @@ pub(super) struct Transactions {
     /// By log and producer ID.
     pub open: TrackedMap<(LogId, i64), OpenTransaction>,
     pub index: TransactionIndex,
+    history: history::CommitHistory,
     /// By group and producer ID.
     pub staged: TrackedMap<(GroupKey, i64), StagedOffsets>,
     pub coordinated: TrackedMap<TransactionKey, CoordinatorState>,

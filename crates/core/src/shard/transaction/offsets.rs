@@ -104,12 +104,13 @@ impl Shard {
     ) {
         let key = (key.clone(), id.producer_id);
         if self.transactions.staged.get(&key).is_some_and(|open| open.transaction.id == id)
-            && let Some(StagedOffsets { offsets, .. }) = self.transactions.staged.remove(&key)
+            && let Some(staged) = self.transactions.staged.remove(&key)
             && outcome == Outcome::Committed
-            && !offsets.is_empty()
+            && !staged.offsets.is_empty()
         {
+            self.record_group_commit(&key.0, &staged, time_ms);
             let command =
-                GroupCommand::CommitOffsets { key: key.0, offsets: Vec::from_iter(offsets) };
+                GroupCommand::CommitOffsets { key: key.0, offsets: Vec::from_iter(staged.offsets) };
             self.groups.apply(command, time_ms);
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use forklog_encoding::wire_format;
-use forklog_kafka::records::{BatchHeader, StoredBatch, create_marker};
+use forklog_kafka::records::{BatchHeader, GAP_TIMESTAMP, StoredBatch, create_marker};
 
 use super::{Outcome, Participant, Transaction, TransactionId};
 use crate::shard::append::create_batch;
@@ -68,7 +68,7 @@ impl Shard {
                 continue;
             }
             // The coordinator has ended the earlier transaction here, so a delayed `Begin` reopened it.
-            self.end_in_log(key, Outcome::Aborted, Some(entry_time), on_change);
+            self.end_in_log(key, Outcome::Aborted, entry_time, on_change);
             let open = OpenTransaction {
                 transaction: transaction.clone(),
                 first_offset: None,
@@ -101,35 +101,31 @@ impl Shard {
             };
             let key = (log.log_id, id.producer_id);
             if self.transactions.open.get(&key).is_some_and(|open| open.transaction.id == id) {
-                self.end_in_log(key, outcome, Some(entry_time), on_change);
+                self.end_in_log(key, outcome, entry_time, on_change);
             }
         }
         ShardOutput::None
     }
 
-    /// Appends a marker with the term and the time of `entry_time`, if that is present.
+    /// A dropped log gets its marker too, since forks can still read it.
     fn end_in_log(
         &mut self,
         key @ (log_id, producer_id): (LogId, i64),
         outcome: Outcome,
-        entry_time: Option<(u64, i64)>,
+        (term, time_ms): (u64, i64),
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) {
         let Some(open) = self.transactions.open.remove(&key) else { return };
         let Some((first_offset, log)) = open.first_offset.zip(self.get_log(log_id)) else { return };
-        let end_offset = log.end_offset;
-        let marker = entry_time.and_then(|(term, time_ms)| {
-            let producer = (producer_id, open.transaction.epoch);
-            let marker = create_marker(producer, outcome == Outcome::Committed, time_ms);
-            self.append_marker(
-                log_id,
-                open.followed.as_deref(),
-                create_batch(term, marker),
-                time_ms,
-            )
-        });
-        let outcome = if marker.is_some() { outcome } else { Outcome::Aborted };
-        self.index_transaction_end(log_id, &open, (first_offset..end_offset, outcome));
+        let (own_offset, is_commit) = (log.end_offset, outcome == Outcome::Committed);
+        let marker = create_marker((producer_id, open.transaction.epoch), is_commit, GAP_TIMESTAMP);
+        let marker = create_batch(term, marker);
+        let marker = self.append_marker(log_id, open.followed.as_deref(), marker, time_ms);
+        let position = marker.is_some().then_some((own_offset, time_ms));
+        self.index_transaction_end(log_id, (producer_id, outcome), position);
+        if is_commit {
+            self.record_log_commit(open.transaction.id, (log_id, first_offset), time_ms);
+        }
         on_change((log_id, marker.as_ref()));
     }
 
@@ -152,19 +148,6 @@ impl Shard {
         }
         self.get_log_for_update(log_id)?.push_batch(marker.clone(), time_ms);
         Some(StoredBatch { base_offset: self.get_visible_offset(log_id, own_offset), ..marker })
-    }
-
-    /// Call it when a topic or fork stops accepting appends, so that its followers' reads go on.
-    pub(in crate::shard) fn abort_open_transactions(
-        &mut self,
-        owner_id: TopicId,
-        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
-    ) {
-        let [first, last] = [0, u32::MAX].map(|partition| LogId { owner_id, partition });
-        let open = self.transactions.open.range((first, 0)..=(last, i64::MAX));
-        for key in Vec::from_iter(open.map(|(key, _)| *key)) {
-            self.end_in_log(key, Outcome::Aborted, None, on_change);
-        }
     }
 
     /// Fails unless the transaction of a transactional batch is open in the item's log.
@@ -206,14 +189,15 @@ impl Shard {
         item: &AppendItem,
         producer_id: i64,
         own_offset: i64,
+        time_ms: i64,
     ) {
+        let size = item.batch_size as usize;
+        self.index_transactional_batch((item.log_id, own_offset), producer_id, (size, time_ms));
         let key = (item.log_id, producer_id);
         if self.transactions.open[&key].first_offset.is_none() {
             let open = self.transactions.open.get_mut(&key).expect("the transaction is open");
             open.first_offset = Some(own_offset);
             open.followed = item.tail_origin.as_ref().and_then(|origin| origin.followed.clone());
-            let open = open.clone();
-            self.index_transaction_start(item.log_id, &open);
         }
     }
 }
