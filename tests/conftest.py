@@ -17,6 +17,7 @@ CLIENT_TYPES = {"confluent-kafka": ConfluentClient, "kafka-python": KafkaPythonC
 # These modules also run through replay nodes.
 REPLAY_MODULES = {
     "test_access",
+    "test_committed_reads",
     "test_content_diff",
     "test_continuous_forks",
     "test_fetch",

@@ -2,10 +2,8 @@
 
 import asyncio
 import subprocess
-from typing import Any
 
 import aiokafka
-import confluent_kafka
 import kafka
 import pytest
 from confluent_kafka import KafkaError, KafkaException, TopicPartition
@@ -13,38 +11,11 @@ from confluent_kafka import KafkaError, KafkaException, TopicPartition
 from support.clients import ConfluentClient
 from support.cluster import Cluster
 from support.java import build_java_command
+from support.transactions import open_consumer, read_committed, start_producer, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
 # Each transaction's value, its offset for the group, and whether it commits.
 TRANSACTIONS = [(b"first", 1, True), (b"aborted", 2, False), (b"second", 3, True), (b"", 4, False)]
-
-
-def start_producer(cluster: Cluster, name: str, **config: Any) -> confluent_kafka.Producer:
-    config |= {"bootstrap.servers": cluster.bootstrap_servers, "transactional.id": name}
-    producer = confluent_kafka.Producer(config)
-    producer.init_transactions(TIMEOUT_S)
-    return producer
-
-
-def write_value(producer: confluent_kafka.Producer, topic: str, value: bytes) -> None:
-    producer.begin_transaction()
-    producer.produce(topic, value)
-    assert producer.flush(TIMEOUT_S) == 0
-
-
-def open_consumer(cluster: Cluster, group_id: str) -> confluent_kafka.Consumer:
-    config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.partition.eof": True}
-    return confluent_kafka.Consumer(config | {"group.id": group_id, "enable.auto.commit": False})
-
-
-def read_committed(cluster: Cluster, topic: str) -> list[bytes]:
-    consumer, values = open_consumer(cluster, topic), []
-    consumer.assign([TopicPartition(topic, 0, 0)])
-    while not (message := consumer.poll(TIMEOUT_S)).error():
-        values.append(message.value())
-    assert message.error().code() == KafkaError._PARTITION_EOF
-    consumer.close()
-    return values
 
 
 def run_confluent_kafka(cluster: Cluster, name: str) -> None:

@@ -30,6 +30,7 @@ pub async fn consume_in_group(
     printer: &mut RecordPrinter<'_>,
 ) -> anyhow::Result<()> {
     let mut config = GroupConfig::new(group_id, vec![arguments.name.clone()]);
+    config.consumer.fetch.is_committed = true;
     config.initial_offset = match arguments.get_default_start() {
         StartOffset::Offset(_) => bail!("with --group, --from takes start or end, not an offset"),
         start => start,

@@ -143,8 +143,9 @@ fn start_consumer(
     client: &Client,
     assignments: Vec<Assignment>,
 ) -> LocalBoxStream<'static, Result<FetchedRecords, ConsumerError>> {
-    let config =
+    let mut config =
         ConsumerConfig { out_of_range_reset: Some(StartOffset::Earliest), ..Default::default() };
+    config.fetch.is_committed = true;
     let consumer = Consumer::new(client, config, assignments);
     stream::unfold(consumer, async |mut consumer| Some((consumer.receive().await?, consumer)))
         .boxed_local()

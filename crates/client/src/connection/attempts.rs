@@ -67,6 +67,8 @@ pub struct FetchOptions {
     pub max_bytes: i32,
     /// Default: 1 MiB.
     pub partition_max_bytes: i32,
+    /// Selects `read_committed`. Only forklog then omits aborted records. Default: false.
+    pub is_committed: bool,
 }
 
 impl Default for FetchOptions {
@@ -76,6 +78,7 @@ impl Default for FetchOptions {
             min_bytes: 1,
             max_bytes: 8 << 20,
             partition_max_bytes: 1 << 20,
+            is_committed: false,
         }
     }
 }
@@ -95,6 +98,7 @@ impl FetchOptions {
         FetchRequest::default()
             .with_max_wait_ms(convert_to_ms(self.max_wait))
             .with_min_bytes(self.min_bytes)
+            .with_isolation_level(self.is_committed.into())
             .with_max_bytes(self.max_bytes)
             .with_topics(group_by_topic(partitions, |name, partitions| {
                 FetchTopic::default().with_topic(name).with_partitions(partitions)

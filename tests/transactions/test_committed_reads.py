@@ -1,0 +1,118 @@
+"""Each interface shows the same committed records of a topic and of its forks."""
+
+import contextlib
+import json
+from collections.abc import Callable
+
+import confluent_kafka
+import forklog
+import kafka
+import pytest
+
+from support.clients import ConfluentClient
+from support.cluster import Cluster
+from support.http import HttpClient
+from support.transactions import read_committed, start_producer, write_value
+from support.waiting import TIMEOUT_S, wait_until
+
+
+def read_with_kafka_python(cluster: Cluster, name: str, isolation_level: str) -> list[bytes]:
+    consumer = kafka.KafkaConsumer(
+        bootstrap_servers=cluster.bootstrap_servers, isolation_level=isolation_level
+    )
+    with contextlib.closing(consumer):
+        partition, values = kafka.TopicPartition(name, 0), []
+        consumer.assign([partition])
+        consumer.seek(partition, 0)
+        end_offset = consumer.end_offsets([partition])[partition]
+
+        def has_reached_end() -> bool:
+            values.extend(record.value for record in consumer.poll(100).get(partition, []))
+            return bool(consumer.position(partition) >= end_offset)
+
+        wait_until(has_reached_end, f"offset {end_offset}", interval_s=0)
+        return values
+
+
+def check_interfaces(cluster: Cluster, api: HttpClient, name: str, expected: list[str]) -> None:
+    """`name` must have no open transaction."""
+    check_bounded_interfaces(cluster, api, name, expected)
+    lines = cluster.run_text_command("consume", name, "--until-end", "--json").splitlines()
+    assert [json.loads(line)["value"] for line in lines] == expected
+    with forklog.Client(cluster.bootstrap_servers) as client:
+        values = [record.value for record in client.get_topic(name).replay_records()]
+    assert values == [value.encode() for value in expected]
+
+
+def check_bounded_interfaces(
+    cluster: Cluster, api: HttpClient, name: str, expected: list[str]
+) -> None:
+    """Checks the interfaces whose result ends at the last stable offset."""
+    encoded = [value.encode() for value in expected]
+    assert read_committed(cluster, name) == encoded
+    assert read_with_kafka_python(cluster, name, "read_committed") == encoded
+    assert api.read_values(name) == expected
+    assert [record["value"] for record in api.search_records(name, since=1)] == expected
+    for columns, rows in [("value", [[v] for v in expected]), ("count(*)", [[len(expected)]])]:
+        query = {"sql": f'SELECT {columns} FROM "{name}"'}
+        assert api.fetch_json("POST", "/v1/query", query)["rows"] == rows
+
+
+def write_history(cluster: Cluster, topic: str) -> confluent_kafka.Producer:
+    """Leaves a transaction open at offset 4."""
+    producer = start_producer(cluster, topic)
+    write_value(producer, topic, b"committed")
+    producer.commit_transaction()
+    write_value(producer, topic, b"aborted")
+    producer.abort_transaction()
+    write_value(producer, topic, b"open")
+    return producer
+
+
+def test_open_transaction_delays_later_records(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    producer = write_history(cluster, topic)
+    api.append_values(topic, ["plain"])
+    check_bounded_interfaces(cluster, api, topic, ["committed"])
+    uncommitted = read_with_kafka_python(cluster, topic, "read_uncommitted")
+    assert uncommitted == [b"committed", b"aborted", b"open", b"plain"]
+    producer.commit_transaction()
+    write_value(producer, topic, b"last")
+    producer.abort_transaction()
+    check_interfaces(cluster, api, topic, ["committed", "open", "plain"])
+
+
+@pytest.mark.parametrize("point", ["end", "offset"])
+def test_fork_point_aborts_a_transaction_in_the_fork_only(
+    cluster: Cluster, api: HttpClient, confluent: ConfluentClient, topic: str, fork: str, point: str
+) -> None:
+    """A client that applied a list of aborts would also drop the producer's next transaction."""
+    producer = write_history(cluster, topic)
+    steps: list[Callable[[], None]] = [producer.commit_transaction]
+    if point == "end":
+        steps.insert(0, lambda: confluent.create_fork(fork, topic))
+    else:
+        steps.append(lambda: confluent.create_fork(fork, topic, offsets="0:5"))
+    for step in steps:
+        step()
+    write_value(producer, fork, b"own")
+    producer.commit_transaction(TIMEOUT_S)
+    check_interfaces(cluster, api, fork, ["committed", "own"])
+    assert api.read_values(topic) == ["committed", "open"]
+
+
+def test_promotion_appends_committed_records(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    producer = write_history(cluster, topic)
+    producer.commit_transaction()
+    api.create_fork(fork, topic, mode="continuous")
+    write_value(producer, fork, b"discarded")
+    producer.abort_transaction()
+    write_value(producer, fork, b"promoted")
+    path = f"/v1/forks/{fork}/promote"
+    assert b"open transaction" in api.send_request("POST", path).body
+    producer.commit_transaction()
+    assert api.fetch_json("POST", path)["status"] == "promoted"
+    check_interfaces(cluster, api, topic, ["committed", "open", "promoted"])
