@@ -45,7 +45,7 @@ impl Builder {
     }
 
     /// The read covers the offsets up to `end_offset`.
-    fn add_read(
+    fn add_transactional_read(
         &mut self,
         (name, partition): (&str, i32),
         is_committed: bool,
@@ -99,10 +99,10 @@ fn check_replies(
     builder.add_fork("later", Vec::new());
     builder.add_fork("past", vec![(0, 3)]);
     for partition in [0, 1] {
-        builder.add_read((TOPIC, partition), false, &[0, 2], 4);
-        builder.add_read(("later", partition), false, &[0, 2], 4);
+        builder.add_transactional_read((TOPIC, partition), false, &[0, 2], 4);
+        builder.add_transactional_read(("later", partition), false, &[0, 2], 4);
     }
-    builder.add_read(("racing", 0), false, &[0, 2], 4);
+    builder.add_transactional_read(("racing", 0), false, &[0, 2], 4);
     add_replies(builder);
     check_history(&builder.history).violations.first().map(|violation| violation.promise)
 }
@@ -110,15 +110,18 @@ fn check_replies(
 #[test]
 fn accepts_either_choice_of_a_fork_during_a_commit() {
     let includes = |builder: &mut Builder| {
-        builder.add_read((TOPIC, 0), true, &[2], 4);
-        builder.add_read(("past", 0), true, &[], 3);
-        builder.add_read(("racing", 0), true, &[2], 4);
-        builder.add_read(("racing", 1), true, &[2], 3);
+        builder.add_transactional_read((TOPIC, 0), true, &[2], 4);
+        builder.add_transactional_read(("past", 0), true, &[], 3);
+        builder.add_transactional_read(("racing", 0), true, &[2], 4);
+        builder.add_transactional_read(("racing", 1), true, &[2], 3);
         builder.add_offset_fetch("racing", 9);
     };
-    assert_eq!(check_replies(|b| b.add_read((TOPIC, 0), true, &[], 2), includes), None);
+    assert_eq!(
+        check_replies(|b| b.add_transactional_read((TOPIC, 0), true, &[], 2), includes),
+        None
+    );
     let excludes = |builder: &mut Builder| {
-        builder.add_read(("racing", 0), true, &[], 4);
+        builder.add_transactional_read(("racing", 0), true, &[], 4);
         builder.add_offset_fetch("racing", -1);
     };
     assert_eq!(check_replies(|_| (), excludes), None);
@@ -126,35 +129,35 @@ fn accepts_either_choice_of_a_fork_during_a_commit() {
 
 #[test]
 fn finds_each_planted_bug() {
-    let is_dirty = check_replies(|b| b.add_read((TOPIC, 0), true, &[2], 3), |_| ());
+    let is_dirty = check_replies(|b| b.add_transactional_read((TOPIC, 0), true, &[2], 3), |_| ());
     assert_eq!(is_dirty, Some(Promise::NoAbortedRead), "reads an open transaction");
     let cases: [(&str, Promise, fn(&mut Builder)); 10] = [
         ("shows an aborted record", Promise::NoAbortedRead, |b| {
-            b.add_read((TOPIC, 0), true, &[0, 2], 4)
+            b.add_transactional_read((TOPIC, 0), true, &[0, 2], 4)
         }),
         ("hides a committed record", Promise::TransactionAtomicity, |b| {
-            b.add_read((TOPIC, 1), true, &[], 4)
+            b.add_transactional_read((TOPIC, 1), true, &[], 4)
         }),
         ("leaves a transaction hanging", Promise::FreshStableOffset, |b| {
-            b.add_read((TOPIC, 0), true, &[], 2)
+            b.add_transactional_read((TOPIC, 0), true, &[], 2)
         }),
         ("ignores a fork's cut", Promise::ForkedTransaction, |b| {
-            b.add_read(("past", 0), true, &[2], 3)
+            b.add_transactional_read(("past", 0), true, &[2], 3)
         }),
         ("cuts an acknowledged commit", Promise::ForkedTransaction, |b| {
-            b.add_read(("later", 0), true, &[], 4)
+            b.add_transactional_read(("later", 0), true, &[], 4)
         }),
         ("applies the marker rule at the end", Promise::TransactionAtomicity, |b| {
-            b.add_read(("racing", 0), true, &[2], 4);
-            b.add_read(("racing", 1), false, &[0, 2], 3);
-            b.add_read(("racing", 1), true, &[], 3);
+            b.add_transactional_read(("racing", 0), true, &[2], 4);
+            b.add_transactional_read(("racing", 1), false, &[0, 2], 3);
+            b.add_transactional_read(("racing", 1), true, &[], 3);
         }),
         ("reads an end before the decision", Promise::TransactionAtomicity, |b| {
-            b.add_read(("racing", 0), true, &[2], 4);
-            b.add_read(("racing", 1), true, &[], 2);
+            b.add_transactional_read(("racing", 0), true, &[2], 4);
+            b.add_transactional_read(("racing", 1), true, &[], 2);
         }),
         ("copies offsets without their records", Promise::TransactionAtomicity, |b| {
-            b.add_read(("racing", 0), true, &[], 4);
+            b.add_transactional_read(("racing", 0), true, &[], 4);
             b.add_offset_fetch("racing", 9);
         }),
         ("loses a committed offset", Promise::TransactionAtomicity, |b| {
