@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-from collections.abc import Callable
 
 import confluent_kafka
 import forklog
@@ -89,13 +88,11 @@ def test_fork_point_aborts_a_transaction_in_the_fork_only(
 ) -> None:
     """A client that applied a list of aborts would also drop the producer's next transaction."""
     producer = write_history(cluster, topic)
-    steps: list[Callable[[], None]] = [producer.commit_transaction]
     if point == "end":
-        steps.insert(0, lambda: confluent.create_fork(fork, topic))
-    else:
-        steps.append(lambda: confluent.create_fork(fork, topic, offsets="0:5"))
-    for step in steps:
-        step()
+        confluent.create_fork(fork, topic)
+    producer.commit_transaction()
+    if point == "offset":
+        confluent.create_fork(fork, topic, offsets="0:5")
     write_value(producer, fork, b"own")
     producer.commit_transaction(TIMEOUT_S)
     check_interfaces(cluster, api, fork, ["committed", "own"])
@@ -103,8 +100,9 @@ def test_fork_point_aborts_a_transaction_in_the_fork_only(
 
 
 def test_promotion_appends_committed_records(
-    cluster: Cluster, api: HttpClient, topic: str, fork: str
+    cluster: Cluster, api: HttpClient, name: str, fork: str
 ) -> None:
+    cluster.create_topic(topic := name, 1, "fork.promote.enable=true")
     producer = write_history(cluster, topic)
     producer.commit_transaction()
     api.create_fork(fork, topic, mode="continuous")

@@ -57,13 +57,13 @@ impl Scenario {
     pub(super) async fn check_all_interfaces(&self, name: &str, expected: &[i64]) -> Result<()> {
         self.check_committed(name, expected.iter().copied()).await?;
         let limits = json!({"record_count": 1000, "byte_count": 1 << 20});
-        let read = json!({"read_records": {"name": name, "partition": 0, "filter": {}, "is_low_priority": false, "limits": limits}});
+        let read = json!({"read_records": {"name": name, "partition": 0, "filter": {"headers": []}, "is_low_priority": false, "limits": limits}});
         let page = self.execute_json(read).await?;
         assert_eq!(list_timestamps(&page["records"]), expected, "page of {name}");
         let stable_offset = self.list_stable_offset(name, LATEST).await?;
         assert_eq!([&page["next_offset"], &page["end_offset"]], [stable_offset; 2], "{name}");
 
-        let filter = json!({"since": "0"});
+        let filter = json!({"since": "0", "headers": []});
         let search = json!({"search_records": {"name": name, "filter": filter, "limits": limits}});
         let page = self.execute_json(search).await?;
         assert_eq!(list_timestamps(&page["records"]), expected, "search of {name}");
@@ -174,7 +174,7 @@ fn deletion_of_records_passes_an_open_transaction() {
         producer.end_transaction(false).await?;
         scenario.append_records(TOPIC, 7..8).await?;
         let limits = json!({"record_count": 10, "byte_count": 1 << 20});
-        let read = json!({"read_records": {"name": TOPIC, "partition": 0, "filter": {}, "is_low_priority": false, "limits": limits}});
+        let read = json!({"read_records": {"name": TOPIC, "partition": 0, "filter": {"headers": []}, "is_low_priority": false, "limits": limits}});
         assert_eq!(list_timestamps(&scenario.execute_json(read).await?["records"]), [7]);
         Ok(())
     });
