@@ -1,4 +1,4 @@
-//! Branches of a two-stage exactly-once pipeline, at the end and at branch points.
+//! Forks during commits, and branches of a two-stage exactly-once pipeline, also at branch points.
 
 use std::cell::Cell;
 
@@ -123,4 +123,44 @@ fn branch_has_the_outputs_of_exactly_the_inputs_below_its_offsets() {
 #[test]
 fn branch_has_whole_transactions_while_nodes_are_killed_and_paused() {
     check_pipeline(&[Fault::Node(NodeFault::Kill), Fault::Node(NodeFault::Pause)]);
+}
+
+#[test]
+fn fork_at_the_end_has_the_same_transactions_in_each_partition() {
+    const FORK_COUNT: usize = 40;
+    let list_partitions = |name: &str| [0, 1, 2, 3].map(|index| TopicPartition::new(name, index));
+    run_scenario_with(&create_settings(3, 0, 4), async |scenario| {
+        scenario.client.create_topic("wide", 4, &[]).await?;
+        let (producer, is_running) = (start_producer(scenario, "writer").await?, Cell::new(true));
+        let committed_count = Cell::new(0);
+        let commit_transactions = async {
+            while is_running.get() {
+                let (record_id, partitions) = (committed_count.get(), list_partitions("wide"));
+                let write = |partition| producer.write_records(partition, record_id..record_id + 1);
+                try_join_all(partitions.iter().map(write)).await?;
+                producer.end_transaction(true).await?;
+                committed_count.set(record_id + 1);
+            }
+            anyhow::Ok(())
+        };
+        let create_forks = async {
+            let mut min_counts = Vec::new();
+            for index in 0..FORK_COUNT {
+                min_counts.push(committed_count.get() as usize);
+                scenario.create_fork(&format!("fork-{index}"), "wide").await?;
+            }
+            is_running.set(false);
+            Ok(min_counts)
+        };
+        let (min_counts, ()) = try_join(create_forks, commit_transactions).await?;
+        assert!(committed_count.get() > 5, "the forks were created among too few commits");
+        for (index, min_count) in min_counts.into_iter().enumerate() {
+            let partitions = list_partitions(&format!("fork-{index}"));
+            let reads = partitions.iter().map(|partition| scenario.read_committed(partition));
+            let contents = try_join_all(reads).await?;
+            let expected = Vec::from_iter(0..contents[0].len().max(min_count) as i64);
+            assert_eq!(contents, vec![expected; 4], "fork {index}");
+        }
+        Ok(())
+    });
 }
