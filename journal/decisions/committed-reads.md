@@ -21,3 +21,24 @@ The rejected options were reasoned about, and not measured.
 | Promotion with an open transaction in the fork | Refused | Aborting it, which would discard records that the producer is about to commit. |
 
 ## Planted bugs
+
+Each bug was put into the server in turn, for `forklog-simulator 0..4 --generators transactions`. Those that few seeds found ran on `0..20`, and in the
+scenarios. Without a bug, the same seeds pass.
+
+| Bug | Seeds that fail | Scenarios |
+| --- | --- | --- |
+| An abort is not indexed | 4 of 4 | |
+| An abort also hides the producer's earlier transactions | 4 of 4 | |
+| Checkpoints lack the index | 4 of 4 | |
+| The last stable offset follows the latest open transaction | 4 of 4 | |
+| A continuous fork ignores its parent's open transactions | 4 of 4 | |
+| It does not translate their offsets | 3 of 4 | |
+| Reads ignore cuts | 4 of 4 | |
+| A fork at an offset gets no cuts | 4 of 4 | |
+| The coordinator ignores epochs | 4 of 4 | |
+| A fork at the end takes each partition alone | 5 of 20 | None failed, so `fork_at_the_end_has_the_same_transactions_in_each_partition` was added. |
+| A branch's offsets are not corrected | 2 of 20 | None fails. |
+| A creation ignores decisions that have no marker yet | 0 of 20 | 3 fail. |
+| A partition ignores epochs | 0 of 20 | 2 fail. |
+
+The workload misses the last one, since its fenced producer writes before its successor has begun a transaction.
