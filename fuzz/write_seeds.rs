@@ -132,7 +132,10 @@ fn main() -> Result<()> {
     let sasl = Vec::from(SASL_SEEDS.map(Vec::from));
     let http = HTTP_SEEDS.map(String::from).into_iter().chain(MCP_SEEDS.map(format_tool_call));
     for (target, seeds) in [
-        ("query", include_str!("../crates/query/tests/queries.sql").lines().map(Vec::from).collect()),
+        (
+            "query",
+            include_str!("../crates/query/tests/queries.sql").lines().map(Vec::from).collect(),
+        ),
         ("node", [&kafka[..], &admin].concat()),
         ("request", kafka),
         ("admin_json", json),

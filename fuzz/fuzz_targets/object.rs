@@ -18,9 +18,18 @@ libfuzzer_sys::fuzz_target!(|payload: &[u8]| {
     }
     if let Ok(header) = Header::decode(&header_bytes) {
         let _ = forklog_objects::check_index(&header.label.1, &header.index);
-        let encoded = Header::encode(&header.label, &header.index, &header.summaries, &header.stored_lengths);
+        let encoded =
+            Header::encode(&header.label, &header.index, &header.summaries, &header.stored_lengths);
         let decoded = Header::decode(&encoded).unwrap();
-        assert_eq!(Header::encode(&decoded.label, &decoded.index, &decoded.summaries, &decoded.stored_lengths), encoded);
+        assert_eq!(
+            Header::encode(
+                &decoded.label,
+                &decoded.index,
+                &decoded.summaries,
+                &decoded.stored_lengths
+            ),
+            encoded
+        );
         if let Some(block) = header.index.blocks.first() {
             let _ = block.restore_block(header_bytes.slice(header_bytes.len() / 2..));
         }
