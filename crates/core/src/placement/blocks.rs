@@ -44,7 +44,7 @@ impl Blocks {
         candidates.min_by_key(count_leader_changes).unwrap_or_default()
     }
 
-    fn get_shard_count(self) -> u32 {
+    pub fn get_shard_count(self) -> u32 {
         u32::from(self.stride) * u32::from(self.run_length)
     }
 

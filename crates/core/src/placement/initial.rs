@@ -70,9 +70,11 @@ impl Placement {
 
     pub(super) fn iter_shard_ids(self) -> impl Iterator<Item = ShardId> {
         let partitions = self.get_used_ranges().iter().flat_map(|range| {
-            (range.first_partition..self.partition_count).take(range.shard_count as usize)
+            let start = range.first_partition.max(self.blocks.partition_count);
+            (start..self.partition_count).take(range.shard_count as usize)
         });
-        BTreeSet::from_iter(partitions.map(|partition| self.get_shard_id(partition))).into_iter()
+        let shard_ids = partitions.map(|partition| self.get_shard_id(partition));
+        BTreeSet::from_iter((0..self.blocks.get_shard_count()).chain(shard_ids)).into_iter()
     }
 
     /// Those of `partitions` that `shard_id` holds, ascending, without a visit of the others.
