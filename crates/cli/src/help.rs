@@ -53,11 +53,9 @@ mod tests {
         let has_example = text.split_once("Example").is_some_and(|(_, t)| t.contains("forklog"));
         assert!(has_example, "the help of `{}` has no example", command.get_name());
         for example in list_examples(command) {
-            let words = example
-                .split_whitespace()
-                .take_while(|word| !word.starts_with(['<', '>', '|', '#']));
-            let result =
-                crate::build_command().try_get_matches_from(words.map(|w| w.trim_matches('\'')));
+            let words =
+                shlex::Shlex::new(&example).take_while(|word| !word.starts_with(['<', '>', '|']));
+            let result = crate::build_command().try_get_matches_from(words);
             result.unwrap_or_else(|error| panic!("{example}\n{error}"));
         }
         command.get_subcommands().filter(|sub| !sub.is_hide_set()).for_each(check_examples);

@@ -157,6 +157,7 @@ impl Fixture {
     fn propose_commands(&mut self, count: usize) {
         for _ in 0..count {
             self.replica.propose("command".into(), oneshot::channel().0);
+            self.replica.submit_proposals();
             self.replica.poll(&mut self.context);
         }
     }
