@@ -90,3 +90,11 @@ kernel can reclaim. They still shrink the caches, and no longer count towards re
 
 With that change and the [tail controller](tail-control.md), one run of the same load finished 66 of 66 tasks at 443 MB/s. Production's p99 was 6.7 ms without
 agents and 89.9 ms with them: 7.2 ms in one interval and 120 ms in the other. The host also compiled, and that stall is not traced.
+
+## Copies of large batches
+
+Thirty batches of 15 MB took nodes of 256 MiB to 221-262 MiB. Samples every few milliseconds showed a full write cache of 88 MB beside 80-140 MB of other
+heap, which is five to nine copies of one batch in requests, frames and write buffers. Each lives for milliseconds, so the measurement every 100 or 500 ms
+mostly missed them, and the cache did not shrink. Release 0.3 reached 238 MiB in the same test. The first guess, more code pages, explained only 4 MiB.
+
+A host now withholds four times the size of its largest recent entry from the cache, in the round in which that entry arrives. Entries below 2 MiB change nothing.

@@ -13,6 +13,10 @@ const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
 /// A few busy groups get no larger shares, which leaves memory for what arrives during a paced flush.
 const MIN_SHARE_COUNT: usize = 4;
 
+/// The cache leaves room for this many copies of a large entry, in frames and write buffers. They
+/// are too short-lived for the periodic measurement of the process.
+const TRANSIENT_COPY_COUNT: u64 = 4;
+
 const MIN_CATCH_UP_BYTES: u64 = 4 << 20;
 /// One erasure of the WAL covers the deletions of this part of `erasure_deadline`, since it takes
 /// checkpoints of slow groups. It has as long again to finish.
@@ -67,8 +71,10 @@ impl<M: StateMachine> Replicas<M> {
     pub(super) fn reclaim_memory(&mut self) {
         let shared = &self.host.0;
         let budget = shared.options.memory_bytes;
-        let cache_limit =
-            budget.saturating_sub(shared.statistics.withheld_bytes.load(Ordering::Relaxed));
+        let large_entry_bytes = self.replicas.values().map(Replica::get_large_entry_bytes).max();
+        let withheld_bytes = (shared.statistics.withheld_bytes.load(Ordering::Relaxed))
+            .max(TRANSIENT_COPY_COUNT * large_entry_bytes.unwrap_or(0));
+        let cache_limit = budget.saturating_sub(withheld_bytes);
         let total_limit = budget + (budget / 2).max(MIN_CATCH_UP_BYTES);
         let memory_bytes = loop {
             let memory_bytes: u64 = self.replicas.values().map(Replica::get_memory_bytes).sum();

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 const ENTRY_OVERHEAD_BYTES: u64 = 192;
 /// Bounds the memory that one cached entry keeps alive. It is jemalloc's largest small size class.
 const MAX_SHARED_DATA_BYTES: usize = 14 << 10;
+/// Above the clients' default request size.
+const MIN_LARGE_ENTRY_BYTES: usize = 2 << 20;
 
 /// Orders logs by how up to date they are, as a Raft election does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -126,6 +128,8 @@ pub(crate) struct ReplicaLog {
     start: LogPosition,
     entries: VecDeque<Entry>,
     memory_bytes: u64,
+    /// The index and the size of the newest entry of at least `MIN_LARGE_ENTRY_BYTES`.
+    large_entry: (u64, u64),
     /// What raft-rs reads once, when it is created.
     pub initial_state: RaftState,
 }
@@ -146,6 +150,12 @@ impl ReplicaLog {
 
     pub fn get_memory_bytes(&self) -> u64 {
         self.memory_bytes
+    }
+
+    /// The size of the newest large entry, or 0 if the log has none.
+    pub fn get_large_entry_bytes(&self) -> u64 {
+        let (index, byte_count) = self.large_entry;
+        if index > self.start.index { byte_count } else { 0 }
     }
 
     pub fn get_entry(&self, index: u64) -> Option<&Entry> {
@@ -171,6 +181,9 @@ impl ReplicaLog {
         let removed = self.entries.drain((index - self.start.index) as usize..);
         self.memory_bytes -= removed.map(|entry| get_memory_size(&entry)).sum::<u64>();
         self.memory_bytes += entries.iter().map(get_memory_size).sum::<u64>();
+        if let Some(entry) = entries.iter().rfind(|e| e.data.len() >= MIN_LARGE_ENTRY_BYTES) {
+            self.large_entry = (entry.index, get_memory_size(entry));
+        }
         self.entries.extend(entries);
     }
 

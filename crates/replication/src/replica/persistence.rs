@@ -289,6 +289,10 @@ impl<M: StateMachine> Replica<M> {
         self.get_log().get_memory_bytes()
     }
 
+    pub(crate) fn get_large_entry_bytes(&self) -> u64 {
+        self.get_log().get_large_entry_bytes()
+    }
+
     /// The bytes of entries that no durable checkpoint covers yet.
     pub(crate) fn get_unflushed_bytes(&self) -> u64 {
         self.get_memory_bytes()
