@@ -20,6 +20,8 @@ in one run of `freight`. Most refusals of that load had [another cause](memory-l
 
 Probes first kept a sixteenth of the work, as before. One read in a probe then set its peak, and on a model disk where each read adds 4 ms the depth stayed at 0.95
 instead of falling below 0.5. Probes now pause all work that is not on credit.
+That 60 ms pause outlasted the 25 ms for which a fork append may wait on a connection that also carries production, so five appends a second failed
+with "throttled" on an idle cluster. The work pacer therefore keeps a sixteenth of its limit in a probe while the work uses less than that.
 The depth then rose to 5.1, because a sync from a probe's last milliseconds met the resumed burst. The last 10 ms of a probe now give no samples.
 
 ## Results

@@ -8,7 +8,8 @@ use std::time::Duration;
 use forklog_api::AdminRequest;
 use forklog_env::BulkTraffic;
 use forklog_isolation::{
-    FairQueue, FeedbackLimit, FeedbackOptions, LatencyMonitor, LinkLimit, Pacer, ProbeSchedule,
+    FairQueue, FeedbackLimit, FeedbackOptions, IDLE_UTILIZATION, LatencyMonitor, LinkLimit, Pacer,
+    ProbeSchedule,
 };
 use forklog_storage::SyncMonitor;
 use parking_lot::Mutex;
@@ -275,10 +276,13 @@ impl WorkPacer {
         if now < pacer.get_next_start_time() {
             return Some(pacer.get_next_start_time());
         }
-        if let Some(probe_end) = self.append_latencies.schedule.find_probe_end(now) {
-            return Some(probe_end);
-        }
-        let interval = compute_interval(cost, rate.compute_limit(now, &self.append_latencies));
+        let limit = match self.append_latencies.schedule.find_probe_end(now) {
+            None => rate.compute_limit(now, &self.append_latencies),
+            // A pause would fail requests that share a connection with production.
+            Some(_) if rate.is_nearly_idle() => rate.get_limit() * IDLE_UTILIZATION,
+            probe_end => return probe_end,
+        };
+        let interval = compute_interval(cost, limit);
         self.rate.store(rate.get_limit() as u64, Ordering::Relaxed);
         rate.record_usage(cost as f64);
         link.record_bytes(now, link_bytes, &self.pace_traffic);

@@ -43,6 +43,8 @@ pub struct FeedbackOptions {
 /// The share of the limit that work must use, on average over [`USAGE_TIME_CONSTANT`], for the limit to
 /// grow. So a burst is spread over time, and only lasting demand spends the margin.
 const MIN_UTILIZATION: f64 = 0.7;
+/// Work that uses less than this share of the limit hardly affects a probe.
+pub const IDLE_UTILIZATION: f64 = 1.0 / 16.0;
 const USAGE_TIME_CONSTANT: Duration = Duration::from_millis(500);
 
 /// A controller that tracks a quantile. It runs only when there is work to admit, so it needs no timer.
@@ -71,6 +73,10 @@ impl FeedbackLimit {
     /// The limit between probes.
     pub fn get_limit(&self) -> f64 {
         self.limit
+    }
+
+    pub fn is_nearly_idle(&self) -> bool {
+        self.utilization < IDLE_UTILIZATION
     }
 
     /// `amount` is in the unit of the limit times seconds.

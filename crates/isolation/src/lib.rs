@@ -17,7 +17,7 @@ mod pacer;
 mod replay_queue;
 
 pub use fair_queue::{FairQueue, Turn};
-pub use feedback::{FeedbackLimit, FeedbackOptions};
+pub use feedback::{FeedbackLimit, FeedbackOptions, IDLE_UTILIZATION};
 pub use keyed_semaphore::KeyedSemaphore;
 pub use link_limit::LinkLimit;
 pub use monitor::{ActivityMonitor, LatencyMonitor, ProbeSchedule};
