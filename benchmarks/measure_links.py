@@ -7,7 +7,6 @@ Run it with PYTHONPATH=tests.
 
 import argparse
 import contextlib
-import os
 import random
 import tempfile
 import time
@@ -22,6 +21,7 @@ from confluent_kafka import TopicPartition
 from support.cluster import run_cluster
 from support.kafka_cluster import KAFKA_HOME, run_kafka
 from support.links import Link, Source, create_topic, open_consumer, open_link, open_producer
+from support.usage import sum_cpu_times_s
 from support.waiting import TIMEOUT_S, wait_until
 
 TOPIC = "events"
@@ -59,11 +59,6 @@ def iter_messages(cluster: Source, partition_count: int, record_count: int) -> I
 def compute_checksum(cluster: Source, partition_count: int, record_count: int) -> int:
     messages = iter_messages(cluster, partition_count, record_count)
     return sum(hash((m.partition(), m.offset(), zlib.crc32(m.value()))) for m in messages)
-
-
-def sum_cpu_times_s(process_ids: list[int]) -> float:
-    rows = (Path(f"/proc/{process_id}/stat").read_text().split() for process_id in process_ids)
-    return sum(int(row[13]) + int(row[14]) for row in rows) / os.sysconf("SC_CLK_TCK")
 
 
 def measure_first_copy(link: Link, process_count: int, record_count: int, size_mb: int) -> None:

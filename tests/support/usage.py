@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Mapping
+from pathlib import Path
 
 from support.cluster import Cluster, Node
 from support.http import HttpClient
@@ -24,3 +25,8 @@ def count_segments(cluster: Cluster) -> int:
 
 def wait_until_evicted(cluster: Cluster) -> None:
     wait_until(lambda: count_segments(cluster) == 0, "all segments to be evicted")
+
+
+def sum_cpu_times_s(process_ids: list[int]) -> float:
+    rows = (Path(f"/proc/{process_id}/stat").read_text().split() for process_id in process_ids)
+    return sum(int(row[13]) + int(row[14]) for row in rows) / os.sysconf("SC_CLK_TCK")

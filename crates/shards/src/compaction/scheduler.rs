@@ -62,6 +62,9 @@ async fn plan_passes(
         for topic in map.iter_topics().filter(|topic| topic.config.is_compacted()) {
             let owner_id = topic.placement.root_id;
             for &(partition, ref log) in shard.get_logs(owner_id) {
+                if shard.check_partition(owner_id, partition).is_err() {
+                    continue; // It has moved to another shard.
+                }
                 let log = (LogId { owner_id, partition }, log);
                 let plan = plan_pass(shard, log, &topic.config, now_ms - CLOCK_SLACK_MS);
                 plans.extend(plan.map(|plan| (plan, topic.clone())));
