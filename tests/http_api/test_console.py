@@ -245,6 +245,65 @@ def test_dialog_stays_open_until_its_request_has_ended(
     expect(dialog.get_by_role("alert")).to_be_visible()
 
 
+def test_dialog_can_be_cancelled_while_its_node_hangs(
+    page: Page, cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    dialog, details = open_fork(page, fork, "0 own records")
+    details.get_by_role("button", name="Drop").click()
+    os.kill(cluster.nodes[1].pid, signal.SIGSTOP)
+    try:
+        dialog.get_by_role("button", name="Drop fork").click()
+        expect(dialog.get_by_role("alert")).to_contain_text("can still take effect")
+        dialog.get_by_role("button", name="Cancel").click()
+        expect(dialog).to_have_count(0)
+    finally:
+        os.kill(cluster.nodes[1].pid, signal.SIGCONT)
+    cluster.wait_until_healthy()
+
+
+def test_marks_the_own_records_of_a_continuous_fork(
+    page: Page, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.append_values(topic, ["parent-0"])
+    api.create_fork(fork, topic, mode="continuous")
+    for index, name in enumerate([fork, topic, fork, topic]):
+        api.append_values(name, [f"value-{index}"])
+    page.goto(f"/#/records?name={fork}")
+    own_rows = page.locator(".record").filter(has=page.locator(".badge.fork"))
+    expect(page.locator(".record")).to_have_count(5)
+    expect(own_rows).to_have_text([re.compile("value-0"), re.compile("value-2")])
+    page.get_by_role("link", name="Follow").click()
+    api.append_values(fork, ["value-4"])
+    expect(own_rows).to_have_text([re.compile(f"value-{index}") for index in (4, 2, 0)])
+    response = api.send_request("GET", f"/v1/topics/{topic}/partitions/0/records?own_only=true")
+    assert (response.status, b"needs a continuous fork" in response.body) == (400, True)
+
+
+def test_long_names_and_keys_are_not_clipped_at_1280_pixels(
+    page: Page, confluent: ConfluentClient, api: HttpClient
+) -> None:
+    topic, key = "long-names", "shipment/2027-01-09/" + "rotterdam-duisburg/" * 3
+    confluent.create_topic(topic, 1, {"fork.promote.enable": "true"})
+    names = [topic, *(f"reroute-around-rotterdam-strike-{depth}" for depth in range(1, 15))]
+    for parent, child in itertools.pairwise(names):
+        api.create_fork(child, parent)
+    for name in names[:2]:
+        api.append_records(name, [{"key": key}])
+    page.set_viewport_size({"width": 1280, "height": 900})
+    dialog, details = open_fork(page, names[1], "1 own record")
+    page.get_by_label("Filter").fill("reroute-around")
+    expect(page.locator(".rows .row").last).to_contain_text(names[-1])
+    details.get_by_role("button", name="Promote").click()
+    expect(dialog).to_contain_text(key)
+    list_clipped = """elements => elements
+        .filter(element => element.scrollWidth > element.clientWidth)
+        .map(element => element.textContent)"""
+    texts = ".tree, .rows .row > :first-child .text, aside .text, dialog :is(.change, code)"
+    assert page.locator(texts).evaluate_all(list_clipped) == []
+    api.fetch_json("DELETE", f"/v1/forks/{names[1]}?recursive=true")
+
+
 def test_creation_neither_adopts_an_existing_fork_nor_forks_a_newer_parent(
     page: Page, api: HttpClient, topic: str, fork: str
 ) -> None:
@@ -435,6 +494,18 @@ def test_shows_latency_and_a_failed_node(
     expect(page.locator(".health")).to_have_text("degraded")
     expect(page.get_by_role("row").filter(has_text="Node 3")).to_contain_text("down")
     cluster.restart_nodes([3])
+    page.reload()
+    expect(page.locator(".health")).to_have_text("healthy")
+    expect(page.locator("main")).to_contain_text("lack the traffic of nodes")
+
+
+def test_shows_the_latency_of_http_appends(page: Page, tmp_path: Path) -> None:
+    with run_cluster(tmp_path, node_count=1) as cluster:
+        cluster.create_topic("events", 1)
+        cluster.open_http(1).append_values("events", ["event"])
+        page.goto(f"http://{cluster.get_node().http_address}/")
+        expect(page.get_by_role("img", name="Production latency").locator(".line")).to_have_count(2)
+        expect(page.locator("main")).not_to_contain_text("lack the traffic")
 
 
 def test_health_is_unknown_while_its_own_node_hangs_or_is_dead(
@@ -452,6 +523,9 @@ def test_health_is_unknown_while_its_own_node_hangs_or_is_dead(
     expect(health).to_have_text("healthy")
     cluster.kill_nodes([1])
     expect(health).to_have_text("unknown")
+    expect(page.get_by_role("alert")).to_contain_text(re.compile("Node 1 .* does not respond"))
+    link = page.get_by_role("alert").get_by_role("link", name="Node 2")
+    expect(link).to_have_attribute("href", f"http://{cluster.nodes[2].http_address}/")
     cluster.restart_nodes([1])
     expect(health).to_have_text("healthy")
 

@@ -75,7 +75,8 @@ pub async fn handle_direct_append(
     append: DirectAppend,
 ) -> Result<AppendResult> {
     let DirectAppend { address, batch, condition } = append;
-    let deadline = Instant::now() + FORK_WORK_TIMEOUT;
+    let start_time = Instant::now();
+    let deadline = start_time + FORK_WORK_TIMEOUT;
     let PartitionAddress { class, principal_key, shard_id, source, catalog_index } =
         access.open_partition(address).resolve_source().await?.address;
     let byte_count = batch.len();
@@ -100,6 +101,7 @@ pub async fn handle_direct_append(
         result => {
             let appended_bytes = if result.is_ok() { byte_count as u64 } else { 0 };
             access.metrics.get_class(class).appended_bytes.inc_by(appended_bytes);
+            access.record_append_latency(class, start_time, result.is_ok());
             Ok(result)
         }
     }
@@ -109,7 +111,8 @@ pub async fn handle_shard_append(
     access: &LogAccess,
     AppendToShard { shard_id, class, principal_key, items, condition }: AppendToShard,
 ) -> Result<Vec<AppendResult>> {
-    let deadline = Instant::now() + FORK_WORK_TIMEOUT;
+    let start_time = Instant::now();
+    let deadline = start_time + FORK_WORK_TIMEOUT;
     let sizes = Vec::from_iter(items.iter().map(|(_, batch)| batch.len()));
     let (items, batches) = items.into_iter().unzip();
     let append = ShardAppend {
@@ -126,5 +129,6 @@ pub async fn handle_shard_append(
     let appended_sizes = results.iter().zip(sizes).filter(|(result, _)| result.is_ok());
     let appended_bytes = appended_sizes.map(|(_, size)| size as u64).sum();
     access.metrics.get_class(class).appended_bytes.inc_by(appended_bytes);
+    access.record_append_latency(class, start_time, results.iter().all(|result| result.is_ok()));
     Ok(results.into_vec())
 }

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use forklog_admission::Admission;
-use forklog_cluster::Cluster;
 use forklog_cluster::protocol::PartitionAddress;
+use forklog_cluster::{Cluster, TrafficClass};
 use forklog_logs::{LogAppender, LogDirectory, LogReader, PartitionReader};
 use prometheus_client::registry::Registry;
+use tokio::time::Instant;
 
 use crate::late_requests::RequestGuards;
 use crate::map_confirmation::MapConfirmer;
@@ -32,6 +33,16 @@ pub struct LogAccess {
 }
 
 impl LogAccess {
+    /// Feeds the latency metric, and the control of fork work.
+    pub fn record_append_latency(&self, class: TrafficClass, start_time: Instant, is_ok: bool) {
+        let latency = start_time.elapsed();
+        self.metrics.get_class(class).append_seconds.observe(latency.as_secs_f64());
+        // On a replay node, one production client must not throttle all agents.
+        if class == TrafficClass::Production && is_ok && !self.cluster.config.is_replay_node() {
+            self.admission.pacer.record_production_append(start_time, latency);
+        }
+    }
+
     /// Starts the tasks that confirm the map, and that close connections.
     pub fn start(
         cluster: Arc<Cluster>,

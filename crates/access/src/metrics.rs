@@ -45,7 +45,7 @@ impl ClassMetrics {
         );
         registry.register(
             "append_seconds",
-            "Time from a Produce request to its response",
+            "Time from an append request to its response",
             self.append_seconds,
         );
         registry.register(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use forklog_core::encode;
+use forklog_core::{Feature, encode};
 use forklog_replication::Channel;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -68,6 +68,9 @@ pub fn create_node_report(cluster: &Cluster) -> NodeReport {
             .max(cluster.gossip.request_catalog_index.load(Ordering::Relaxed)),
         ..NodeReport::default()
     };
+    if cluster.supports(Feature::ReportedHttpAddresses) {
+        report.http_address = cluster.config.get_advertised_http_address();
+    }
     if let Some(local_node) = cluster.get_local_node() {
         local_node.complete_report(&mut report);
     }

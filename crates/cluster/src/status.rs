@@ -78,6 +78,7 @@ pub fn describe_cluster(cluster: &Cluster, view: &ClusterView) -> ClusterStatus 
         if let Some(report) = view.live_nodes.get(&node_id).or(last_report) {
             (status.kafka_address, status.rack) =
                 (report.kafka_address.clone(), report.rack.clone());
+            status.http_address = report.http_address.clone();
             (status.disk_used_bytes, status.fork_held_bytes) =
                 (report.disk.used_bytes, report.disk.fork_held_bytes);
             (status.is_alive, status.release) = (last_report.is_none(), report.release.clone());

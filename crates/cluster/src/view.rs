@@ -41,6 +41,8 @@ pub struct NodeReport {
     /// The further idempotency keys for which it has memory, by traffic class.
     #[tag(36)]
     pub overflow_key_slots: [u32; 2],
+    #[tag(180)]
+    pub http_address: String,
     pub kafka_address: String,
     pub rack: Option<String>,
     /// Its next report follows within this time.

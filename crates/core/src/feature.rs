@@ -40,6 +40,8 @@ define_features! {
     /// Drops leave tombstones, and ID allocation avoids equal epochs.
     Tombstones since 5,
 
+    /// A node's report has its HTTP address.
+    ReportedHttpAddresses since 6,
     /// A topic stores which configs were set to their defaults.
     ExplicitDefaults since 6,
     /// A committed offset can have a retention below the default.

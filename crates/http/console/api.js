@@ -66,7 +66,7 @@ export async function callApi(path, options = {}) {
 /** Returns `signal` with a timeout, since a node that hangs keeps its connections open. */
 export function addTimeout(signal, timeoutMs) {
   const controller = new AbortController();
-  const error = new Error(`The node did not respond within ${timeoutMs / 1000} s`);
+  const error = new Error(`No response within ${timeoutMs / 1000} s`);
   setTimeout(() => controller.abort(error), timeoutMs);
   return AbortSignal.any([signal, controller.signal]);
 }

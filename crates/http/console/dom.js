@@ -1,8 +1,10 @@
 // Builds elements. A string only ever becomes a text node or an attribute, never markup.
 
 import { ApiError } from "./api.js";
+import { describeOwnNode, listOtherConsoles } from "./nodes.js";
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
+const SLOW_REQUEST_MS = 5000;
 
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
@@ -57,28 +59,47 @@ export function createMeter(share, title) {
   return html("span.meter", { title }, html("i", { style: { width } }));
 }
 
+function createOutageNotice(tone, detail) {
+  const links = listOtherConsoles().map(([name, href]) => html("a.button", { href }, name));
+  return html(
+    `div.notice.${tone}`,
+    { role: "alert" },
+    html("strong", {}, `${describeOwnNode()} does not respond`),
+    detail,
+    links.length > 0 && html("div.consoles", {}, "Open this page on", links),
+  );
+}
+
 /** Returns nothing for a request that was cancelled by leaving its view. */
 export function createErrorNotice(error) {
   if (error.name === "AbortError") return null;
-  const hint = error instanceof ApiError ? error.hint : "Check that the node is running.";
-  return html("div.notice.bad", { role: "alert" }, html("strong", {}, error.message), hint);
+  if (!(error instanceof ApiError)) return createOutageNotice("bad", error.message);
+  return html("div.notice.bad", { role: "alert" }, html("strong", {}, error.message), error.hint);
 }
 
 /**
  * `submit` gets the values of the form, which stays open if it throws or returns false. A request
- * cannot be called back, so the dialog does not close while `submit` runs.
+ * cannot be revoked, so while `submit` runs the dialog closes only after a warning.
  */
 export function showDialog(title, content, button, submit) {
   const notice = html("div");
+  const allowCancel = () => {
+    const detail = "The request can still take effect, even if you cancel.";
+    setChildren(notice, createOutageNotice("warning", detail));
+    cancel.disabled = false;
+  };
   const handleSubmit = async (event) => {
     event.preventDefault();
     button.disabled = cancel.disabled = true;
-    let isDone = false;
+    const timer = setTimeout(allowCancel, SLOW_REQUEST_MS);
+    let [isDone, errorNotice] = [false, null];
     try {
       isDone = (await submit(Object.fromEntries(new FormData(event.target)))) !== false;
     } catch (error) {
-      setChildren(notice, createErrorNotice(error));
+      errorNotice = createErrorNotice(error);
     }
+    clearTimeout(timer);
+    setChildren(notice, errorNotice);
     button.disabled = cancel.disabled = false;
     if (isDone) dialog.close();
   };

@@ -203,7 +203,7 @@ class ForkView {
     const toggle = count
       ? html("button.toggle", { onclick: toggleRow, "aria-label": label })
       : html("span.leaf");
-    const style = { paddingLeft: `${18 * Math.min(level, MAX_INDENT_LEVEL)}px` };
+    const style = { paddingLeft: `${12 * Math.min(level, MAX_INDENT_LEVEL)}px` };
     const attributes = {
       role: "row",
       "aria-level": level + 1,

@@ -3,6 +3,7 @@
 import { callApi, getToken, isRetriable, setToken } from "./api.js";
 import { createErrorNotice, createField, html, setChildren } from "./dom.js";
 import { showForks } from "./forks.js";
+import { rememberNodes } from "./nodes.js";
 import { showOverview } from "./overview.js";
 import { showRecords } from "./records.js";
 
@@ -76,6 +77,8 @@ async function startSession() {
     const signOut = getToken() && html("button", { onclick: () => useToken(null) }, "Sign out");
     setChildren(principalElement, getToken() && name, html("span.badge", {}, role), signOut);
     showView();
+    // A view reports its own errors.
+    callApi(["cluster"]).then(rememberNodes, () => {});
   } catch (error) {
     if (error.code !== "unauthenticated") setChildren(main, createErrorNotice(error));
     if (isRetriable(error)) setTimeout(() => signal.aborted || startSession(), RETRY_INTERVAL_MS);

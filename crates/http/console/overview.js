@@ -5,6 +5,7 @@ import { ChartGroup } from "./chart.js";
 import { createErrorNotice, createMeter, createTable, html, setChildren } from "./dom.js";
 import { formatBytes, formatCount, formatLatency, formatQuantity, formatRate } from "./format.js";
 import { createLinkCard } from "./links.js";
+import { rememberNodes } from "./nodes.js";
 
 const POLL_INTERVAL_MS = 2000;
 /** Above the time for which a node searches for the controller. */
@@ -40,11 +41,10 @@ const FORK_CHART = {
 
 /** A sample that is fetched again lacks the traffic of a node that has died since. */
 function selectFullerSample(sample, known) {
-  const isLower = (field) => field.endsWith("_bytes") && sample[field] < known?.[field];
-  return Object.keys(sample).some(isLower) ? known : sample;
+  return sample.node_count < known?.node_count ? known : sample;
 }
 
-function createHeading(status) {
+function createHeading(status, samples) {
   const nodes = [...status.nodes, ...status.replay_nodes];
   const liveCount = nodes.filter((node) => node.is_alive).length;
   const facts = [
@@ -64,15 +64,14 @@ function createHeading(status) {
       html("span.muted", {}, facts.join(" · ")),
     ),
     status.problems.map((problem) => html(`div.notice.${problemTone}`, {}, problem)),
-    liveCount < nodes.length &&
-      html("p.muted", {}, "The charts can lack the past traffic of the nodes that are down."),
+    samples.slice(0, -1).some((sample) => sample.node_count < status.nodes.length) &&
+      html("p.muted", {}, "The charts lack the traffic of nodes that are down or have restarted."),
   ];
 }
 
 function createUnknownHeading(clusterId) {
   const health = html("span.badge.health", {}, html("i.dot"), "unknown");
-  const advice = html("span.muted", {}, "Every other node also serves this console");
-  return html("div.title", {}, html("h1", {}, clusterId), health, advice);
+  return html("div.title", {}, html("h1", {}, clusterId), health);
 }
 
 function createTiles(status, samples) {
@@ -219,8 +218,9 @@ export function showOverview(main, _parameters, viewSignal) {
       samples = samples
         .filter(({ time_ms }) => time_ms > startMs && time_ms <= afterMs)
         .concat(added);
+      rememberNodes(status);
       setChildren(notice);
-      setChildren(heading, createHeading(status));
+      setChildren(heading, createHeading(status, samples));
       setChildren(tiles, createTiles(status, samples));
       setChildren(nodes, createNodeTable(status));
       setChildren(shards, createShardGrid(status));

@@ -50,7 +50,7 @@ function createRecordRow(record) {
     record.partition,
     formatCount(record.offset),
     formatTime(record.timestamp_ms),
-    createPreview(record.key),
+    [record.is_own && html("span.badge.fork", {}, "own"), createPreview(record.key)],
     createPreview(record.value),
     formatBytes(record.value_size),
   ];
@@ -198,6 +198,19 @@ class RecordView {
     return { ...page, first_end_offset: firstEndOffset };
   }
 
+  /** A continuous fork's own records lie between those of its parent. */
+  async markOwnRecords(path, { records, topic_id, next_offset: endOffset }, signal) {
+    const ownOffsets = new Set();
+    const query = { ...READ_QUERY, topic_id, own_only: true, max_value_bytes: 1 };
+    for (let offset = records[0]?.offset; offset < endOffset; ) {
+      const range = { offset, end_offset: endOffset };
+      const page = await callApi(path, { query: { ...query, ...range }, signal });
+      page.records.forEach((record) => ownOffsets.add(record.offset));
+      offset = page.next_offset;
+    }
+    records.forEach((record) => (record.is_own = ownOffsets.has(record.offset)));
+  }
+
   /** Without a partition it takes the largest, and without an offset its last page. */
   async browsePartition() {
     const { name, offset, live, topic_id } = this.parameters;
@@ -208,7 +221,7 @@ class RecordView {
         topic.partitions.reduce((a, b) => (getLength(b) > getLength(a) ? b : a)).partition,
     );
     const path = ["topics", name, "partitions", partition, "records"];
-    const [page, diff] = await Promise.all([
+    const [page, diff, fork] = await Promise.all([
       this.readWholePage(path, { offset: offset ?? -PAGE_SIZE, topic_id }),
       topic.is_fork &&
         this.call(["forks", name, "diff"], {
@@ -216,7 +229,10 @@ class RecordView {
           partition_limit: 1,
           record_limit: 0,
         }),
+      topic.is_fork && this.call(["forks", name]),
     ]);
+    const isContinuous = fork.mode === "continuous";
+    if (isContinuous) await this.markOwnRecords(path, page, this.signal);
     const showRange = ({ start_offset, end_offset }) =>
       setChildren(
         this.summary,
@@ -224,7 +240,7 @@ class RecordView {
       );
     showRange(page);
     this.showControls(partition, page);
-    if (live) return this.followPartition(path, page, showRange);
+    if (live) return this.followPartition(path, page, showRange, isContinuous);
     const change = diff && diff.partitions.find((entry) => entry.partition === partition);
     const createRows = (record) => [
       change &&
@@ -266,7 +282,7 @@ class RecordView {
   }
 
   /** Newest first. It skips ahead, with a mark, past deleted records and more than a page of new ones. */
-  async followPartition(path, page, showRange) {
+  async followPartition(path, page, showRange, isContinuous) {
     const query = { ...READ_QUERY, topic_id: page.topic_id, wait_ms: LIVE_WAIT_MS };
     for (;;) {
       this.list.prepend(...page.records.toReversed().map(createRecordRow));
@@ -274,9 +290,9 @@ class RecordView {
       showRange(page);
       const shownEnd = page.next_offset;
       const offset = Math.max(shownEnd, page.end_offset - PAGE_SIZE);
-      page = await this.readUntilAnswered(path, { ...query, offset }).catch((error) => {
+      page = await this.readUntilAnswered(path, { ...query, offset }, isContinuous).catch((error) => {
         if (error.code !== "out_of_range") throw error;
-        return this.readUntilAnswered(path, { ...query, offset: OLDEST_OFFSET });
+        return this.readUntilAnswered(path, { ...query, offset: OLDEST_OFFSET }, isContinuous);
       });
       const skippedCount = Math.max(offset, page.start_offset) - shownEnd;
       if (skippedCount > 0)
@@ -287,12 +303,13 @@ class RecordView {
   }
 
   /** Shows an error that can pass, and repeats the read. */
-  async readUntilAnswered(path, query) {
+  async readUntilAnswered(path, query, isContinuous) {
     for (;;) {
       await new Promise((resolve) => setTimeout(resolve, LIVE_INTERVAL_MS));
       try {
         const signal = addTimeout(this.signal, LIVE_TIMEOUT_MS);
         const page = await callApi(path, { query, signal });
+        if (isContinuous) await this.markOwnRecords(path, page, signal);
         setChildren(this.notice);
         this.liveDot.className = "dot good";
         return page;

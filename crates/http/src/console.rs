@@ -23,8 +23,8 @@ pub(crate) fn create_routes() -> Router {
         "image/svg+xml": "icon.svg",
         "text/css; charset=utf-8": "base.css" "views.css",
         "text/javascript; charset=utf-8": "api.js" "blob.js" "chart.js" "dom.js" "fork_details.js"
-            "fork_tree.js" "forks.js" "format.js" "links.js" "main.js" "overview.js"
-            "promotion.js" "records.js",
+            "fork_tree.js" "forks.js" "format.js" "links.js" "main.js" "nodes.js"
+            "overview.js" "promotion.js" "records.js",
     };
     assets.into_iter().chain([page]).fold(Router::new(), |router, (path, content_type, content)| {
         let headers = [

@@ -121,15 +121,20 @@ pub(crate) async fn get_traffic(cluster: &Cluster, after_ms: i64) -> TrafficHist
     let view = cluster.gossip.get_view().clone();
     let settled_ms = cluster.get_current_time_ms() - SETTLING_TIME_MS;
     let map = cluster.map.load_full();
-    let node_ids = view.live_nodes.keys().copied().chain(map.replay.iter_available_ids());
-    let fetches = node_ids.map(|node_id| fetch_samples(cluster, node_id, after_ms));
-    let mut sums = BTreeMap::<i64, NodeSample>::new();
-    for sample in join_all(fetches).await.into_iter().flatten() {
-        let sum = sums.entry(sample.time_ms).or_default();
-        *sum = combine_samples(&sample, sum, u64::saturating_add);
+    let node_ids =
+        Vec::from_iter(view.live_nodes.keys().copied().chain(map.replay.iter_available_ids()));
+    let fetches = node_ids.iter().map(|&node_id| fetch_samples(cluster, node_id, after_ms));
+    let mut sums = BTreeMap::<i64, (NodeSample, u32)>::new();
+    for (node_id, samples) in node_ids.iter().zip(join_all(fetches).await) {
+        for sample in samples {
+            let (sum, node_count) = sums.entry(sample.time_ms).or_default();
+            *sum = combine_samples(&sample, sum, u64::saturating_add);
+            *node_count += u32::from(view.live_nodes.contains_key(node_id));
+        }
     }
-    let samples = sums.range(..=settled_ms).map(|(&time_ms, sum)| TrafficSample {
+    let samples = sums.range(..=settled_ms).map(|(&time_ms, (sum, node_count))| TrafficSample {
         time_ms,
+        node_count: *node_count,
         production_append_p50_us: estimate_append_quantile_us(sum, 0.5),
         production_append_p99_us: estimate_append_quantile_us(sum, 0.99),
         counts: sum.counts,

@@ -66,6 +66,9 @@ pub enum Health {
 pub struct NodeStatus {
     pub node_id: u32,
     pub kafka_address: String,
+    /// Empty if it has not reported, and until all nodes run release 0.4.
+    #[serde(default)]
+    pub http_address: String,
     pub rack: Option<String>,
     pub state: NodeState,
     pub is_alive: bool,

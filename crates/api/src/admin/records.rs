@@ -53,6 +53,9 @@ pub struct ReadRequest {
     pub is_low_priority: bool,
     /// The `topic_id` of an earlier page. The read fails if the name now denotes another log.
     pub expected_id: Option<u64>,
+    /// Only the own records of a continuous fork.
+    #[serde(default)]
+    pub is_own_only: bool,
 }
 
 impl ReadRequest {
@@ -67,6 +70,7 @@ impl ReadRequest {
             limits,
             is_low_priority: false,
             expected_id: None,
+            is_own_only: false,
         }
     }
 }

@@ -14,7 +14,9 @@ pub struct TrafficHistory {
 pub struct TrafficSample {
     /// The end of the interval.
     pub time_ms: i64,
-    /// From a Produce request to its response. It is interpolated between the bounds of a
+    /// The storage nodes whose traffic it has. A node forgets its traffic when it restarts.
+    pub node_count: u32,
+    /// From an append request to its response. It is interpolated between the bounds of a
     /// histogram's buckets, and null without appends.
     pub production_append_p50_us: Option<u64>,
     pub production_append_p99_us: Option<u64>,

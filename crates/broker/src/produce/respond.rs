@@ -133,16 +133,8 @@ impl<'a> ResponseBuilder<'a> {
 
     /// Call it after the last partition.
     pub fn record_latency(&self) {
-        let (access, start_time) = (&self.client.access, self.outcome.start_time);
-        let latency = start_time.elapsed();
-        access.metrics.get_class(self.last_class).append_seconds.observe(latency.as_secs_f64());
-        // On a replay node, one production client must not throttle all agents.
-        if self.last_class == TrafficClass::Production
-            && self.first_error.is_none()
-            && !access.cluster.config.is_replay_node()
-        {
-            access.admission.pacer.record_production_append(start_time, latency);
-        }
+        let (start_time, is_ok) = (self.outcome.start_time, self.first_error.is_none());
+        self.client.access.record_append_latency(self.last_class, start_time, is_ok);
     }
 
     /// The end of its connection is the only signal that a client with `acks=0` gets, and makes it

@@ -83,6 +83,9 @@ pub(super) struct ReadParameters {
     /// Makes the read fork work, which never delays production.
     #[serde(default, deserialize_with = "crate::extract::parse_boolean")]
     low_priority: Option<bool>,
+    /// Only the own records of a continuous fork.
+    #[serde(default, deserialize_with = "crate::extract::parse_boolean")]
+    own_only: Option<bool>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -236,6 +239,7 @@ pub(super) async fn read_records(
         end_offset,
         filter,
         is_low_priority: parameters.low_priority.unwrap_or(false),
+        is_own_only: parameters.own_only.unwrap_or(false),
         ..ReadRequest::new(name, index, create_limits(limit, max_bytes, max_value_bytes))
     };
     let mut reader = PageReader::new(&mut caller, request);

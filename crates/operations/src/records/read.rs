@@ -6,7 +6,7 @@ use forklog_access::Direction;
 use forklog_access::{LogAccess, Permission, Principal};
 use forklog_api::{MAX_WAIT_MS, ReadRequest, RecordPage};
 use forklog_cluster::protocol::{AwaitRecord, Filter, Scan, ScanContinuous, ScanPartition};
-use forklog_cluster::{Result, TrafficClass};
+use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::shard::ReadError;
 
 use super::large_records::load_large_records;
@@ -70,6 +70,11 @@ pub(crate) async fn read_records(
         principal.authorize_consumer(target)?;
     }
     target.check_partition(partition)?;
+    if request.is_own_only && !target.get_source(partition).prefix.is_continuous {
+        return Err(RequestError::invalid_request(format!(
+            "own_only needs a continuous fork, but {name} is none; read from the fork point instead"
+        )));
+    }
     let class = match request.is_low_priority || filter != Filter::ALL {
         true => TrafficClass::Fork,
         false => principal.get_class(target),
@@ -80,7 +85,7 @@ pub(crate) async fn read_records(
         filter,
         limits,
         max_scan_bytes: MAX_SCAN_BYTES,
-        is_own_only: false,
+        is_own_only: request.is_own_only,
     };
     let reader = TargetReader { access, principal, target, class };
     let mut page = reader.scan_partition(partition, scan).await?;
