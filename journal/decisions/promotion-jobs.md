@@ -10,12 +10,19 @@ request other records, so the check started again. [A partition that took over 6
 | Option | Assessment |
 | --- | --- |
 | A coordinator that outlives its request, and that requests only poll | Not measured. Polls must find its node, and a successor needs the caller's principal. Every deadline that now bounds a leader's permits and its wait for a silent node would need a replacement. |
-| Store the fork's ends, and let a begun replication finish | Chosen. Any node continues the job, the leaders already resume a scan of the same records, and the fences are unchanged. The check pauses between requests. |
+| Store the fork's ends, and let a begun replication finish | Built in `dccd2fa5`, and withdrawn except for the replication. Any node continues the job, the leaders already resume a scan of the same records, and the fences are unchanged. The check pauses between requests. |
+| Let the request name its records, and store a scan's progress under its keys | Chosen. The leader checks nothing above `record_limits`, so those requests are the job, and the catalog stores nothing. A request without limits resumes while the fork repeats its keys. With new keys it restarts, and its message names the limits. |
+| Keep the job, and answer `incomplete` while later records remain | Not measured. It promotes a part of what a request covers, and a fork that is being written still never gets `promoted`. |
+| Keep a Bloom filter of the parent's scanned keys, so that new keys need no scan | Not measured. A check that is long enough to need it has read 100 million records, and their keys can fill any filter. |
 
-Only a request that leaves a partition unchecked stores a job. Any other pays one catalog read.
+## Why the stored job was wrong
 
-A request that continues a job covers the records of the job's first request, not its own. The history checker now allows that after an equal
-request that had an unchecked partition or no answer.
+A node cannot tell a retry from a new request with the same options. With a parent whose check took three requests, a fork with one record received
+another after each `incomplete`. The third request continued the job, and answered `promoted`, with no pending record and "all 1 own records", although
+the fork had 3. A caller that then dropped the fork lost two. The job also hid later records from `expected_record_count`.
+
+The history checker had been loosened to accept this, and the test sent only dry runs. The checker again requires each report to count all records that
+preceded its request.
 
 ## Skipped records
 

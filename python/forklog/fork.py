@@ -92,7 +92,7 @@ class Fork(Topic):
             "expected_record_count": expected_record_count,
         }
         deadline = time.monotonic() + self._settings.timeout_s
-        if not dry_run and expected_record_count is None:
+        if expected_record_count is None:
             # The promotion gets such a refusal too, and only its own stops earlier attempts.
             with contextlib.suppress(NotFoundError, PermissionDeniedError):
                 if (limits := self._send_request("GET").get("record_limits")) is not None:

@@ -7,9 +7,9 @@ use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode};
 use forklog_cluster::protocol::{
     CatalogQuery, CheckAdminLogin, CheckNameHistory, CheckNameNotReused, DescribeBranch,
     FindBranch, FindBranchPoint, FindDroppedBranches, GetCopiedOffsets, GetMapVersion,
-    GetPromotionJob, GetQuotaUsage, GetStartOffsets, GetStartedPromotion, GetUserVersion,
-    GroupOffsets, HasOtherName, HasUnfinishedStop, ListAuditEvents, ListBranches,
-    ListInexactSources, ListRevokedPromotions, ListStartedPromotions, respond_now,
+    GetQuotaUsage, GetStartOffsets, GetStartedPromotion, GetUserVersion, GroupOffsets,
+    HasOtherName, HasUnfinishedStop, ListAuditEvents, ListBranches, ListInexactSources,
+    ListRevokedPromotions, ListStartedPromotions, respond_now,
 };
 use forklog_core::catalog::{BranchEntry, Catalog, ForkScope, NameRequest};
 use forklog_core::{TopicId, decode};
@@ -66,11 +66,6 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
         CatalogQuery::ListInexactSources(request) => {
             respond_now(request, |ListInexactSources { shard_id, after_id }| {
                 Ok(catalog.list_inexact_sources(shard_id, after_id))
-            })
-        }
-        CatalogQuery::GetPromotionJob(request) => {
-            respond_now(request, |GetPromotionJob { job_id }| {
-                Ok(catalog.get_promotion_job(job_id).cloned())
             })
         }
         CatalogQuery::GetStartedPromotion(request) => {

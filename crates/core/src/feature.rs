@@ -60,8 +60,8 @@ define_features! {
     Analyses since 6,
     /// The shard command `AppendOnce`.
     KeyedAppends since 6,
-    /// The catalog stores promotion jobs, and a promotion can skip conflicts.
-    PromotionJobs since 6,
+    /// A leader checks only a promotion's `record_limits`, and can skip conflicts.
+    PromotionScopes since 6,
     /// Topics limit how far a timestamp can be ahead of the present.
     TimestampLimits since 6,
     /// Forks keep their ancestors through drops, a tree can be dropped, and a creation checks the

@@ -27,6 +27,7 @@ const SUMMARY_OVERHEAD_BYTES: usize = 512;
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum ScanId {
     OwnOffsets(LogId, Range<i64>),
+    WriteDigest(LogId, [u8; 16]),
     SearchHash(LogId, u64),
 }
 
@@ -41,6 +42,7 @@ pub(crate) struct RecordSummary {
     pub parent_offset: Option<i64>,
     /// The first offset of the parent that can have a conflicting key.
     pub first_scanned_offset: Option<i64>,
+    pub write_digest: [u8; 16],
     pub key_hashes: KeyList,
 }
 

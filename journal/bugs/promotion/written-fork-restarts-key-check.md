@@ -6,8 +6,7 @@
 
 **Cause.** A check's progress is stored under an ID that includes the fork's end (`ScanId::OwnOffsets`), so each append discards it. By the code, the search of other partitions does the same.
 
-**Fix.** A request that leaves a partition unchecked stores the fork's ends as a [job](../../decisions/promotion-jobs.md), which later requests continue.
+**Fix.** The progress is stored under the keys that the check looks for, and a request with `record_limits` checks no later record.
+A [stored job](../../decisions/promotion-jobs.md) was tried first, and gave a wrong answer.
 
-**Test.** `test_appends_to_the_fork_do_not_restart_the_check`.
-
-**Fixed** later by [promotion jobs](../../decisions/promotion-jobs.md). `test_appends_to_the_fork_do_not_restart_the_check` replaces that script.
+**Test.** `test_promotion_of_a_written_fork_finishes_with_the_requested_records`.

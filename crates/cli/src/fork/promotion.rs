@@ -76,7 +76,7 @@ pub async fn promote_fork(
     };
     let progress = Progress::start_waiting("checking and promoting records");
     let report = async {
-        let record_limits = match is_dry_run || expected_record_count.is_some() {
+        let record_limits = match expected_record_count.is_some() {
             true => None,
             false => fetch_record_limits(client, &name).await?,
         };

@@ -103,7 +103,6 @@ define_requests! {
             after_id: TopicId,
         } -> (Vec<LogSource>, Option<TopicId>) = 10;
         GetStartedPromotion { fork_id: TopicId } -> Option<StartedPromotion> = 11;
-        GetPromotionJob { job_id: forklog_core::catalog::PromotionJobId } -> Option<forklog_core::catalog::OwnEnds> = 116;
         /// Those of the live and the dropped forks named `fork_name`.
         ListStartedPromotions { fork_name: String } -> Vec<StartedPromotion> = 12;
         /// Whether the live or dropped log `log_id` is known to have another name than `name`.

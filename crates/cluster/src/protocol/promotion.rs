@@ -47,23 +47,23 @@ pub struct PromotionQuery {
     #[serde(skip)]
     pub key_scope: KeyScope,
     #[serde(skip)]
-    pub job: JobScope,
+    pub record_scope: RecordScope,
     pub shards: Vec<(ShardId, Vec<PartitionTask>)>,
 }
 
 /// The records that a promotion takes.
 #[wire_format]
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct JobScope {
-    /// Those of a stored job. A check ignores later records, and all of a partition that is missing.
-    pub own_ends: Option<forklog_core::catalog::OwnEnds>,
+pub struct RecordScope {
+    /// Those of the request. A check ignores later records, and all of a partition that is missing.
+    pub record_limits: Option<BTreeMap<u32, u64>>,
     pub skips_conflicts: bool,
 }
 
 /// The keys that all searches of a query look for.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct KeyScope {
-    /// Of the own end of each partition. With equal digests, a later scope has no new key.
+    /// With equal digests, a later scope has no new key.
     pub digest: u64,
     /// The hashes of the pending keys, by partition of the fork. Without them, a search of a
     /// partition that has records to examine answers `Unchecked`.

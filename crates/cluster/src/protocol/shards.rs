@@ -118,7 +118,7 @@ define_requests! {
             fencing: Option<super::Fencing>,
             key_scope: super::KeyScope,
             #[tag(160)]
-            job: super::JobScope,
+            record_scope: super::RecordScope,
         } -> Vec<PartitionAnswer> = 26;
         /// Stops the attempts that started up to `catalog_index`, also of a dropped fork.
         FencePromotions {

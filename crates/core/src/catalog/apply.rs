@@ -166,9 +166,6 @@ impl Catalog {
             // Promotions
             CatalogCommand::StartPromotion { .. } => return Ok(self.counters.index),
             CatalogCommand::RecordPromotionStart(start) => return self.start_promotion(*start),
-            CatalogCommand::SetPromotionJob { job_id, own_ends } => {
-                self.set_promotion_job(job_id, own_ends)
-            }
             CatalogCommand::FinishPromotionSearch { fork_id, record_count } => {
                 self.finish_promotion_search(fork_id, record_count)
             }

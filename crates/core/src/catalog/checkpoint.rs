@@ -52,7 +52,6 @@ pub(super) enum Key {
     /// By node of the fork tree. Since protocol version 6.
     TreeParent(TopicId) = 100,
     EditReservation(TopicId) = 116,
-    PromotionJob(super::PromotionJobId) = 117,
     BaseFences(TopicId) = 120,
 }
 
@@ -92,7 +91,6 @@ impl Catalog {
                     .map(encode),
                 Key::TreeParent(id) => self.tree.stored_parent_ids.get(id).map(encode),
                 Key::EditReservation(id) => self.edit_reservations.get(id).map(encode),
-                Key::PromotionJob(id) => self.promotion_jobs.get(id).map(encode),
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::BaseFences(topic_id) => self.base_fences.0.get(topic_id).map(encode),
@@ -149,7 +147,6 @@ impl Catalog {
                 Key::EditReservation(id) => {
                     catalog.edit_reservations.extend([(id, decode(&value)?)])
                 }
-                Key::PromotionJob(id) => catalog.promotion_jobs.extend([(id, decode(&value)?)]),
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {
                     drop(catalog.start_offsets.insert(topic_id, decode(&value)?))

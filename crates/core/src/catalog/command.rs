@@ -221,11 +221,6 @@ pub enum CatalogCommand {
     } = 35,
     /// Replaces `StartPromotion`, and keeps the start. Since protocol version 5.
     RecordPromotionStart(Box<super::PromotionStart>) = 36,
-    /// Starts or renews a job, or ends it without `own_ends`. It needs [`crate::Feature::PromotionJobs`].
-    SetPromotionJob {
-        job_id: super::PromotionJobId,
-        own_ends: Option<super::OwnEnds>,
-    } = 117,
     /// The search that follows the appends has finished for a promotion of up to `record_count`
     /// own records. Since protocol version 5.
     FinishPromotionSearch {

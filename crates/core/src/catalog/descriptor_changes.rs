@@ -42,7 +42,6 @@ impl CatalogCommand {
             | Self::ExtendLeases { .. }
             | Self::ChangeBranchPoints(_)
             | Self::ReserveEditLayer
-            | Self::SetPromotionJob { .. }
             | Self::Bootstrap { .. }
             | Self::Topology(_)
             | Self::Replay(_)

@@ -133,9 +133,7 @@ impl Catalog {
     }
 
     pub fn has_leases(&self) -> bool {
-        !self.expirations.is_empty()
-            || !self.edit_reservations.is_empty()
-            || !self.promotion_jobs.is_empty()
+        !self.expirations.is_empty() || !self.edit_reservations.is_empty()
     }
 
     /// Returns the ID of the fork or branch whose lease keeps `id` alive, and that lease.
@@ -420,7 +418,6 @@ impl Catalog {
     ) -> Vec<Subject> {
         self.counters.clock_ms += elapsed_ms.min(MAX_TICK_MS);
         self.expire_edit_reservations(self.counters.clock_ms);
-        self.expire_promotion_jobs(self.counters.clock_ms);
         let ids = self.expirations.list_expired(self.get_lease_time(), reported_ms, max_delay_ms);
         let names = ids.iter().filter_map(|&id| self.find_name(id)).collect();
         for id in ids {

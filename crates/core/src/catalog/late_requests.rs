@@ -192,7 +192,6 @@ impl Catalog {
             | ExtendLeases { .. }
             | ChangeBranchPoints(_)
             | ReserveEditLayer
-            | SetPromotionJob { .. }
             | StopForks
             | FinishStop { .. }
             | ChargeTails(_)

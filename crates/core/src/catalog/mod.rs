@@ -26,7 +26,6 @@ mod membership;
 mod names;
 mod object_store;
 mod pins;
-mod promotion_jobs;
 mod promotions;
 mod quotas;
 mod request_history;
@@ -67,7 +66,6 @@ pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand, StoreMove}
 pub use self::pins::{
     BasePins, CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range,
 };
-pub use self::promotion_jobs::{OwnEnds, PromotionJobId};
 pub use self::promotions::{PromotionStart, StartedPromotion};
 pub use self::quotas::TailUsage;
 pub use self::request_history::{ExchangeId, RequestOrigin, Subject};
@@ -143,7 +141,6 @@ pub struct Catalog {
     applied_requests: requests::AppliedRequests,
     request_history: request_history::RequestHistory,
     promotions: promotions::StartedPromotions,
-    promotion_jobs: BTreeMap<PromotionJobId, promotion_jobs::PromotionJob>,
     dirty_keys: BTreeSet<Key>,
     baselines: Baselines,
     /// The index of the last command that dropped or changed a fork, or set the length of its lease.

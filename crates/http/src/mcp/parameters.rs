@@ -341,6 +341,8 @@ pub(super) struct PromoteFork {
     pub expected_record_count: Option<i64>,
     /// The fork_id of the dry run, so that a newer fork of the same name is not promoted.
     pub expected_fork_id: Option<u64>,
+    /// By partition: promote only this many of its first own records. Later ones stay in the fork.
+    pub record_limits: Option<std::collections::BTreeMap<u32, u64>>,
 }
 
 #[derive(Deserialize, JsonSchema)]

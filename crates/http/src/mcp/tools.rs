@@ -249,6 +249,7 @@ impl McpServer {
             check,
             expected_record_count,
             expected_fork_id,
+            record_limits,
         } = arguments;
         let request = PromotionRequest {
             name,
@@ -257,7 +258,7 @@ impl McpServer {
             skips_conflicts: skip_conflicts,
             expected_record_count,
             expected_fork_id,
-            record_limits: None,
+            record_limits,
         };
         create_result(render_promotion(&execute_admin!(self, PromoteFork(request))?))
     }

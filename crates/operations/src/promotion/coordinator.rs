@@ -11,11 +11,11 @@ use forklog_api::{
     PromotionStatus,
 };
 use forklog_cluster::protocol::{
-    Fencing, GetStartedPromotion, JobScope, KeyList, KeyScope, KeySearch, PartitionAnswer,
-    PartitionCounts, PartitionResult, PartitionTask, PromoteWithKeyScope, PromotionQuery,
+    Fencing, GetStartedPromotion, KeyList, KeyScope, KeySearch, PartitionAnswer, PartitionCounts,
+    PartitionResult, PartitionTask, PromoteWithKeyScope, PromotionQuery, RecordScope,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
-use forklog_core::catalog::{CatalogCommand, CatalogError, OwnEnds, StartedPromotion};
+use forklog_core::catalog::{CatalogCommand, CatalogError, StartedPromotion};
 use forklog_core::{Feature, NodeId, ShardId, compute_digest};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
@@ -53,9 +53,6 @@ pub(crate) struct Coordinator<'a> {
     /// Whether the catalog has admitted this attempt's appends.
     pub has_started: bool,
     pub fencing: Option<Fencing>,
-    pub job: JobScope,
-    /// Those of the last check that all partitions have answered.
-    pub checked_ends: Option<OwnEnds>,
     /// The partitions in which the fork has own records, or whose search has not passed.
     pub results: BTreeMap<u32, PartitionResult>,
     /// Present if this attempt searches for keys that an earlier one has promoted.
@@ -133,7 +130,7 @@ pub(crate) async fn promote_fork(
         return Err(RequestError::invalid_request(message));
     }
     if request.skips_conflicts {
-        access.cluster.require_feature(Feature::PromotionJobs, "skip_conflicts")?;
+        access.cluster.require_feature(Feature::PromotionScopes, "skip_conflicts")?;
         if request.check != ConflictCheck::Keys {
             return Err(RequestError::invalid_request("skip_conflicts needs the check `keys`"));
         }
@@ -164,8 +161,6 @@ pub(crate) async fn promote_fork(
             deadline,
             has_started: false,
             fencing: None,
-            job: JobScope::default(),
-            checked_ends: None,
             results: BTreeMap::new(),
             results_before_repeated_search: None,
             earlier_promotion: None,
@@ -185,7 +180,7 @@ pub(crate) async fn promote_fork(
         }
         let result = async {
             parent?;
-            coordinator.run_job().await
+            coordinator.run().await
         }
         .await;
         if let Err(error) = &result
@@ -206,8 +201,6 @@ impl Coordinator<'_> {
         self.fencing = None;
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
-        self.checked_ends =
-            Some(self.results.iter().map(|(index, r)| (*index, r.own_end)).collect());
         self.checked_promoted_count = self.count_promoted_records();
         if self.checked_promoted_count > 0 {
             let query = GetStartedPromotion { fork_id: self.fork.get_id() };
@@ -224,6 +217,16 @@ impl Coordinator<'_> {
         }
         self.exclude_later_records();
         Ok(refusal)
+    }
+
+    /// With the limits, appends to the fork cannot restart a long check. A count needs all records.
+    fn create_record_scope(&self) -> RecordScope {
+        let is_limited = self.request.expected_record_count.is_none()
+            && self.access.cluster.supports(Feature::PromotionScopes);
+        RecordScope {
+            record_limits: self.request.record_limits.as_ref().filter(|_| is_limited).cloned(),
+            skips_conflicts: self.request.skips_conflicts,
+        }
     }
 
     /// Treats the checked records above `record_limits` like those that are appended after the check.
@@ -353,13 +356,17 @@ impl Coordinator<'_> {
                 || (checks_all_partitions && pending_partitions.binary_search(partition).is_err())
         });
         self.planned_searches = partitions.collect();
-        // A search for the pending keys alone can have passed a record with a promoted key.
+        // The pending keys shrink during a partial promotion, which must not restart the search.
         let digest =
-            u64::from_le_bytes(compute_digest(&(own_ends, promoted_partitions.is_empty())));
+            u64::from_le_bytes(match self.is_resumption() || !promoted_partitions.is_empty() {
+                // A search for the pending keys alone can have passed a record with a promoted key.
+                true => compute_digest(&(own_ends, promoted_partitions.is_empty())),
+                false => compute_digest(&lists),
+            });
         self.key_scope = KeyScope { digest, key_hashes: Some(lists), ..KeyScope::default() };
     }
 
-    pub(super) async fn run(&mut self) -> Result<PromotionReport> {
+    async fn run(&mut self) -> Result<PromotionReport> {
         let wait_deadline = Instant::now() + CONCURRENT_REQUEST_TIMEOUT;
         loop {
             let refusal = self.check_partitions().await?;
@@ -578,7 +585,7 @@ impl Coordinator<'_> {
             timeout: self.deadline.saturating_duration_since(Instant::now()),
             fencing: self.fencing,
             key_scope: KeyScope::default(),
-            job: JobScope::default(),
+            record_scope: RecordScope::default(),
             shards: shards.iter().map(create_tasks).collect(),
         };
         let scope = &self.key_scope;
@@ -587,8 +594,12 @@ impl Coordinator<'_> {
             key_hashes: scope.key_hashes.as_ref().filter(|_| self.sends_key_hashes).cloned(),
             first_promotion_indexes: scope.first_promotion_indexes.clone(),
         };
-        let request =
-            PromoteWithKeyScope { query, fencing: self.fencing, key_scope, job: self.job.clone() };
+        let request = PromoteWithKeyScope {
+            query,
+            fencing: self.fencing,
+            key_scope,
+            record_scope: self.create_record_scope(),
+        };
         let call = self.access.cluster.call(leader, TrafficClass::Fork, request);
         timeout_at(self.deadline + ANSWER_TIMEOUT, call).await?
     }

@@ -6,7 +6,6 @@
 
 mod closure;
 mod coordinator;
-mod job;
 mod report;
 
 pub(crate) use self::coordinator::promote_fork;

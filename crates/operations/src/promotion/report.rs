@@ -77,6 +77,12 @@ pub(crate) fn create_report(
                 "{promoted_record_count} own records of the fork are in {parent_name}, and {skipped_record_count} were skipped"
             ),
         ),
+        None if done_count == total_count && request.record_limits.is_some() => (
+            PromotionStatus::Promoted,
+            format!(
+                "all {promoted_record_count} requested records of the fork are in {parent_name}"
+            ),
+        ),
         None if done_count == total_count => (
             PromotionStatus::Promoted,
             format!("all {promoted_record_count} own records of the fork are in {parent_name}"),
@@ -91,7 +97,11 @@ pub(crate) fn create_report(
         }
         None => {
             let cause = interruption.map_or("time ran out".into(), |error| error.message);
-            let message = format!("{progress}, and the same request resumes the others: {cause}");
+            let mut message =
+                format!("{progress}, and the same request resumes the others: {cause}");
+            if count_partitions(PartitionState::Unchecked) > 0 && request.record_limits.is_none() {
+                message += "; new keys in the fork restart the check, unless each request has the same record_limits from the fork's description";
+            }
             (PromotionStatus::Incomplete, message)
         }
     };

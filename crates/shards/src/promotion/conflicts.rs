@@ -82,6 +82,12 @@ impl ConflictFinder {
         self.writes.values().map(|write| write.parent_offset).min()
     }
 
+    /// With equal digests, the same records of the parent are in conflict.
+    pub fn compute_write_digest(&self) -> [u8; 16] {
+        let writes = self.writes.iter().map(|(key, write)| (key, write.parent_offset));
+        forklog_core::compute_digest(&Vec::from_iter(writes))
+    }
+
     /// Whether a later record can still add a conflict.
     pub fn has_keys(&self) -> bool {
         !self.writes.is_empty() || self.hashed_keys.is_some()

@@ -168,13 +168,14 @@ pub async fn answer_promotion_query(
                 return work.run_search(search, promoted_offsets, parent_end).await.map(Some);
             }
             let Some(mut tail) = tail else { return Ok(None) };
-            if let Some(own_ends) = &query.job.own_ends {
-                let (offsets, partition) =
-                    (&mut tail.pending_offsets, task.parent.log_id.partition);
-                offsets.end = own_ends
-                    .get(&partition)
-                    .map_or(0, |end| *end)
-                    .clamp(offsets.start, offsets.end);
+            if let Some(limits) = &query.record_scope.record_limits {
+                let limit = limits.get(&task.parent.log_id.partition).copied().unwrap_or(0);
+                let promoted_count: i64 =
+                    tail.promoted_offsets.iter().map(|r| r.end - r.start).sum();
+                let offsets = &mut tail.pending_offsets;
+                let remaining_count = limit.saturating_sub(promoted_count as u64);
+                offsets.end =
+                    offsets.end.min(offsets.start.saturating_add_unsigned(remaining_count));
                 if tail.pending_offsets.is_empty() && tail.promoted_offsets.is_empty() {
                     return Ok(None);
                 }
@@ -255,7 +256,7 @@ impl<'a> PartitionWork<'a> {
         if own_offsets.is_empty() {
             report.state = PartitionState::Promoted;
             if let Some(skipped) =
-                tail.last_skipped.clone().filter(|_| self.query.job.skips_conflicts)
+                tail.last_skipped.clone().filter(|_| self.query.record_scope.skips_conflicts)
             {
                 (report.conflict_count, report.conflicts) = (skipped.key_count, skipped.conflicts);
             }
@@ -341,11 +342,10 @@ impl<'a> PartitionWork<'a> {
         );
         self.check_limits(fork_log_id, parent_item.clone()).await?;
         let target = self.service.directory.revalidate(self.task.parent.log_id.owner_id).await?;
-        let scan_id = ScanId::OwnOffsets(fork_log_id, own_offsets.clone());
         let summary_id = (fork_log_id, own_offsets.clone(), target.get_max_batch_size());
         let (resources, is_check) = (&self.service.promotions, self.task.own_end.is_none());
         if let Some(summary) = resources.get_summary(&summary_id).filter(|_| is_check)
-            && let Some(state) = self.resume_check(&summary, tail, &parent, &scan_id).await?
+            && let Some(state) = self.resume_check(&summary, tail, &parent, fork_log_id).await?
         {
             if self.add_pending_bytes(report, summary.byte_count) {
                 *keys = summary.key_hashes;
@@ -381,9 +381,10 @@ impl<'a> PartitionWork<'a> {
             return self.promote(command, records, None, report).await;
         };
 
+        let scan_id = ScanId::WriteDigest(fork_log_id, records.finder.compute_write_digest());
         let offset = self.service.promotions.get_scanned_offset(&scan_id).unwrap_or(first_offset);
         let mut scan = self.create_scan(parent, std::mem::take(&mut records.finder), offset);
-        if self.query.job.skips_conflicts {
+        if self.query.record_scope.skips_conflicts {
             drop(records);
             return Box::pin(self.skip_conflicts(command, (&fork, &target), scan, report)).await;
         }
@@ -428,7 +429,7 @@ impl<'a> PartitionWork<'a> {
         summary: &RecordSummary,
         tail: &TailState,
         parent: &PartitionReader<'a>,
-        scan_id: &ScanId,
+        fork_log_id: LogId,
     ) -> Result<Option<PartitionState>> {
         self.check_unchanged(parent, summary.parent_offset, tail).await?;
         let Some(first_offset) =
@@ -442,7 +443,8 @@ impl<'a> PartitionWork<'a> {
             promoted_offsets: tail.promoted_offsets.clone(),
             ..ConflictFinder::default()
         };
-        let offset = self.service.promotions.get_scanned_offset(scan_id).unwrap_or(first_offset);
+        let scan_id = ScanId::WriteDigest(fork_log_id, summary.write_digest);
+        let offset = self.service.promotions.get_scanned_offset(&scan_id).unwrap_or(first_offset);
         let parent = self.create_reader(LogSource::clone(&parent.address.source));
         let mut scan = self.create_scan(parent, finder, offset);
         scan.stops_at_conflict = true;
@@ -450,7 +452,7 @@ impl<'a> PartitionWork<'a> {
         if scan.finder.conflict_count > 0 {
             return Ok(None);
         }
-        self.service.promotions.set_scanned_offset(scan_id.clone(), scan.offset);
+        self.service.promotions.set_scanned_offset(scan_id, scan.offset);
         Ok(Some(if is_complete { PartitionState::Ready } else { PartitionState::Unchecked }))
     }
 
@@ -526,6 +528,7 @@ fn summarize_records(records: &OwnRecords) -> RecordSummary {
         byte_count: records.get_byte_count(),
         parent_offset: records.parent_offset,
         first_scanned_offset: records.finder.get_first_offset(),
+        write_digest: records.finder.compute_write_digest(),
         key_hashes: KeyList::from_hashes(&sort_hashes(hashes)),
     }
 }

@@ -14,9 +14,9 @@ use crate::service::ShardService;
 /// It runs in a detached task, so that a caller's timeout does not cancel a begun staging.
 pub(super) async fn promote_partitions(
     service: &Arc<ShardService>,
-    PromoteWithKeyScope { mut query, fencing, key_scope, job }: PromoteWithKeyScope,
+    PromoteWithKeyScope { mut query, fencing, key_scope, record_scope }: PromoteWithKeyScope,
 ) -> ResponseTo<PromoteWithKeyScope> {
-    (query.fencing, query.key_scope, query.job) = (fencing, key_scope, job);
+    (query.fencing, query.key_scope, query.record_scope) = (fencing, key_scope, record_scope);
     let ((sender, receiver), task_service) = (oneshot::channel(), service.clone());
     service.cluster.environment.spawn(Pool::Fork, async move {
         let _ = sender.send(answer_promotion_query(&task_service, query).await);

@@ -53,20 +53,6 @@ impl<'a> Tree<'a, '_> {
         }))
     }
 
-    /// The time up to which `promotion` covers the fork's records. It can continue the job of an
-    /// equal request, if that has left a partition unchecked or has no report.
-    fn get_job_start_ns(&self, number: usize, promotion: &Operation) -> u64 {
-        let may_have_started_job = |other: &&Operation| match other.outcome.get_response() {
-            _ if other.request != promotion.request => false,
-            Some(Response::Promotion(reports)) => {
-                reports.iter().any(|report| report.state == PartitionState::Unchecked)
-            }
-            _ => true,
-        };
-        let starts = self.iter_promotions(number).filter(may_have_started_job);
-        starts.map(|other| other.invoked_ns).fold(promotion.invoked_ns, u64::min)
-    }
-
     /// The times by which reports show that a parent had reached end offsets.
     pub(super) fn list_promoted_ends(&self, number: usize) -> Vec<(u64, i64, &'a Operation)> {
         let children = self.members[number]
@@ -140,11 +126,11 @@ impl<'a> Tree<'a, '_> {
                 let operations = [entry.witness, original.entry.witness, candidates[0]];
                 return self.add_violation(Promise::PromotionOrder, offset, &operations, message);
             }
-            self.check_promoted_record((number, index), &candidates, (&written, &received), parent);
+            self.check_promoted_record(index, &candidates, (&written, &received), parent);
         }
         for promotion in self.iter_promotions(number) {
             let Some(report) = self.get_report(promotion) else { continue };
-            self.check_report((number, promotion), &report, (&written, &received), parent);
+            self.check_report(promotion, &report, (&written, &received), parent);
             self.check_named_conflicts(
                 promotion,
                 &report,
@@ -157,7 +143,7 @@ impl<'a> Tree<'a, '_> {
     /// One of `candidates` appended the fork's local record number `index` to the parent.
     fn check_promoted_record(
         &mut self,
-        (number, index): (usize, usize),
+        index: usize,
         candidates: &[&Operation],
         (written, received): (&SplitLog<'a>, &SplitLog<'a>),
         parent: &Model<'a>,
@@ -175,9 +161,7 @@ impl<'a> Tree<'a, '_> {
         if run_end == index + 1
             && is_run_complete
             && let Some(next) = written.local.get(run_end)
-            && candidates
-                .iter()
-                .all(|promotion| next.entry.latest_ns < self.get_job_start_ns(number, promotion))
+            && candidates.iter().all(|promotion| next.entry.latest_ns < promotion.invoked_ns)
         {
             let message =
                 format!("the promotion lacks record {}, which the fork had", next.entry.id);
@@ -215,7 +199,7 @@ impl<'a> Tree<'a, '_> {
 
     fn check_report(
         &mut self,
-        (number, promotion): (usize, &Operation),
+        promotion: &Operation,
         report: &PartitionPromotion,
         (written, received): (&SplitLog<'a>, &SplitLog<'a>),
         parent: &Model<'a>,
@@ -224,8 +208,8 @@ impl<'a> Tree<'a, '_> {
         let ranges =
             report.promoted_ranges.iter().map(|range| range.start_offset..range.end_offset);
         let offsets = ranges.clone().flat_map(|range| range.start..range.end.min(known_end));
-        let count_earlier = |records: &[LocalRecord], time_ns| {
-            records.partition_point(|record| record.entry.latest_ns < time_ns) as i64
+        let count_earlier = |records: &[LocalRecord]| {
+            records.partition_point(|record| record.entry.latest_ns < promotion.invoked_ns) as i64
         };
         let promoted_count = report.count_promoted_records();
         let pending_count =
@@ -235,12 +219,10 @@ impl<'a> Tree<'a, '_> {
         });
         let error = match mismatch {
             Some((_, offset)) => Some((offset, "the parent has none of the fork's records there")),
-            None if promoted_count < count_earlier(&received.local, promotion.invoked_ns) => {
+            None if promoted_count < count_earlier(&received.local) => {
                 Some((promoted_count, "it lacks an earlier promotion"))
             }
-            None if promoted_count + pending_count
-                < count_earlier(&written.local, self.get_job_start_ns(number, promotion)) =>
-            {
+            None if promoted_count + pending_count < count_earlier(&written.local) => {
                 Some((promoted_count, "it lacks records that the fork had"))
             }
             None => None,
