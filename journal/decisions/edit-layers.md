@@ -24,6 +24,8 @@ A batch names the layer's end before it, which makes a retry harmless.
 - **Promotion compares the fork's offsets with the parent's,** and an insertion shifts them. A fork with edits is not promotable at all.
 - **A group can lack an offset in a partition that was idle at the branch point.** With `auto.offset.reset=latest`, its rerun would skip
   all input there. It now starts at that partition's start, which can repeat old records but skips none.
+- **Compaction was built beside it.** An omission below the horizon left its key without the earlier value, and a rerun's input, whose fork point is the
+  present, passed the check of fork points although records since the branch point were gone. Both are refused.
 
 A replacement keeps the fields that its edit lacks. Otherwise the common edit, a new value, would remove the record's key.
 

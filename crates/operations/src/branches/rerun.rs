@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forklog_api::BranchOptions;
+use forklog_api::{BranchOptions, MIN_COMPACTION_LAG_MS};
 use forklog_cluster::protocol::GroupOffsets;
 use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_core::catalog::NewFork;
@@ -42,6 +42,25 @@ pub(super) fn add_missing_offsets(groups: &mut GroupOffsets, inputs: &[&NewFork]
             }
         }
     }
+}
+
+/// Fails if compaction can have removed records that one of `inputs` has received since the branch point.
+pub(super) fn check_inputs_uncompacted(
+    start: &BranchStart,
+    topics: &[String],
+    inputs: &[&NewFork],
+) -> Result<()> {
+    for (topic, fork) in topics.iter().zip(inputs) {
+        for (partition, &end_offset) in (0..).zip(&start.end_offsets[&fork.parent_id]) {
+            let horizon = fork.prefixes.get(partition).base.horizon;
+            if end_offset < horizon {
+                return Err(RequestError::invalid_config(format!(
+                    "partition {partition} of {topic} ended at {end_offset} at the branch point, and is compacted up to {horizon}, so the rerun would skip input; choose a later time, or raise {MIN_COMPACTION_LAG_MS} for later reruns"
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The lag of `groups` in `inputs` at the branch point.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use forklog_api::{Edit, EditOperation, FORK_PARTITIONS, MAX_EDIT_BYTES, parse_partitions};
+use forklog_api::{
+    Edit, EditOperation, FORK_PARTITIONS, MAX_EDIT_BYTES, MIN_COMPACTION_LAG_MS, parse_partitions,
+};
 use forklog_cluster::protocol::AppendToShard;
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, EditLayer, NewFork};
@@ -39,6 +41,14 @@ fn check_offsets(parent: &Target, fork: &NewFork, edits: &[IndexedEdit]) -> Resu
             let problem = format!(
                 "offset {offset} is outside what the fork inherits of partition {partition}, which starts at {} and ends before {}",
                 prefix.start, prefix.end
+            );
+            return Err(create_edit_error(index, problem));
+        }
+        // An omission or a new key would need the overwritten value, which compaction has removed.
+        if offset < prefix.base.horizon {
+            let problem = format!(
+                "offset {offset} of partition {partition} is below {}, up to which the parent is compacted; edit a later offset, or raise {MIN_COMPACTION_LAG_MS} for later forks",
+                prefix.base.horizon
             );
             return Err(create_edit_error(index, problem));
         }
