@@ -33,6 +33,9 @@ These were decided by reasoning, and none of the alternatives was measured.
   record. The tests against Apache Kafka showed it.
 - Counting a partition's reports could not tell that one was fetched after a given moment, because two can be in flight. Each report now
   carries its age, and the state is read together with the leader's time.
+- **A connection can outlive a forklog source's forced recovery,** through a replay node. The source now refuses a leader epoch from before one.
+  Release 0.3 does not, and gives all batches one epoch, so nothing in its fetch response shows the loss. `link create` refuses it. Confirming the
+  leader epoch after each fetch would also work, but would add a round trip to every source's latency for a release that upgrades node by node.
 
 ## Measurements
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from support.cluster import Cluster, run_cluster
 from support.links import create_topic, open_link, produce_records, read_contents
+from support.releases import get_release_binary
 from support.waiting import wait_until
 
 PARTITIONS = range(3)
@@ -57,3 +58,15 @@ def test_paused_link_stops_after_a_forced_recovery_of_its_source(
         process.send_signal(signal.SIGCONT)
         link.wait_for_partitions("state", states)
         link.wait_for_partitions("end_offset", [20 if s == "stopped" else 50 for s in states])
+
+
+def test_source_that_cannot_report_a_recovery_is_refused(
+    tmp_path: Path, target: Cluster, name: str
+) -> None:
+    with (
+        run_cluster(tmp_path, binary=get_release_binary("0.3"), node_count=1) as source,
+        open_link(source, target, name) as link,
+    ):
+        create_topic(source, name)
+        error = link.get_error("create", f"--source={source.bootstrap_servers}", f"--topics={name}")
+        assert "a forklog cluster at protocol version 5" in error

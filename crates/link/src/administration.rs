@@ -1,12 +1,31 @@
 //! Creates, describes and resumes links.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use forklog_api::{CopyChange, CopyState, CopyStep, Link, LinkSettings, LinkStatus};
+use forklog_api::{
+    CopyChange, CopyState, CopyStep, FORK_PROMOTE_ENABLE, Link, LinkSettings, LinkStatus,
+    execute_admin,
+};
 use forklog_client::{Client, ClientError};
 
 use crate::Clients;
 use crate::source_topics::describe_source_topic;
+
+/// From this version, a forklog source refuses a fetch with a leader epoch from before a forced recovery.
+const MIN_SOURCE_PROTOCOL_VERSION: u32 = 6;
+
+/// A cluster's protocol version never falls, so one check covers the life of a link.
+async fn check_source_version(source: &Client, topic_name: &str) -> Result<()> {
+    // Only forklog has this config, and it lists the default too.
+    if source.describe_configs(topic_name).await?.contains_key(FORK_PROMOTE_ENABLE) {
+        let version = execute_admin!(source, ClusterStatus)?.protocol_version;
+        ensure!(
+            version >= MIN_SOURCE_PROTOCOL_VERSION,
+            "the source is a forklog cluster at protocol version {version}, which cannot tell a link that it has lost records; upgrade it to version {MIN_SOURCE_PROTOCOL_VERSION}"
+        );
+    }
+    Ok(())
+}
 
 /// Creates the link, or adds the topics that it lacks. Without `group_patterns`, a new link copies
 /// the offsets of all groups.
@@ -24,6 +43,9 @@ pub async fn create_link(
         let describe =
             async { describe_source_topic(source, &*source.get_topic_metadata(name).await?).await };
         topics.push(describe.await.with_context(|| format!("cannot read {name} in the source"))?);
+    }
+    if let Some(topic_name) = topic_names.first() {
+        check_source_version(source, topic_name).await?;
     }
     let settings = LinkSettings {
         name: name.into(),
