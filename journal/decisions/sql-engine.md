@@ -52,10 +52,17 @@ with the full amount only if it needs that.
 A chain of 62 common table expressions, each of depth 96, ended the debug build's process. SQLite flattens such a chain into one expression, and only
 the planner has a large stack. The depths of all subqueries now sum to at most 400.
 
-Two defects are open:
+SQLite checks for a timeout only between instructions, and some functions take quadratic time.
+`SELECT length(ltrim(printf('%.*c', 2000000, 'a'), printf('%.*c', 150000, 'b') || 'a'))` got its error after 60 s, and kept its core.
 
-- SQLite checks for a timeout only between instructions, and some string functions take quadratic time.
-  `SELECT length(ltrim(printf('%.*c', 2000000, 'a'), printf('%.*c', 150000, 'b') || 'a'))` got its error after 60 s, and was still running 5 s later.
-  So was an `instr` of 1 MB in 2 MB for each record, after its page's 20 s. The memory reservation ends with the request.
-- SQLite does not check an unused common table expression, but the planner expands it, outside the query's memory limit.
-  `WITH u AS (SELECT *, *, ... FROM t) SELECT 1` with 8,001 wildcards raised the peak resident memory by 54 MiB.
+| Option | Assessment |
+| --- | --- |
+| Linear versions in Rust | Not measured. Eleven functions would have to repeat SQLite's conversions of types. |
+| The planner wraps an argument in a check | Not measured. It depends on `sqlparser` seeing each spelling of `TRIM` and `LIKE`. |
+| Replace each function by a check of the lengths, which calls the original on a second connection | Chosen. The results are SQLite's. |
+
+The timeout is now checked every 16 instructions instead of 1,000, since 250 rows with one slow call each fitted between two checks.
+
+SQLite does not check an unused common table expression, but the planner expands it, outside the query's memory limit. With 8,001 wildcards that took
+54 MiB. A limit on wildcards was not enough: a counting allocator found 28 MB for 8,000 literals, and 61 MB for 2,285 extractions from JSON. With limits
+on expressions and commas, `planner_memory.rs` finds no shape above the least reservation of 12 MiB.

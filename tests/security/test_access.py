@@ -264,3 +264,35 @@ def test_administrator_consumes_another_users_fork_only_after_accepting_it(
     secure.run_command("fork", "accept", name, owner, token=admin["token"])
     with open_consumer(secure, admin, name) as consumer:
         assert poll_value(consumer, TIMEOUT_S) == b"first"
+
+
+def test_query_reads_only_the_logs_that_its_user_may_read(secure: Cluster, events: str) -> None:
+    owner, other = (create_user(secure, "agent", f"--read={events}") for _ in range(2))
+    stranger, fork, branch = create_user(secure, "agent"), f"{events}-fork", f"{events}-branch"
+    secure.run_command("fork", "create", fork, f"--parent={events}", token=owner["token"])
+    secure.run_command("branch", "create", branch, f"--topics={events}", token=owner["token"])
+    for name in (fork, f"{branch}:{events}"):
+        append_value(secure, name, "secret", owner["token"])
+
+    def send_query(sql: str, user: Any) -> subprocess.CompletedProcess[str]:
+        return attempt_command(secure, "query", sql, token=user["token"])
+
+    templates = [
+        'SELECT value FROM "{}"',
+        'SELECT value FROM main."{}"',
+        'SELECT (SELECT max(value) FROM "{}")',
+        'WITH x AS (SELECT value FROM "{}") SELECT * FROM x',
+        'SELECT b.value FROM (SELECT 1) a LEFT JOIN "{}" b',
+        'SELECT 1 UNION SELECT value FROM "{}"',
+    ]
+    for name, user in [(fork, other), (f"{branch}:{events}", other), (events, stranger)]:
+        for template in templates:
+            sql = template.format(name)
+            expected = "first" if name == events else "secret"
+            own_result, result = send_query(sql, owner), send_query(sql, user)
+            assert expected in own_result.stdout or "main." in sql, own_result
+            assert result.returncode != 0 and expected not in result.stdout + result.stderr, result
+    sql = f'SELECT value FROM "{fork}"'
+    for option, is_allowed in [("--with", True), ("--without", False)]:
+        secure.run_command("fork", "share", fork, f"{option}={other['user_name']}")
+        assert ("secret" in send_query(sql, other).stdout) == is_allowed

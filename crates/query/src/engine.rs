@@ -11,13 +11,15 @@ use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode};
 
 use crate::allocator::{install_allocator, run_with_budget};
+use crate::quadratic_functions::limit_quadratic_functions;
 
 /// Returns null, and counts its argument unless that is null.
 pub(crate) const INVALID_JSON_FUNCTION: &str = "count_invalid_json";
 const MAX_VALUE_BYTES: i32 = 2 << 20;
 pub(crate) const MAX_EXPRESSION_DEPTH: i32 = 100;
 const MAX_PATTERN_BYTES: i32 = 1000;
-const INSTRUCTIONS_PER_CHECK: i32 = 1000;
+/// One instruction can be a call that takes seconds.
+const INSTRUCTIONS_PER_CHECK: i32 = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum QueryError {
@@ -63,19 +65,25 @@ pub(crate) struct Engine {
     invalid_json_count: Arc<AtomicU64>,
 }
 
+fn open_connection() -> rusqlite::Result<Connection> {
+    let connection = Connection::open_in_memory()?;
+    connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
+    connection.set_limit(Limit::SQLITE_LIMIT_EXPR_DEPTH, MAX_EXPRESSION_DEPTH)?;
+    connection.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES)?;
+    Ok(connection)
+}
+
 impl Engine {
     pub fn open(Limits { mut memory_bytes, is_expired }: Limits) -> Result<Self> {
         install_allocator();
         let invalid_json_count = Arc::new(AtomicU64::new(0));
         let counter = invalid_json_count.clone();
         let connection = run_with_budget(&mut memory_bytes, || {
-            let mut connection = Connection::open_in_memory()?;
+            let mut connection = open_connection()?;
+            limit_quadratic_functions(&connection, open_connection)?;
             connection.execute_batch("PRAGMA temp_store = MEMORY")?;
             connection.query_row("PRAGMA journal_mode = OFF", [], |_| Ok(()))?;
             connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
-            connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
-            connection.set_limit(Limit::SQLITE_LIMIT_EXPR_DEPTH, MAX_EXPRESSION_DEPTH)?;
-            connection.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES)?;
             connection.progress_handler(INSTRUCTIONS_PER_CHECK, Some(move || is_expired()))?;
             // A pragma can take effect, for the whole process, as soon as it is prepared.
             connection.authorizer(Some(|context: AuthContext| match context.action {

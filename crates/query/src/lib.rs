@@ -9,6 +9,7 @@ mod allocator;
 mod engine;
 mod execution;
 mod plan;
+mod quadratic_functions;
 mod record_table;
 mod rows;
 

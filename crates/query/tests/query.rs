@@ -8,7 +8,7 @@ use rusqlite::Connection;
 
 const PARTITION_COUNT: u32 = 3;
 const MEMORY_BYTES: usize = 4 << 20;
-const MAX_EXPIRY_CHECK_COUNT: u32 = 50_000;
+const MAX_EXPIRY_CHECK_COUNT: u32 = 3_000_000;
 
 /// The timestamp, the key and the value.
 fn generate_record(log_name: &str, partition: u32, offset: i64) -> (i64, Option<String>, String) {
@@ -188,6 +188,10 @@ fn errors_name_their_cause() {
             ),
             "exceeds 2097152 bytes",
         ),
+        (&format!("WITH u AS (SELECT *{} FROM a) SELECT 1", ",*".repeat(4000)), "not 4001 and 1"),
+        (&format!("WITH u AS (SELECT 1 FROM a{}) SELECT 1", ",a".repeat(150)), "not 0 and 151"),
+        (&format!("SELECT 'a' LIKE '{}'", "a".repeat(1001)), "pattern too complex"),
+        ("SELECT replace(printf('%.*c', 3e3, 'a'), 'a', printf('%.*c', 1e3, 'b'))", "memory limit"),
         ("SELECT zeroblob(1e9)", "exceeds 2097152 bytes"),
         (&format!("SELECT 1{}", "+1".repeat(8000)), "too large"),
         (&format!("SELECT {}1{}", "(".repeat(99), ")".repeat(99)), "nested parentheses"),
@@ -195,6 +199,16 @@ fn errors_name_their_cause() {
     ] {
         let message = run_query(sql, 0).map(drop).expect_err(sql).to_string();
         assert!(message.contains(expected), "{sql:.100}: {message}");
+    }
+}
+
+#[test]
+fn quadratic_functions_refuse_long_arguments() {
+    let (text, other) = ("printf('%.*c', 2e6, 'a')", "printf('%.*c', 15e4, 'b') || 'a'");
+    for name in ["instr", "ltrim", "rtrim", "trim", "unhex", "like", "glob", "json_patch"] {
+        let sql = format!("SELECT {name}({text}, {other})");
+        let message = run_query(&sql, 0).map(drop).expect_err(name).to_string();
+        assert!(message.contains("arguments of 2000000 and 150001 bytes"), "{name}: {message}");
     }
 }
 

@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use rusqlite::Connection;
 use sqlparser::ast::{
-    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Statement, Visit,
-    Visitor, visit_expressions_mut,
+    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, InTarget, Query, Select,
+    SelectItem, Statement, TableFactor, Visit, Visitor, visit_expressions, visit_expressions_mut,
 };
 use sqlparser::dialect::SQLiteDialect;
 use sqlparser::keywords::Keyword;
@@ -24,6 +24,14 @@ const MAX_SELECT_COUNT: usize = 64;
 const MAX_AND_COUNT: usize = 100;
 /// SQLite substitutes the expressions of a subquery into its caller without checking their depth.
 const MAX_TOTAL_DEPTH: i32 = 400;
+/// The planner expands these outside the memory limit, also in an unused `WITH` table, which SQLite
+/// does not check.
+const MAX_WILDCARD_COUNT: usize = 100;
+const MAX_TABLE_COUNT: usize = 100;
+/// Each takes up to 7 KB while the planner copies it.
+const MAX_EXPRESSION_COUNT: usize = 1500;
+/// The parser takes up to 2 KB for an item of a list, before any check of its tree.
+const MAX_COMMA_COUNT: usize = 4000;
 const MAX_LOG_COUNT: usize = 16;
 const QUOTING_HINT: &str = "put a name with '-', '.' or ':' in double quotes";
 
@@ -105,6 +113,10 @@ fn tokenize_query(sql: &str) -> Result<Vec<TokenWithSpan>> {
         }
     }
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    if let Some(comma) = tokens.iter().filter(|t| t.token == Token::Comma).nth(MAX_COMMA_COUNT) {
+        let message = format!("a query has at most {MAX_COMMA_COUNT} commas");
+        return Err(create_error_at(comma.span.start, &message));
+    }
     let (mut depth, mut select_count, mut and_count) = (0_usize, 0, 0);
     for TokenWithSpan { token, span } in &mut tokens {
         match token {
@@ -198,15 +210,17 @@ fn normalize_expression(expression: &mut Expr) {
 
 /// SQLite's own limit misses the expressions that its parser simplifies, such as `1 IS NULL IS NULL`.
 #[derive(Default)]
-struct DepthChecker {
+struct SizeChecker {
     depth: i32,
     /// The greatest `depth` in each enclosing query.
     max_depths: Vec<i32>,
     /// The sum of the greatest depths of the visited queries.
     total_depth: i32,
+    wildcard_count: usize,
+    table_count: usize,
 }
 
-impl Visitor for DepthChecker {
+impl Visitor for SizeChecker {
     type Break = ();
 
     fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
@@ -216,6 +230,19 @@ impl Visitor for DepthChecker {
 
     fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
         self.total_depth += self.max_depths.pop().expect("`pre_visit_query` has pushed it");
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        use SelectItem::{QualifiedWildcard, Wildcard};
+        let items = select.projection.iter();
+        self.wildcard_count +=
+            items.filter(|i| matches!(i, Wildcard(_) | QualifiedWildcard(..))).count();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<()> {
+        self.table_count += 1;
         ControlFlow::Continue(())
     }
 
@@ -233,6 +260,24 @@ impl Visitor for DepthChecker {
     fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
         self.depth -= 1;
         ControlFlow::Continue(())
+    }
+}
+
+/// The literals of an `IN` list are small, and do not count.
+fn check_expression_count(query: &Query) -> Result<()> {
+    let (mut count, mut literal_count) = (0, 0);
+    let _ = visit_expressions(query, |expression| {
+        count += 1;
+        if let Expr::In { target: InTarget::List(list), .. } = expression {
+            literal_count += list.iter().filter(|item| matches!(item, Expr::Value(_))).count();
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    match count - literal_count {
+        ..=MAX_EXPRESSION_COUNT => Ok(()),
+        count => Err(QueryError::Invalid(format!(
+            "a query has at most {MAX_EXPRESSION_COUNT} expressions and operands, not {count}; an extraction from JSON counts as 8, and a literal in an IN list as none"
+        ))),
     }
 }
 
@@ -264,7 +309,7 @@ pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQu
     let Ok([Statement::Query(mut query)]) = <[_; 1]>::try_from(statements) else {
         return Err(create_statement_error());
     };
-    let mut checker = DepthChecker::default();
+    let mut checker = SizeChecker::default();
     if query.visit(&mut checker).is_break() {
         let message = format!("an expression has a depth of at most {MAX_EXPRESSION_DEPTH}");
         return Err(QueryError::Invalid(message));
@@ -275,9 +320,17 @@ pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQu
             checker.total_depth
         )));
     }
+    let SizeChecker { wildcard_count, table_count, .. } = checker;
+    if wildcard_count > MAX_WILDCARD_COUNT || table_count > MAX_TABLE_COUNT {
+        return Err(QueryError::Invalid(format!(
+            "a query has at most {MAX_WILDCARD_COUNT} wildcards and {MAX_TABLE_COUNT} uses of tables, not {wildcard_count} and {table_count}"
+        )));
+    }
+    check_expression_count(&query)?;
     let _ = visit_expressions_mut(&mut query, |expression| {
         normalize_expression(expression);
         ControlFlow::<()>::Continue(())
     });
+    check_expression_count(&query)?;
     Ok(ParsedQuery { query, columns, used_columns })
 }
