@@ -57,6 +57,8 @@ pub enum Behavior {
     CommitLoop,
     /// Searches, streams and appends over HTTP and MCP, and reloads the console, without pause.
     Interfaces,
+    /// Aggregates the history of one partition with SQL, without pause.
+    Query,
     /// Replays history from the production topic, as a production client.
     Backfill,
     /// Holds its share of --idle-forks as continuous forks of all partitions, while agents run.

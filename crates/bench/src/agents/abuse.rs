@@ -96,6 +96,7 @@ impl Agent {
             }
             Behavior::CommitLoop => self.commit_all_partitions(client, self.index.into()).await,
             Behavior::Interfaces => self.use_interfaces(clock).await,
+            Behavior::Query => self.query_history(clock).await,
             Behavior::ConnectionStorm => Ok(self.create_client().list_topics().await.map(drop)?),
             behavior => {
                 unreachable!("{behavior:?} is not abusive")

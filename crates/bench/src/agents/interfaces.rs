@@ -94,12 +94,34 @@ async fn run_mcp_task(http: &HttpClient, selection: &Selection) -> anyhow::Resul
 }
 
 impl Agent {
+    fn select_http_address(&mut self) -> anyhow::Result<String> {
+        let addresses = &self.shared.plan.http_addresses;
+        let address = addresses.get(self.random.random_range(0..addresses.len().max(1)));
+        address.cloned().context("the behavior needs the nodes' addresses in --metrics-urls")
+    }
+
+    pub(super) async fn query_history(&mut self, clock: RunClock) -> anyhow::Result<()> {
+        let http = HttpClient::new(&self.select_http_address()?, &format!("agent-{}", self.index));
+        let (topic, layout) = (&self.shared.plan.topic, self.shared.layout);
+        let partition = self.random.random_range(0..layout.deep_partition_count);
+        let expected_count = layout.deep_record_count;
+        let sql = format!(
+            "SELECT count(*), avg(value ->> 'speed_kph') FROM \"{topic}\" \
+             WHERE partition = {partition} AND offset < {expected_count} GROUP BY value ->> 'status'"
+        );
+        let result = http.post("/v1/query", json!({"sql": sql}).to_string()).await?;
+        let rows = result["rows"].as_array().into_iter().flatten();
+        let record_count: i64 = rows.filter_map(|row| row[0].as_i64()).sum();
+        let message = || format!("a query counted {record_count} of {expected_count} records");
+        ensure!(record_count == expected_count, Violation::Unreadable(message()));
+        let byte_count = result["scanned_bytes"].as_u64().unwrap_or(0);
+        self.shared.recorder.add_count(clock.get_time(), Counter::ReplayWireBytes, byte_count);
+        Ok(())
+    }
+
     pub(super) async fn use_interfaces(&mut self, clock: RunClock) -> anyhow::Result<()> {
         let (shared, fork) = (self.shared.clone(), self.allocate_fork_name().0);
-        let (addresses, layout) = (&shared.plan.http_addresses, shared.layout);
-        let address = addresses.get(self.random.random_range(0..addresses.len().max(1)));
-        let address =
-            address.context("the behavior needs the nodes' addresses in --metrics-urls")?;
+        let (address, layout) = (&self.select_http_address()?, shared.layout);
         let partition = self.random.random_range(0..layout.deep_partition_count);
         if self.index.is_multiple_of(CONSOLE_INTERVAL) {
             self.fork_names.pop();
