@@ -165,3 +165,14 @@ def test_limits_the_total_depth_of_chained_subqueries(api: HttpClient, topic: st
     assert query_rows(api, create_chain(4)) == [[380]]
     response = send_query(api, create_chain(62))
     assert response.status == 400 and b"sum to at most 400" in response.body
+
+
+def test_page_that_exceeds_the_small_reservation_is_evaluated_once(
+    api: HttpClient, topic: str
+) -> None:
+    values = [f"{index:0600000}" for index in range(5)]
+    for value in values:
+        api.append_values(topic, [value])
+    rows = f'SELECT value, offset FROM "{topic}" ORDER BY value DESC LIMIT 9'
+    sql = f"SELECT offset, length(value), substr(value, -1) FROM ({rows}) ORDER BY 1"
+    assert query_rows(api, sql) == [[index, 600_000, str(index)] for index in range(5)]

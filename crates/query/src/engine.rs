@@ -27,6 +27,9 @@ pub enum QueryError {
     Invalid(String),
     #[error("{0}")]
     LimitExceeded(String),
+    /// It can pass with a higher `Limits::memory_bytes`.
+    #[error("{0}")]
+    MemoryExceeded(String),
 }
 
 pub(crate) type Result<T> = std::result::Result<T, QueryError>;
@@ -34,7 +37,7 @@ pub(crate) type Result<T> = std::result::Result<T, QueryError>;
 impl From<rusqlite::Error> for QueryError {
     fn from(error: rusqlite::Error) -> Self {
         match (error.sqlite_error_code(), error) {
-            (Some(ErrorCode::OutOfMemory), _) => Self::LimitExceeded(
+            (Some(ErrorCode::OutOfMemory), _) => Self::MemoryExceeded(
                 "the query exceeds its memory limit; use fewer groups, or filter and aggregate each \
                  log in a subquery before a join, a window or a sort"
                     .into(),

@@ -14,8 +14,6 @@ use crate::engine::{Engine, Limits, QueryError, Result};
 use crate::plan::format_record_table;
 use crate::rows::Cell;
 
-const MAX_OUTPUT_BYTES: usize = 4 * RecordBuffer::CAPACITY_BYTES;
-
 struct BufferedRecord {
     offset: i64,
     timestamp: i64,
@@ -146,9 +144,10 @@ unsafe impl VTabCursor for RecordCursor<'_> {
     }
 }
 
-/// Returns the input of [`crate::Query::add_output`].
+/// Returns the input of [`crate::Query::add_output`], which has at most `limits.memory_bytes`.
 pub fn evaluate_fragment(sql: &str, buffer: RecordBuffer, limits: Limits) -> Result<Vec<u8>> {
     const MODULE: Module<RecordTable> = Module::eponymous_only_module();
+    let max_output_bytes = limits.memory_bytes;
     let mut engine = Engine::open(limits)?;
     let mut output = engine.use_connection(|connection| {
         connection.create_module(c"records", &MODULE, Some(Arc::new(buffer)))?;
@@ -159,9 +158,9 @@ pub fn evaluate_fragment(sql: &str, buffer: RecordBuffer, limits: Limits) -> Res
             for index in 0..column_count {
                 let cell = Cell::from(row.get_ref(index)?);
                 output = postcard::to_extend(&cell, output).expect("a cell is serializable");
-                if output.len() > MAX_OUTPUT_BYTES {
-                    return Err(QueryError::LimitExceeded(format!(
-                        "the columns computed from one page of records exceed {MAX_OUTPUT_BYTES} bytes"
+                if output.len() > max_output_bytes {
+                    return Err(QueryError::MemoryExceeded(format!(
+                        "the columns computed from one page of records exceed {max_output_bytes} bytes"
                     )));
                 }
             }

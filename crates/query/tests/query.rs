@@ -147,7 +147,7 @@ fn memory_follows_the_groups_and_not_the_records() {
     }
     let result = run_query("SELECT count(*) FROM (SELECT value FROM a ORDER BY 1)", record_count);
     assert!(
-        matches!(result, Err(QueryError::LimitExceeded(message)) if message.contains("memory"))
+        matches!(result, Err(QueryError::MemoryExceeded(message)) if message.contains("memory"))
     );
 }
 

@@ -20,10 +20,16 @@ pub(super) async fn run_sql<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, QueryError> + Send + 'static,
 ) -> Result<T> {
     let result = tokio::task::spawn_blocking(work).await;
-    result.map_err(|_| RequestError::timed_out("the node is stopping"))?.map_err(
-        |error| match error {
-            QueryError::Invalid(message) => RequestError::invalid_request(message),
-            QueryError::LimitExceeded(message) => RequestError::refused(message),
-        },
-    )
+    result
+        .map_err(|_| RequestError::timed_out("the node is stopping"))?
+        .map_err(convert_query_error)
+}
+
+pub(super) fn convert_query_error(error: QueryError) -> RequestError {
+    match error {
+        QueryError::Invalid(message) => RequestError::invalid_request(message),
+        QueryError::LimitExceeded(message) | QueryError::MemoryExceeded(message) => {
+            RequestError::refused(message)
+        }
+    }
 }

@@ -5,22 +5,23 @@ use std::time::Duration;
 
 use forklog_access::LogAccess;
 use forklog_admission::MemoryUse;
-use forklog_api::{MAX_PAGE_BYTES, MAX_PAGE_RECORD_COUNT, PageLimits};
+use forklog_api::{MAX_PAGE_BYTES, MAX_PAGE_RECORD_COUNT, PageLimits, RecordPage};
 use forklog_cluster::protocol::{
     Filter, PartitionAddress, ReduceRecords, ReducedPage, Reducer, Scan,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::Record;
-use forklog_query::{RecordBuffer, evaluate_fragment};
+use forklog_query::{QueryError, RecordBuffer, evaluate_fragment};
 use tokio::time::{Instant, timeout};
 
-use super::evaluation::{CancellationGuard, run_sql};
+use super::evaluation::{CancellationGuard, convert_query_error, run_sql};
 use super::unmatched::DigestWriter;
 use crate::records::{MAX_QUOTA_DELAY, MAX_SCAN_BYTES, TargetReader, scan_partition};
 
-/// SQLite's limit for one page. The reservation is twice this, for the records and the output.
-const FRAGMENT_MEMORY_BYTES: usize = 4 * RecordBuffer::CAPACITY_BYTES;
+/// The limits for one page on SQLite's memory, and as much on the output. The first is enough for an
+/// aggregate, so that many run at once. A page that exceeds it is read again with the second.
+const FRAGMENT_MEMORY_BYTES: [usize; 2] = [1 << 20, 4 * RecordBuffer::CAPACITY_BYTES];
 const MAX_FRAGMENT_TIME: Duration = Duration::from_secs(20);
 
 impl TargetReader<'_> {
@@ -55,6 +56,34 @@ impl TargetReader<'_> {
     }
 }
 
+async fn evaluate_page(
+    access: &LogAccess,
+    address: PartitionAddress,
+    scan: Scan,
+    sql: String,
+    memory_bytes: usize,
+) -> Result<(RecordPage, Result<Vec<u8>, QueryError>)> {
+    let (memory, byte_count) =
+        (&access.admission.memory, RecordBuffer::CAPACITY_BYTES + 2 * memory_bytes);
+    let permit =
+        memory.reserve_bytes(address.principal_key, MemoryUse::QueryFragment, byte_count).await;
+    let mut buffer = RecordBuffer::new(address.source.log_id.partition, &sql);
+    let sink = &mut |Record { offset, timestamp, key, value, headers, .. }: Record| {
+        buffer.add_record((offset, timestamp), (key, value), headers.map(|h| (h.key, h.value)))
+    };
+    let page = scan_partition(access, address, scan, Some(sink)).await?;
+    let guard = CancellationGuard::default();
+    let limits = guard.create_limits(memory_bytes);
+    let evaluation = run_sql(move || {
+        let _permit = permit;
+        Ok(evaluate_fragment(&sql, buffer, limits))
+    });
+    let output = timeout(MAX_FRAGMENT_TIME, evaluation).await.map_err(|_| {
+        RequestError::refused(format!("one page of records took over {MAX_FRAGMENT_TIME:?}"))
+    })?;
+    Ok((page, output?))
+}
+
 pub(crate) async fn reduce_records(
     access: &LogAccess,
     address: PartitionAddress,
@@ -80,31 +109,15 @@ pub(crate) async fn reduce_records(
             (scan_partition(access, address, scan, Some(sink)).await?, writer.output.into())
         }
         Reducer::Fragment { sql } => {
-            let (memory, byte_count) = (&access.admission.memory, 2 * FRAGMENT_MEMORY_BYTES);
-            let permit = memory
-                .reserve_bytes(address.principal_key, MemoryUse::QueryFragment, byte_count)
-                .await;
-            let mut buffer = RecordBuffer::new(address.source.log_id.partition, &sql);
-            let sink = &mut |Record { offset, timestamp, key, value, headers, .. }: Record| {
-                buffer.add_record(
-                    (offset, timestamp),
-                    (key, value),
-                    headers.map(|h| (h.key, h.value)),
-                )
+            let [small_bytes, large_bytes] = FRAGMENT_MEMORY_BYTES;
+            let evaluate = |memory_bytes| {
+                evaluate_page(access, address.clone(), scan.clone(), sql.clone(), memory_bytes)
             };
-            let page = scan_partition(access, address, scan, Some(sink)).await?;
-            let guard = CancellationGuard::default();
-            let limits = guard.create_limits(FRAGMENT_MEMORY_BYTES);
-            let evaluation = run_sql(move || {
-                let _permit = permit;
-                evaluate_fragment(&sql, buffer, limits)
-            });
-            let output = timeout(MAX_FRAGMENT_TIME, evaluation).await.map_err(|_| {
-                RequestError::refused(format!(
-                    "one page of records took over {MAX_FRAGMENT_TIME:?}"
-                ))
-            })?;
-            (page, output?.into())
+            let (page, output) = match evaluate(small_bytes).await? {
+                (_, Err(QueryError::MemoryExceeded(_))) => evaluate(large_bytes).await?,
+                result => result,
+            };
+            (page, output.map_err(convert_query_error)?.into())
         }
     };
     Ok(ReducedPage { next_offset: page.next_offset, scanned_bytes: page.scanned_bytes, output })
