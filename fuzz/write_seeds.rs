@@ -18,12 +18,30 @@ const SASL_SEEDS: [&str; 4] = [
     "scram-4096:AAAA",
 ];
 /// The optional fields that the handlers parse.
-const JSON_SEEDS: [&str; 3] = [
+const JSON_SEEDS: [&str; 4] = [
+    r#"{"create_fork":{"name":"new","parent":"topic","edits":[{"partition":0,"offset":0,"operation":"insert","record":{"key":null,"value":"v","headers":[],"timestamp_ms":1}},{"partition":0,"offset":0,"operation":"omit"}]}}"#,
     r#"{"create_fork":{"name":"new","parent":"fork","timestamp":"-2h","partitions":"0-1","history_ms":9,"lease_ms":9000,"mode":"severed"}}"#,
     r#"{"create_branch":{"name":"new","parent":"branch","offsets":{"topic":{"0":1}},"timestamp":"2030-01-31T08:00:00Z","password":"0123456789abcdef"}}"#,
     r#"{"search_records":{"name":"fork","partitions":"0,1","cursor":"1.0.1","filter":{"key":"k","headers":[["h",{"base64":"AA=="}]],"since":"-1h","until":"9"},"limits":{"record_count":1,"byte_count":9,"max_value_bytes":1}}}"#,
 ];
-const HTTP_SEEDS: [&str; 14] = [
+const HTTP_SEEDS: [&str; 19] = [
+    "GET /v1/forks/fork/diff?compare=content&record_limit=1",
+    concat!(
+        "POST /v1/query\n",
+        r#"{"sql":"SELECT key, max(offset) FROM fork GROUP BY 1","row_limit":1}"#
+    ),
+    concat!(
+        "POST /v1/forks\n",
+        r#"{"parent":"fork","edits":[{"partition":0,"offset":0,"operation":"replace","record":{"value":"v"}},{"partition":1,"offset":0,"operation":"insert","record":{}}]}"#
+    ),
+    concat!(
+        "POST /v1/branches\n",
+        r#"{"timestamp":"-1ms","copy_groups":["*"],"rerun_topics":["topic"],"edits":[{"topic":"topic","partition":0,"offset":0,"operation":"omit"}]}"#
+    ),
+    concat!(
+        "POST /v1/topics/fork/records\n",
+        r#"{"records":[{"key":"a"},{"key":"b"},{"key":"c"}],"partitioner":"fnv1a"}"#
+    ),
     "GET /v1/topics/topic/search?key=k%00&header=a=b&since=-2h&until=2030-01-31T08:00:00Z&partitions=0-1&limit=1",
     "GET /v1/topics/fork/search?key=k&partitioner=crc32&max_bytes=9",
     "GET /v1/topics/topic/search?cursor={cursor}\n\x01\x00\x00\x01\x00\x04",

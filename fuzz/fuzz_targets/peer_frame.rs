@@ -3,6 +3,9 @@
 #![no_main]
 
 use bytes::Bytes;
+use forklog_api::LinkRequest;
+use forklog_core::branch_point::EncodedOffsets;
+use forklog_core::catalog::CatalogCommand;
 use forklog_core::shard::ShardCommand;
 use forklog_core::{decode, encode};
 use forklog_kafka::wire::FrameReader;
@@ -21,6 +24,10 @@ libfuzzer_sys::fuzz_target!(|input: (usize, &[u8])| {
     let (head, rest) = bytes.split_at(split_index % (bytes.len() + 1));
     assert_eq!(read_frames(head, rest), read_frames(bytes, &[]));
     forklog_replication::fuzzing::decode_peer_frame(Bytes::copy_from_slice(bytes));
+    let _ = (decode::<CatalogCommand>(bytes), decode::<LinkRequest>(bytes));
+    if let Ok(offsets) = decode::<EncodedOffsets>(bytes).and_then(|encoded| encoded.decode()) {
+        assert_eq!(offsets.encode().decode().unwrap(), offsets);
+    }
     if let Ok(command) = decode::<ShardCommand>(bytes) {
         let encoded = encode(&command);
         assert_eq!(encode(&decode::<ShardCommand>(&encoded).unwrap()), encoded);

@@ -9,7 +9,7 @@ use forklog_query::{Limits, Query, QueryError, RecordBuffer, evaluate_fragment};
 
 fn run_query(sql: &str) -> Result<(), QueryError> {
     let check_count = AtomicU32::new(0);
-    let is_expired = Arc::new(move || check_count.fetch_add(1, Ordering::Relaxed) > 20);
+    let is_expired = Arc::new(move || check_count.fetch_add(1, Ordering::Relaxed) > 1000);
     let limits = Limits { memory_bytes: 4 << 20, is_expired };
     let (mut query, scans) = Query::prepare(sql, limits.clone())?;
     for (index, scan) in scans.iter().enumerate() {

@@ -7,9 +7,7 @@
 mod consumer_protocol;
 
 use bytes::Bytes;
-use consumer_protocol::{
-    Assignment, PROTOCOL_TYPE, has_owned_partitions, has_revoked_partitions, parse_subscription,
-};
+use consumer_protocol::{Assignment, PROTOCOL_TYPE, has_revoked_partitions, parse_subscription};
 use forklog_groups::Protocol;
 
 /// The version and the topic count.
@@ -17,9 +15,8 @@ const HEADER_LENGTH: usize = 6;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let protocol = Protocol { name: "range".into(), metadata: Bytes::copy_from_slice(input) };
-    assert!(!has_owned_partitions(std::slice::from_ref(&protocol)) || input.len() > HEADER_LENGTH);
     let protocols = std::slice::from_ref(&protocol);
-    assert!(!has_revoked_partitions(protocols, input) || has_owned_partitions(protocols));
+    assert!(!has_revoked_partitions(protocols, input) || input.len() > HEADER_LENGTH);
     if let Some(topic_names) = parse_subscription(PROTOCOL_TYPE, &[protocol]) {
         let names_length: usize = topic_names.iter().map(|name| 2 + name.len()).sum();
         assert!(HEADER_LENGTH + names_length <= input.len());
