@@ -86,7 +86,9 @@ class Interfaces:
         options = {"copy_groups": ["router"], "rerun_topics": ["shipments"]}
 
         def has_branch_point() -> bool:
-            response = self.api.send_request("POST", "/v1/branches", options | {"timestamp": "-1ms"})
+            response = self.api.send_request(
+                "POST", "/v1/branches", options | {"timestamp": "-1ms"}
+            )
             return bool(response.parse_json().get("copied_group_count") == 1)
 
         wait_until(has_branch_point, "a branch point", interval_s=0.5)
@@ -94,7 +96,10 @@ class Interfaces:
 
     def list_rerun_calls(self, time_ms: int) -> Calls:
         edit = {"topic": "shipments", "partition": 0, "offset": 0, "operation": "replace"}
-        options: dict[str, Any] = {"topics": ["routes"], "edits": [edit | {"record": {"value": "x"}}]}
+        options: dict[str, Any] = {
+            "topics": ["routes"],
+            "edits": [edit | {"record": {"value": "x"}}],
+        }
         options |= {"copy_groups": ["router"], "rerun_topics": ["shipments"]}
         flags = ["--topics=routes", f"--at={time_ms}", "--copy-groups=router", "--rerun=shipments"]
 

@@ -33,7 +33,9 @@ def test_edits_and_reruns_below_the_horizon_are_refused(
     # The fork would lack a1.
     edit = {"partition": 0, "offset": 1, "operation": "omit"}
     response = api.send_request("POST", "/v1/forks", {"parent": name, "edits": [edit]})
-    assert response.status == 400 and b"edits[0]: offset 1 of partition 0 is below 2" in response.body
+    assert (
+        response.status == 400 and b"edits[0]: offset 1 of partition 0 is below 2" in response.body
+    )
     response = api.send_request("POST", "/v1/branches", rerun)
     assert response.status == 400 and b"the rerun would skip input" in response.body
 
