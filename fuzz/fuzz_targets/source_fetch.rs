@@ -4,6 +4,7 @@
 
 // The module is private, and needs nothing else from its crate.
 #[allow(dead_code)]
+#[rustfmt::skip]
 #[path = "../../crates/link/src/batches.rs"]
 mod batches;
 
