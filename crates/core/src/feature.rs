@@ -40,6 +40,8 @@ define_features! {
     /// Drops leave tombstones, and ID allocation avoids equal epochs.
     Tombstones since 5,
 
+    /// A node's report has its HTTP address.
+    ReportedHttpAddresses since 6,
     /// A topic stores which configs were set to their defaults.
     ExplicitDefaults since 6,
     /// A committed offset can have a retention below the default.
@@ -58,8 +60,8 @@ define_features! {
     Analyses since 6,
     /// The shard command `AppendOnce`.
     KeyedAppends since 6,
-    /// The catalog stores promotion jobs, and a promotion can skip conflicts.
-    PromotionJobs since 6,
+    /// A leader checks only a promotion's `record_limits`, and can skip conflicts.
+    PromotionScopes since 6,
     /// Topics limit how far a timestamp can be ahead of the present.
     TimestampLimits since 6,
     /// Forks keep their ancestors through drops, a tree can be dropped, and a creation checks the
