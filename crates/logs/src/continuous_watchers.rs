@@ -33,7 +33,7 @@ impl WatchNotifier {
             let mut lists = Vec::new();
             while receiver.recv_many(&mut lists, usize::MAX).await > 0 {
                 for (log_id, watcher) in lists.drain(..).flatten() {
-                    watcher.notify(log_id, None, 0);
+                    watcher.notify(log_id, None, &[]);
                 }
                 sleep(NOTIFICATION_INTERVAL).await;
             }

@@ -1,7 +1,7 @@
 //! Tells fetch sessions about appends. A production session that keeps up is sent each batch, so
 //! that delivery needs no call to the Raft host.
 
-use std::sync::atomic::{AtomicIsize, Ordering};
+use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use forklog_core::LogId;
@@ -19,7 +19,7 @@ pub struct LogChange {
     pub log_id: LogId,
     /// Without a batch, the watcher is gone and the log must be read again.
     pub batch: Option<StoredBatch>,
-    /// The size of the entry that `batch` is a slice of.
+    /// The size of the entry that `batch` is a slice of, or 0 if the previous change has counted it.
     entry_size: isize,
 }
 
@@ -27,12 +27,15 @@ pub struct LogChange {
 pub struct Subscriber {
     sender: mpsc::UnboundedSender<LogChange>,
     queued_bytes: AtomicIsize,
+    /// That of the entry of the latest change.
+    entry_address: AtomicUsize,
 }
 
 impl Subscriber {
     pub fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<LogChange>) {
         let (sender, receiver) = mpsc::unbounded_channel();
-        (Arc::new(Self { sender, queued_bytes: AtomicIsize::new(0) }), receiver)
+        let (queued_bytes, entry_address) = Default::default();
+        (Arc::new(Self { sender, queued_bytes, entry_address }), receiver)
     }
 
     /// Call it for each change that the session receives.
@@ -53,14 +56,16 @@ pub struct Watcher {
 
 impl Watcher {
     /// Returns whether the watcher stays.
-    pub fn notify(&self, log_id: LogId, batch: Option<&StoredBatch>, entry_size: usize) -> bool {
+    pub fn notify(&self, log_id: LogId, batch: Option<&StoredBatch>, entry: &[u8]) -> bool {
         if self.is_cancelled() {
             return false;
         }
-        let Subscriber { sender, queued_bytes } = &*self.subscriber;
+        let Subscriber { sender, queued_bytes, entry_address } = &*self.subscriber;
         let has_capacity = queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_BYTES;
         let batch = batch.filter(|_| self.is_sent_batches && has_capacity).cloned();
-        let (is_kept, entry_size) = (batch.is_some(), entry_size as isize);
+        let address = entry.as_ptr().addr();
+        let is_counted = entry_address.swap(address, Ordering::Relaxed) == address;
+        let (is_kept, entry_size) = (batch.is_some(), if is_counted { 0 } else { entry.len() as isize });
         queued_bytes.fetch_add(entry_size, Ordering::Relaxed);
         let _ = sender.send(LogChange { slot_index: self.slot_index, log_id, batch, entry_size });
         is_kept
@@ -96,15 +101,15 @@ impl Watchers {
         self.sweep_cursor.sweep_page(&mut self.logs, |watchers| watchers, Watcher::is_cancelled)
     }
 
-    pub fn notify(&mut self, log_id: LogId, batch: Option<&StoredBatch>, entry_size: usize) {
+    pub fn notify(&mut self, log_id: LogId, batch: Option<&StoredBatch>, entry: &[u8]) {
         if let Some(watchers) = self.logs.get_mut(&log_id) {
-            watchers.retain(|watcher| watcher.notify(log_id, batch, entry_size));
+            watchers.retain(|watcher| watcher.notify(log_id, batch, entry));
         }
     }
 
     pub fn remove_all(&mut self) {
         for (log_id, mut watchers) in self.logs.drain(..) {
-            watchers.retain(|watcher| watcher.notify(log_id, None, 0));
+            watchers.retain(|watcher| watcher.notify(log_id, None, &[]));
         }
     }
 }

@@ -273,7 +273,7 @@ impl ShardCache {
     }
 
     fn notify_watchers(&mut self, log_id: LogId) {
-        self.watchers.notify(log_id, None, 0);
+        self.watchers.notify(log_id, None, &[]);
         self.continuous_watchers.notify(log_id);
     }
 

@@ -42,6 +42,19 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
 
     fn apply(&mut self, index: u64, term: u64, command: &Bytes) -> Self::Output;
 
+    /// Returns one command with the effect of two or more of the leading `commands`, and the length
+    /// of the part of its output that each of them gets.
+    fn merge_commands<'a>(
+        _commands: impl Iterator<Item = &'a Bytes> + Clone,
+    ) -> Option<(Bytes, Vec<usize>)> {
+        None
+    }
+
+    /// Returns a part of the output of a command from [`Self::merge_commands`].
+    fn select_output(_output: &Self::Output, range: Range<usize>) -> Self::Output {
+        unreachable!("no command was merged, so none has the output range {range:?}")
+    }
+
     /// Returns the ascending, disjoint ranges of `command` that [`GroupFiles::write_files`] would
     /// write again, and can refer to instead if they are blobs.
     fn find_blob_ranges(_command: &[u8]) -> Vec<Range<usize>> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::LazyChanges;
-use forklog_core::shard::{SealedChunks, Shard, ShardOutput, find_topic_batches};
+use forklog_core::shard::{SealedChunks, Shard, ShardOutput, find_topic_batches, merge_append_entries};
 use forklog_logs::{ContinuousWatchers, FollowerToken, ShardAccess, WatchNotifier, Watchers};
 use forklog_replication::{GroupId, StateMachine};
 
@@ -75,7 +75,7 @@ impl StateMachine for ShardMachine {
         let (stop_count, split_count) =
             (self.shard.get_applied_stop_count(), self.shard.get_splits().len());
         let output = self.shard.apply(term, command, |(log_id, batch)| {
-            self.watchers.notify(log_id, batch, command.len());
+            self.watchers.notify(log_id, batch, command);
             self.continuous_watchers.notify(log_id);
             self.subscriptions.record_change(log_id);
         });
@@ -97,6 +97,16 @@ impl StateMachine for ShardMachine {
             self.subscriptions.record_change_of_all();
         }
         output
+    }
+
+    fn merge_commands<'a>(
+        commands: impl Iterator<Item = &'a Bytes> + Clone,
+    ) -> Option<(Bytes, Vec<usize>)> {
+        merge_append_entries(commands)
+    }
+
+    fn select_output(output: &ShardOutput, range: Range<usize>) -> ShardOutput {
+        output.select_results(range)
     }
 
     /// A fork's batches are left out: production's records would wait for their extra sync.

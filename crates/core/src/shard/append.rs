@@ -197,6 +197,7 @@ impl Shard {
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) -> ShardOutput {
         self.has_topic_activity |= items.iter().any(|item| item.tail_origin.is_none());
+        self.preload_producers(items, &batches);
         let append_item = |(index, item): (usize, &AppendItem)| {
             self.has_deleted_batches |= self.closed_topics.contains(&item.log_id.owner_id);
             let batch = create_batch(term, batches.split_to(item.batch_size as usize));

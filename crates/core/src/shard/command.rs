@@ -236,12 +236,13 @@ impl AppendCondition {
 }
 
 /// Encodes a command that is followed by its batches. The cache keeps slices of this buffer.
-pub fn encode_with_batches(command: &ShardCommand, batches: &[Bytes]) -> Bytes {
+pub fn encode_with_batches(command: &ShardCommand, batches: &[impl AsRef<[u8]>]) -> Bytes {
     let header_size =
         postcard::experimental::serialized_size(command).expect("a command is serializable");
-    let entry = Vec::with_capacity(header_size + batches.iter().map(Bytes::len).sum::<usize>());
+    let batches = batches.iter().map(AsRef::as_ref);
+    let entry = Vec::with_capacity(header_size + batches.clone().map(<[u8]>::len).sum::<usize>());
     let mut entry = postcard::to_extend(command, entry).expect("a command is serializable");
-    batches.iter().for_each(|batch| entry.extend_from_slice(batch));
+    batches.for_each(|batch| entry.extend_from_slice(batch));
     entry.into()
 }
 

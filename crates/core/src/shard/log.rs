@@ -192,6 +192,13 @@ impl Log {
         }
     }
 
+    pub(super) fn get_unpacked_state(&self) -> Option<&LogState> {
+        match &self.state {
+            StoredState::Unpacked(state) => Some(state),
+            StoredState::Packed(_) => None,
+        }
+    }
+
     pub(super) fn get_state_mut(&mut self) -> &mut LogState {
         if let Cow::Owned(state) = self.get_state() {
             self.state = StoredState::Unpacked(Box::new(state));

@@ -18,6 +18,7 @@ mod live_chunks;
 mod local_copies;
 mod log;
 mod merge_list;
+mod merged_appends;
 mod objects;
 mod postdated;
 mod producer;
@@ -57,6 +58,7 @@ use self::local_copies::LocalCopies;
 pub use self::log::Log;
 use self::merge_list::MergeLists;
 pub use self::merge_list::{MAX_RUN_COUNT, OwnRun};
+pub use self::merged_appends::merge_append_entries;
 pub use self::objects::{ObjectId, ObjectRange, ObjectState, ObjectTable, UploadFence};
 pub use self::producer::{BatchEvidence, EarlierBatch, SessionId, is_sequence_after};
 pub use self::producer_ids::{

@@ -43,7 +43,7 @@ fn append_record(
         condition: AppendCondition { expected_offset, idempotency_key: None },
     };
     let parts = [
-        encode_with_batches(&ShardCommand::Origin(origin), &[]),
+        encode_with_batches(&ShardCommand::Origin(origin), &[b""]),
         encode_with_batches(&command, &batches),
     ];
     let entry = parts.concat().into();

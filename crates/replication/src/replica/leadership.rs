@@ -10,14 +10,12 @@ use std::time::Duration;
 
 use forklog_core::membership::Configuration;
 use forklog_env::Environment;
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::log::LogPosition;
-use crate::{HeldLease, LeaseDuration, NodeId, ReplicaError, StateMachine};
+use super::proposals::SubmittedProposals;
+use crate::{HeldLease, LeaseDuration, NodeId, StateMachine};
 
-pub(super) type ProposalReply<M> =
-    oneshot::Sender<Result<<M as StateMachine>::Output, ReplicaError>>;
 pub(super) type ConfirmedRead<M> = Box<dyn FnOnce(&mut M, u64) + Send>;
 
 #[derive(Default)]
@@ -84,8 +82,7 @@ pub(super) struct Leadership<M: StateMachine> {
     pub is_established: bool,
     /// A transfer lets its target ignore the followers' promise, at any later time of this term.
     pub is_lease_revoked: bool,
-    /// (index, reply), in index order. Dropping a reply reports an unknown outcome.
-    pub proposals: VecDeque<(u64, ProposalReply<M>)>,
+    pub proposals: SubmittedProposals<M>,
     /// (the last stamp sent before the read arrived, read), in arrival order.
     reads: VecDeque<(u64, ConfirmedRead<M>)>,
     pub checkpoint_proposal_index: u64,
@@ -117,7 +114,7 @@ impl<M: StateMachine> Leadership<M> {
             has_applied_own_entry: false,
             is_established: false,
             is_lease_revoked: false,
-            proposals: VecDeque::new(),
+            proposals: SubmittedProposals::new(),
             reads: VecDeque::new(),
             checkpoint_proposal_index: 0,
             commit_samples: VecDeque::new(),

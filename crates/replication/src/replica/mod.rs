@@ -16,6 +16,7 @@ mod membership;
 mod messages;
 mod peer_silences;
 mod persistence;
+mod proposals;
 pub(crate) mod recovery;
 mod recovery_exchange;
 mod round_trips;
@@ -36,9 +37,10 @@ use tokio::time::Instant;
 use self::configurations::Membership;
 pub use self::impairments::Impairment;
 pub use self::leadership::Lease;
-use self::leadership::{Leadership, ProposalReply};
+use self::leadership::Leadership;
 use self::log::{LogPosition, ReplicaLog};
 pub use self::membership::{ReplicaSummary, SuffixReplacement};
+use self::proposals::ProposalReply;
 use self::recovery::{Recovery, RecoveryCause};
 use crate::checkpointer::{Job, RestoredMachine};
 use crate::host::GroupStatus;
@@ -394,38 +396,6 @@ impl<M: StateMachine> Replica<M> {
         self.run_confirmed_reads();
         self.handle_ready(context);
         self.apply_committed_entries(context);
-    }
-
-    pub(crate) fn has_uncommitted_proposals(&self) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| !leadership.proposals.is_empty())
-    }
-
-    fn refuse_staged_proposals(&mut self) {
-        for reply in self.staged_proposals.drain(..).filter_map(|(_, reply)| reply) {
-            let _ = reply.send(Err(ReplicaError::NotLeader));
-        }
-    }
-
-    /// Appends the staged proposals to the log. The host calls it in each round.
-    pub(crate) fn submit_proposals(&mut self) {
-        if self.staged_proposals.is_empty() {
-            return;
-        }
-        let raft = &mut self.raft.raft;
-        let first_index = raft.raft_log.last_index() + 1;
-        let leadership = self.leadership.as_mut().filter(|_| raft.lead_transferee.is_none());
-        let Some(leadership) = leadership else { return self.refuse_staged_proposals() };
-        self.is_poll_required = true;
-        let mut entries = Vec::with_capacity(self.staged_proposals.len());
-        for ((entry, reply), index) in self.staged_proposals.drain(..).zip(first_index..) {
-            match reply {
-                Some(reply) => leadership.proposals.push_back((index, reply)),
-                None => leadership.checkpoint_proposal_index = index,
-            }
-            entries.push(entry);
-        }
-        assert!(raft.append_entry(&mut entries), "uncommitted entries have no size limit");
-        raft.bcast_append();
     }
 
     fn run_confirmed_reads(&mut self) {

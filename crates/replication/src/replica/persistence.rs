@@ -202,15 +202,13 @@ impl<M: StateMachine> Replica<M> {
                 let output = self.machine.apply(entry.index, entry.term, &entry.data);
                 // A leader never overwrites its own entries, and `leadership` ends with its term.
                 if let Some(leadership) = &mut self.leadership
-                    && let Some((_, reply)) =
-                        leadership.proposals.pop_front_if(|(index, _)| *index == entry.index)
+                    && leadership.proposals.send_replies(entry.index, output)
                 {
                     assert_eq!(
                         entry.term, leadership.term,
                         "entry {} is of another leader",
                         entry.index
                     );
-                    let _ = reply.send(Ok(output));
                 }
             }
             if let Some(leadership) = &mut self.leadership

@@ -4,6 +4,7 @@
 //! compare with, and digests decide. See `journal/decisions/content-deduplication.md`.
 
 mod archive;
+mod preload;
 mod rewinds;
 mod sequence_only;
 mod table;

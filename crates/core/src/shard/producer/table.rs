@@ -83,6 +83,10 @@ impl ProducerTable {
         self.ids.binary_search(&id)
     }
 
+    pub(super) fn find_unarchived(&self, id: i64) -> Option<&Producer> {
+        self.producers.get(self.find_index(id).ok()?)
+    }
+
     fn get_producer(&self, id: i64) -> Option<Cow<'_, Producer>> {
         match self.find_index(id) {
             Ok(index) => Some(Cow::Borrowed(&self.producers[index])),
