@@ -65,7 +65,8 @@ impl Watcher {
         let batch = batch.filter(|_| self.is_sent_batches && has_capacity).cloned();
         let address = entry.as_ptr().addr();
         let is_counted = entry_address.swap(address, Ordering::Relaxed) == address;
-        let (is_kept, entry_size) = (batch.is_some(), if is_counted { 0 } else { entry.len() as isize });
+        let (is_kept, entry_size) =
+            (batch.is_some(), if is_counted { 0 } else { entry.len() as isize });
         queued_bytes.fetch_add(entry_size, Ordering::Relaxed);
         let _ = sender.send(LogChange { slot_index: self.slot_index, log_id, batch, entry_size });
         is_kept

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::LazyChanges;
-use forklog_core::shard::{SealedChunks, Shard, ShardOutput, find_topic_batches, merge_append_entries};
+use forklog_core::shard::{
+    SealedChunks, Shard, ShardOutput, find_topic_batches, merge_append_entries,
+};
 use forklog_logs::{ContinuousWatchers, FollowerToken, ShardAccess, WatchNotifier, Watchers};
 use forklog_replication::{GroupId, StateMachine};
 

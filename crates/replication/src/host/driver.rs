@@ -275,10 +275,9 @@ impl<M: StateMachine> Replicas<M> {
 
     /// Gives `priority` to the proposals that were staged since the last call.
     fn record_proposals(&mut self, priority: Priority) {
-        for replica in self.replicas.values_mut() {
-            if std::mem::take(&mut replica.has_new_proposals) {
-                self.round_pacer.record_proposal(priority);
-            }
+        let take_count = |replica: &mut Replica<M>| std::mem::take(&mut replica.new_proposal_count);
+        if let count @ 1.. = self.replicas.values_mut().map(take_count).sum() {
+            self.round_pacer.record_proposals(priority, count);
         }
     }
 

@@ -36,8 +36,8 @@ use tokio::time::Instant;
 
 use self::configurations::Membership;
 pub use self::impairments::Impairment;
-pub use self::leadership::Lease;
 use self::leadership::Leadership;
+pub use self::leadership::Lease;
 use self::log::{LogPosition, ReplicaLog};
 pub use self::membership::{ReplicaSummary, SuffixReplacement};
 use self::proposals::ProposalReply;
@@ -178,8 +178,8 @@ pub struct Replica<M: StateMachine> {
     divergence: divergence::DivergenceState,
     checkpoints: persistence::CheckpointProgress,
     pub(crate) is_poll_required: bool,
-    /// The host has not yet scheduled a round for the last of `staged_proposals`.
-    pub(crate) has_new_proposals: bool,
+    /// Those of `staged_proposals` for which the host has not yet scheduled a round.
+    pub(crate) new_proposal_count: usize,
 }
 
 /// The result has no members until [`Replica::install_configuration`].
@@ -278,7 +278,7 @@ impl<M: StateMachine> Replica<M> {
             divergence: divergence::DivergenceState::new(restored.term_starts),
             checkpoints: persistence::CheckpointProgress::new(restored.position, context.now),
             is_poll_required: true,
-            has_new_proposals: false,
+            new_proposal_count: 0,
         };
         replica.install_configuration(context);
         replica.schedule_election(context, replica.last_leader_contact);
@@ -327,7 +327,7 @@ impl<M: StateMachine> Replica<M> {
             return drop(reply.send(Err(ReplicaError::NotLeader)));
         }
         self.staged_proposals.push((Entry { data: command, ..Entry::default() }, Some(reply)));
-        self.has_new_proposals = true;
+        self.new_proposal_count += 1;
     }
 
     /// Calls `read` with the state and the term once a quorum round that begins after this call has

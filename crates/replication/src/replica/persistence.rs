@@ -262,7 +262,7 @@ impl<M: StateMachine> Replica<M> {
             && self.staged_proposals.iter().all(|(_, reply)| reply.is_some())
         {
             self.staged_proposals.push((create_checkpoint_entry(), None));
-            self.has_new_proposals = true;
+            self.new_proposal_count += 1;
         }
     }
 

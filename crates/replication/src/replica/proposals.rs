@@ -67,13 +67,22 @@ impl<M: StateMachine> Replica<M> {
         for entry_index in raft.raft_log.last_index() + 1.. {
             let proposals = staged.as_slice().iter().take_while(|(_, reply)| reply.is_some());
             let mut add_proposal = |reply, output_range| {
-                leadership.proposals.0.push_back(SubmittedProposal { entry_index, output_range, reply })
+                leadership.proposals.0.push_back(SubmittedProposal {
+                    entry_index,
+                    output_range,
+                    reply,
+                })
             };
-            if let Some((data, lengths)) = M::merge_commands(proposals.map(|(entry, _)| &entry.data)) {
+            if let Some((data, lengths)) =
+                M::merge_commands(proposals.map(|(entry, _)| &entry.data))
+            {
                 let mut end = 0;
                 for (length, (_, reply)) in lengths.into_iter().zip(&mut staged) {
                     end += length;
-                    add_proposal(reply.expect("only proposals are merged"), Some(end - length..end));
+                    add_proposal(
+                        reply.expect("only proposals are merged"),
+                        Some(end - length..end),
+                    );
                 }
                 entries.push(Entry { data, ..Entry::default() });
                 continue;

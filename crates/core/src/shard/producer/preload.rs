@@ -25,7 +25,11 @@ impl Shard {
             let producers = keys.iter().filter_map(|(table, id)| table.find_unarchived(*id));
             let producers = SmallVec::<[_; GROUP_SIZE]>::from_iter(producers);
             for producer in &producers {
-                black_box((producer.batches.len(), producer.last_append_time_ms, producer.is_dirty));
+                black_box((
+                    producer.batches.len(),
+                    producer.last_append_time_ms,
+                    producer.is_dirty,
+                ));
             }
             for batch in producers.iter().flat_map(|producer| &producer.batches) {
                 black_box((batch.epoch, batch.timestamp_bounds.is_some()));
