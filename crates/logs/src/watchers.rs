@@ -114,3 +114,28 @@ impl Watchers {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    #[test]
+    fn queue_limit_counts_each_entry_once() {
+        let ((subscriber, _changes), token) = (Subscriber::new(), Arc::new(()));
+        let watcher = Watcher {
+            subscriber,
+            slot_index: 0,
+            token: Arc::downgrade(&token),
+            is_sent_batches: true,
+        };
+        let entries = [0, 1].map(|byte| Bytes::from(vec![byte; MAX_QUEUED_BYTES as usize / 2]));
+        let push_batch = |entry: &Bytes| {
+            let batch = StoredBatch { base_offset: 0, leader_epoch: 0, bytes: entry.slice(..100) };
+            watcher.notify(LogId { owner_id: 1, partition: 0 }, Some(&batch), entry)
+        };
+        let are_pushed = [0, 0, 0, 1, 1].map(|index| push_batch(&entries[index]));
+        assert_eq!(are_pushed, [true, true, true, true, false]);
+    }
+}

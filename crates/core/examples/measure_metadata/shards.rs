@@ -93,7 +93,7 @@ impl Append {
             items: [item].into_iter().collect(),
             evidence: [evidence].into_iter().collect(),
         };
-        encode_with_batches(&command, &[batch.into()])
+        encode_with_batches(&command, &[batch])
     }
 }
 

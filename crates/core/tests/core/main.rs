@@ -13,6 +13,7 @@ mod late_requests;
 mod leases;
 mod legacy_refusals;
 mod links;
+mod merged_appends;
 mod model;
 mod names;
 mod objects;

@@ -16,17 +16,32 @@ use crate::{Channel, Dialer, VersionRange};
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(600);
 const INCARNATION: u64 = 1;
 
-struct EmptyMachine;
+/// Its output is the command. It merges those that start with `+`.
+struct EchoMachine;
 
-impl StateMachine for EmptyMachine {
-    type Output = ();
+impl StateMachine for EchoMachine {
+    type Output = Bytes;
     type Files = ();
 
     fn restore(_: GroupId, _: BTreeMap<Bytes, Bytes>) -> io::Result<Self> {
         Ok(Self)
     }
 
-    fn apply(&mut self, _: u64, _: u64, _: &Bytes) {}
+    fn apply(&mut self, _: u64, _: u64, command: &Bytes) -> Bytes {
+        command.clone()
+    }
+
+    fn merge_commands<'a>(
+        commands: impl Iterator<Item = &'a Bytes>,
+    ) -> Option<(Bytes, Vec<usize>)> {
+        let commands = Vec::from_iter(commands.take_while(|c| c.starts_with(b"+")).cloned());
+        let lengths = commands.iter().map(Bytes::len).collect();
+        (commands.len() > 1).then(|| (commands.concat().into(), lengths))
+    }
+
+    fn select_output(output: &Bytes, range: std::ops::Range<usize>) -> Bytes {
+        output.slice(range)
+    }
 
     fn take_checkpoint(&mut self, _: u64) -> (forklog_core::LazyChanges, ()) {
         (Box::new(std::iter::empty()), ())
@@ -35,7 +50,7 @@ impl StateMachine for EmptyMachine {
 
 /// The replica of node 1.
 struct Fixture {
-    replica: Replica<EmptyMachine>,
+    replica: Replica<EchoMachine>,
     context: Context,
 }
 
@@ -161,6 +176,34 @@ impl Fixture {
             self.replica.poll(&mut self.context);
         }
     }
+}
+
+#[test]
+fn each_merged_proposal_gets_its_own_output_after_the_commit() {
+    run_test(1, async |simulation| {
+        let mut fixture = Fixture::new(&simulation, &[1, 2, 3], &[]).await;
+        fixture.win_election().await;
+        fixture.run_with_followers(&[2]).await;
+        let start_index = fixture.replica.get_last_position().index;
+        let commands = ["+a", "+bb", "c", "+d", "+ee", "+f", "+gg"];
+        let mut outputs = commands.map(|command| {
+            if command == "+f" {
+                fixture.replica.propose_checkpoint();
+            }
+            let (reply, output) = oneshot::channel();
+            fixture.replica.propose(command.into(), reply);
+            output
+        });
+        fixture.replica.submit_proposals();
+        fixture.replica.poll(&mut fixture.context);
+        fixture.complete_sync();
+        let entries = fixture.replica.get_log().iter_after(start_index);
+        let data = Vec::from_iter(entries.map(|entry| entry.data.clone()));
+        assert_eq!(data, ["+a+bb", "c", "+d+ee", "", "+f+gg"]);
+        assert!(outputs.iter_mut().all(|output| output.try_recv().is_err()));
+        fixture.run_with_followers(&[2]).await;
+        assert_eq!(outputs.map(|mut output| output.try_recv().unwrap().unwrap()), commands);
+    });
 }
 
 #[test]
