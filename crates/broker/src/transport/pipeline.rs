@@ -16,8 +16,10 @@ const MAX_PIPELINED_BYTES: usize = 16 << 20;
 type RequestPermits = [Option<MemoryPermit>; 2];
 
 pub(crate) struct Pipeline<T> {
+    /// That of a request without another beside it, which so skips the allocation and the wakers of `outcomes`.
+    sole_outcome: Option<BoxFuture<'static, T>>,
     outcomes: FuturesOrdered<BoxFuture<'static, T>>,
-    /// The size of each request in `outcomes`, and its memory.
+    /// The size of each request, and its memory.
     requests: VecDeque<(usize, RequestPermits)>,
     byte_count: usize,
     /// That of the requests since the last [`Self::clear_api_key`].
@@ -27,6 +29,7 @@ pub(crate) struct Pipeline<T> {
 impl<T> Pipeline<T> {
     pub fn new() -> Self {
         Self {
+            sole_outcome: None,
             outcomes: FuturesOrdered::new(),
             requests: VecDeque::new(),
             byte_count: 0,
@@ -64,13 +67,21 @@ impl<T> Pipeline<T> {
     ) {
         self.api_key = Some(key as i16);
         self.byte_count += size;
+        if self.is_empty() {
+            self.sole_outcome = Some(outcome);
+        } else {
+            self.outcomes.extend(self.sole_outcome.take().into_iter().chain([outcome]));
+        }
         self.requests.push_back((size, permits));
-        self.outcomes.push_back(outcome);
     }
 
     /// Cancel-safe. Releases the oldest request's memory, or returns `None` if there is no request.
     pub async fn wait_for_outcome(&mut self) -> Option<T> {
-        let outcome = self.outcomes.next().await?;
+        let outcome = match &mut self.sole_outcome {
+            Some(outcome) => outcome.await,
+            None => self.outcomes.next().await?,
+        };
+        self.sole_outcome = None;
         self.byte_count -= self.requests.pop_front().expect("each request has a size").0;
         Some(outcome)
     }
