@@ -13,6 +13,8 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [A router in front of the Raft host](decisions/shard-router.md)
 - [A second connection for large entries](decisions/bulk-lane.md)
 - [Replication in rounds](decisions/replication-rounds.md)
+- [One entry for each shard and round](decisions/merged-entries.md)
+- [One runtime for each production thread](decisions/production-threads.md)
 - [Abandoned member IDs](decisions/abandoned-member-ids.md)
 - [Authentication and authorization](decisions/authentication.md)
 - [Bounding request decoding](decisions/request-decoding.md)

@@ -202,7 +202,7 @@ impl NodeConfig {
 
     /// Sets the thread counts of a storage node that has `core_count` cores.
     pub fn size_storage_threads(&mut self, core_count: usize) {
-        self.production_threads = (core_count / 8).clamp(1, 4);
+        self.production_threads = (core_count / 8).clamp(if core_count < 6 { 1 } else { 2 }, 4);
         self.fork_threads = (core_count / 2).clamp(2, 8);
     }
 

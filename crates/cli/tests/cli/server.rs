@@ -45,7 +45,7 @@ fn read_defaults() -> NodeConfig {
 fn default_thread_counts_follow_the_cores() {
     let core_count = std::thread::available_parallelism().unwrap().get();
     let NodeConfig { production_threads, fork_threads, .. } = read_defaults();
-    assert_eq!((production_threads > 1, fork_threads > 2), (core_count >= 16, core_count >= 6));
+    assert_eq!((production_threads > 1, fork_threads > 2), (core_count >= 6, core_count >= 6));
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod durable_write;
 mod idle_priority;
 mod network;
 mod object_store;
+mod production_pool;
 mod read_buffers;
 mod ring_reads;
 mod runtime;

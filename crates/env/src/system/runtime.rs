@@ -9,6 +9,7 @@ use tokio::runtime::{Builder, Handle};
 
 use super::AllocatorControl;
 use super::idle_priority::IdleThreads;
+use super::production_pool::ProductionPool;
 use super::read_buffers::{count_releasable_bytes, release_free_memory};
 use crate::{MemoryUsage, Pool, Runtime};
 
@@ -27,7 +28,8 @@ thread_local! {
 }
 
 pub(super) struct SystemRuntime {
-    production: Handle,
+    /// A client has none, and uses `background`.
+    production: Option<ProductionPool>,
     replication: Handle,
     links: Handle,
     background: Handle,
@@ -51,7 +53,7 @@ impl SystemRuntime {
             }
         };
         Ok(Self {
-            production: start_pool("production", thread_counts.production, || ())?,
+            production: Some(ProductionPool::start(thread_counts.production)?),
             replication: start_pool("replication", 1, || ())?,
             links: start_pool("links", 1, || ())?,
             background: start_pool("background", thread_counts.background, || ())?,
@@ -64,7 +66,7 @@ impl SystemRuntime {
     pub(super) fn from_current_runtime() -> Self {
         let handle = Handle::current();
         Self {
-            production: handle.clone(),
+            production: None,
             replication: handle.clone(),
             links: handle.clone(),
             background: handle.clone(),
@@ -89,6 +91,14 @@ pub(super) fn start_pool(
     Ok(Box::leak(Box::new(runtime)).handle().clone())
 }
 
+pub(super) fn read_clock(clock_id: libc::clockid_t) -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` outlives the call.
+    let status = unsafe { libc::clock_gettime(clock_id, &mut time) };
+    assert_eq!(status, 0, "cannot read the clock {clock_id}");
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 fn spawn_dedicated_thread(task: BoxFuture<'static, ()>) {
     let run_task = || {
         IS_DEDICATED_THREAD.set(true);
@@ -104,7 +114,10 @@ fn spawn_dedicated_thread(task: BoxFuture<'static, ()>) {
 impl Runtime for SystemRuntime {
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
         match pool {
-            Pool::Production => drop(self.production.spawn(task)),
+            Pool::Production => match &self.production {
+                Some(pool) => pool.spawn(task),
+                None => drop(self.background.spawn(task)),
+            },
             Pool::Replication => drop(self.replication.spawn(task)),
             Pool::Links => drop(self.links.spawn(task)),
             Pool::Background => drop(self.background.spawn(task)),
@@ -123,11 +136,7 @@ impl Runtime for SystemRuntime {
     }
 
     fn get_time_since_boot(&self) -> Duration {
-        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-        // SAFETY: `time` outlives the call.
-        let status = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
-        assert_eq!(status, 0, "cannot read CLOCK_BOOTTIME");
-        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        read_clock(libc::CLOCK_BOOTTIME)
     }
 
     fn generate_random_u64(&self) -> u64 {
