@@ -16,6 +16,7 @@ mod membership;
 mod messages;
 mod peer_silences;
 mod persistence;
+mod proposals;
 pub(crate) mod recovery;
 mod recovery_exchange;
 mod round_trips;
@@ -35,10 +36,11 @@ use tokio::time::Instant;
 
 use self::configurations::Membership;
 pub use self::impairments::Impairment;
+use self::leadership::Leadership;
 pub use self::leadership::Lease;
-use self::leadership::{Leadership, ProposalReply};
 use self::log::{LogPosition, ReplicaLog};
 pub use self::membership::{ReplicaSummary, SuffixReplacement};
+use self::proposals::ProposalReply;
 use self::recovery::{Recovery, RecoveryCause};
 use crate::checkpointer::{Job, RestoredMachine};
 use crate::host::GroupStatus;
@@ -176,8 +178,8 @@ pub struct Replica<M: StateMachine> {
     divergence: divergence::DivergenceState,
     checkpoints: persistence::CheckpointProgress,
     pub(crate) is_poll_required: bool,
-    /// The host has not yet scheduled a round for the last of `staged_proposals`.
-    pub(crate) has_new_proposals: bool,
+    /// Those of `staged_proposals` for which the host has not yet scheduled a round.
+    pub(crate) new_proposal_count: usize,
 }
 
 /// The result has no members until [`Replica::install_configuration`].
@@ -276,7 +278,7 @@ impl<M: StateMachine> Replica<M> {
             divergence: divergence::DivergenceState::new(restored.term_starts),
             checkpoints: persistence::CheckpointProgress::new(restored.position, context.now),
             is_poll_required: true,
-            has_new_proposals: false,
+            new_proposal_count: 0,
         };
         replica.install_configuration(context);
         replica.schedule_election(context, replica.last_leader_contact);
@@ -325,7 +327,7 @@ impl<M: StateMachine> Replica<M> {
             return drop(reply.send(Err(ReplicaError::NotLeader)));
         }
         self.staged_proposals.push((Entry { data: command, ..Entry::default() }, Some(reply)));
-        self.has_new_proposals = true;
+        self.new_proposal_count += 1;
     }
 
     /// Calls `read` with the state and the term once a quorum round that begins after this call has
@@ -394,38 +396,6 @@ impl<M: StateMachine> Replica<M> {
         self.run_confirmed_reads();
         self.handle_ready(context);
         self.apply_committed_entries(context);
-    }
-
-    pub(crate) fn has_uncommitted_proposals(&self) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| !leadership.proposals.is_empty())
-    }
-
-    fn refuse_staged_proposals(&mut self) {
-        for reply in self.staged_proposals.drain(..).filter_map(|(_, reply)| reply) {
-            let _ = reply.send(Err(ReplicaError::NotLeader));
-        }
-    }
-
-    /// Appends the staged proposals to the log. The host calls it in each round.
-    pub(crate) fn submit_proposals(&mut self) {
-        if self.staged_proposals.is_empty() {
-            return;
-        }
-        let raft = &mut self.raft.raft;
-        let first_index = raft.raft_log.last_index() + 1;
-        let leadership = self.leadership.as_mut().filter(|_| raft.lead_transferee.is_none());
-        let Some(leadership) = leadership else { return self.refuse_staged_proposals() };
-        self.is_poll_required = true;
-        let mut entries = Vec::with_capacity(self.staged_proposals.len());
-        for ((entry, reply), index) in self.staged_proposals.drain(..).zip(first_index..) {
-            match reply {
-                Some(reply) => leadership.proposals.push_back((index, reply)),
-                None => leadership.checkpoint_proposal_index = index,
-            }
-            entries.push(entry);
-        }
-        assert!(raft.append_entry(&mut entries), "uncommitted entries have no size limit");
-        raft.bcast_append();
     }
 
     fn run_confirmed_reads(&mut self) {
