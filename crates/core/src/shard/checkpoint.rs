@@ -83,7 +83,7 @@ impl Shard {
         self.has_deleted_batches
             || self.is_checkpoint_requested()
             || self.dirty_logs.len() >= MAX_DIRTY_LOG_COUNT
-            || self.changes.len() >= MAX_CHANGE_COUNT
+            || self.changes.len() + self.transactions.count_changes() >= MAX_CHANGE_COUNT
             || self.groups.is_checkpoint_due()
     }
 

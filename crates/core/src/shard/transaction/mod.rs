@@ -161,6 +161,11 @@ impl Transactions {
         self.coordinated.write_changes(changes, |key| Key::Coordinator(key.clone()));
     }
 
+    /// The checkpoint entries that coordinators and participants have changed.
+    pub fn count_changes(&self) -> usize {
+        self.open.count_changes() + self.staged.count_changes() + self.coordinated.count_changes()
+    }
+
     /// The highest ID among the topics and forks with an open transaction, which need not have a log.
     pub fn get_last_owner_id(&self) -> TopicId {
         self.open.last_key_value().map_or(0, |((log_id, _), _)| log_id.owner_id)

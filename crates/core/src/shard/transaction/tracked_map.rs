@@ -55,6 +55,10 @@ impl<K: Clone + Ord, V: Serialize> TrackedMap<K, V> {
         self.changed_keys.extend(removed.map(|(key, _)| key));
     }
 
+    pub fn count_changes(&self) -> usize {
+        self.changed_keys.len()
+    }
+
     pub fn write_changes(
         &mut self,
         changes: &mut ChangeList,
