@@ -18,6 +18,9 @@ use rand::{Rng, SeedableRng};
 
 use crate::cluster::{Cluster, build_batch};
 
+/// The producer, the first offset, and the marker's offset and outcome.
+type ModelTransaction = (i64, i64, Option<(i64, Outcome)>);
+
 const PRODUCER_COUNT: i64 = 3;
 const SECTION_DURATION_MS: i64 = 600_000;
 const FOLLOWER_ID: TopicId = 1000;
@@ -28,8 +31,7 @@ struct Model {
     shard_index: usize,
     /// By offset: the batch, and the index of its transaction.
     batches: Vec<(StoredBatch, usize)>,
-    /// The producer, the first offset, and the marker's offset and outcome.
-    transactions: Vec<(i64, i64, Option<(i64, Outcome)>)>,
+    transactions: Vec<ModelTransaction>,
     /// By producer: the index of its transaction.
     open: BTreeMap<i64, usize>,
     sequences: BTreeMap<i64, i32>,

@@ -131,7 +131,8 @@ fn accepts_either_choice_of_a_fork_during_a_commit() {
 fn finds_each_planted_bug() {
     let is_dirty = check_replies(|b| b.add_transactional_read((TOPIC, 0), true, &[2], 3), |_| ());
     assert_eq!(is_dirty, Some(Promise::NoAbortedRead), "reads an open transaction");
-    let cases: [(&str, Promise, fn(&mut Builder)); 10] = [
+    type PlantBug = fn(&mut Builder);
+    let cases: [(&str, Promise, PlantBug); 10] = [
         ("shows an aborted record", Promise::NoAbortedRead, |b| {
             b.add_transactional_read((TOPIC, 0), true, &[0, 2], 4)
         }),
