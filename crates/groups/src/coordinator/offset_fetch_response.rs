@@ -52,7 +52,7 @@ impl ResponseFormat {
         let (error_code, fetched) = self.expand_error(requested, result);
         let topics = fetched.into_iter().map(|((name, _), error_code, offsets)| {
             let partitions = offsets.into_iter().map(|offset| {
-                let (index, committed, error_code) = self.hide_unstable_offset(offset, error_code);
+                let (index, committed, error_code) = self.prepare_offset(offset, error_code);
                 OffsetFetchResponsePartition::default()
                     .with_partition_index(index)
                     .with_committed_offset(committed.offset)
@@ -76,7 +76,7 @@ impl ResponseFormat {
         let (error_code, fetched) = self.expand_error(requested, result);
         let topics = fetched.into_iter().map(|((name, uuid), error_code, offsets)| {
             let partitions = offsets.into_iter().map(|offset| {
-                let (index, committed, error_code) = self.hide_unstable_offset(offset, error_code);
+                let (index, committed, error_code) = self.prepare_offset(offset, error_code);
                 OffsetFetchResponsePartitions::default()
                     .with_partition_index(index)
                     .with_committed_offset(committed.offset)
@@ -95,16 +95,15 @@ impl ResponseFormat {
     }
 
     /// Returns the partition's index, offset and error code. `error_code` is that of its topic.
-    fn hide_unstable_offset(
-        self,
-        offset: FetchedOffset,
-        error_code: i16,
-    ) -> (i32, CommittedOffset, i16) {
+    fn prepare_offset(self, offset: FetchedOffset, error_code: i16) -> (i32, CommittedOffset, i16) {
         if offset.is_unstable && self.requires_stable {
             let placeholder = CommittedOffset { offset: STORED_OFFSET, ..NO_OFFSET };
             return (offset.index, placeholder, ResponseError::UnstableOffsetCommit.code());
         }
-        (offset.index, offset.committed, error_code)
+        // Only sarama needs an epoch without an offset, and it never requires stable ones.
+        let is_missing = self.requires_stable && offset.committed.offset == NO_OFFSET.offset;
+        let leader_epoch = if is_missing { -1 } else { offset.committed.leader_epoch };
+        (offset.index, CommittedOffset { leader_epoch, ..offset.committed }, error_code)
     }
 
     /// Returns the group's error code and its topics. A failure lists each requested partition with an
