@@ -32,6 +32,7 @@ impl ShardService {
                 GetTransactionStatuses => transactions::read_statuses,
                 GetCoordinatorState => transactions::read_state,
                 ListCoordinatorStates => transactions::list_states,
+                HasStagedOffsets => transactions::has_staged_offsets,
                 DescribeProducers => transactions::describe_producers,
                 GetHistoryPositions => transactions::read_positions,
                 ListTransactionWrites => transactions::list_writes,

@@ -120,9 +120,10 @@ impl Connection {
         macro_rules! call_transaction_handler {
             ($handler:path) => {{
                 let request = decode!();
-                let Self { client, seen_transactions, output, .. } = self;
+                let Self { client, transaction_session, output, .. } = self;
+                transaction_session.expected_offsets = None;
                 let response =
-                    Box::pin($handler(client, seen_transactions, version, request)).await;
+                    Box::pin($handler(client, transaction_session, version, request)).await;
                 output.push_response(&header, &response)
             }};
         }

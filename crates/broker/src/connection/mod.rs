@@ -28,7 +28,7 @@ use crate::decoding::{check_version, create_protocol_error};
 use crate::fetch::Fetcher;
 use crate::produce::{ProduceOutcome, ProduceSession};
 use crate::topic_pipeline::{PendingNames, TopicOutcome};
-use crate::transactions::SeenTransactions;
+use crate::transactions::TransactionSession;
 use crate::transport::{Output, Pipeline, RawRequest, RequestReader, Shutdown};
 
 enum Outcome {
@@ -50,7 +50,7 @@ struct Connection {
     fetcher: Fetcher,
     pending_names: PendingNames,
     group_flags: Arc<ConnectionFlags>,
-    seen_transactions: SeenTransactions,
+    transaction_session: TransactionSession,
 }
 
 impl Connection {
@@ -66,7 +66,7 @@ impl Connection {
             fetcher: Fetcher::new(&client),
             pending_names: PendingNames::default(),
             group_flags: Arc::default(),
-            seen_transactions: SeenTransactions::default(),
+            transaction_session: TransactionSession::default(),
             client,
         }
     }

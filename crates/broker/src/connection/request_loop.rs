@@ -203,6 +203,7 @@ impl Connection {
                 continue;
             }
             let is_draining = self.shutdown.is_draining(&self.client);
+            let expects_offsets = self.transaction_session.expected_offsets.is_some();
             tokio::select! {
                 biased;
                 // Polling an empty pipeline costs each fetch a cache miss.
@@ -217,6 +218,7 @@ impl Connection {
                         return Err(error);
                     }
                 }
+                result = self.transaction_session.check_expected_offsets(), if expects_offsets => result?,
                 () = async { Box::pin(sleep(DRAIN_IDLE_TIMEOUT)).await }, if is_draining && self.pipeline.is_empty() => {
                     self.shutdown.end_draining();
                 }

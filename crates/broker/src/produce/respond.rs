@@ -29,9 +29,11 @@ fn is_ahead_of_log(header: BatchHeader, shard_error: Option<AppendError>) -> boo
 
 /// After the error code 0, librdkafka reports all earlier batches as delivered, without offsets.
 /// After DUPLICATE_SEQUENCE_NUMBER it reports only that batch, with the response's offset.
+/// A transaction's earlier batches are never missing.
 fn could_imply_missing_batch(client: &Client, header: BatchHeader, appended: Appended) -> bool {
     client.profile.get_library() == ClientLibrary::Librdkafka
         && header.producer_id >= 0
+        && !header.is_transactional
         && (appended.may_follow_gap
             || appended.may_follow_unanswered_batch
             // A forwarded result lacks both flags.

@@ -1,6 +1,7 @@
 //! TxnOffsetCommit, which the group's coordinator answers.
 
 use forklog_cluster::Result;
+use forklog_core::shard::Participant;
 use forklog_groups::create_refusal_response;
 use forklog_kafka::protocol::messages::{TxnOffsetCommitRequest, TxnOffsetCommitResponse};
 use futures::future::BoxFuture;
@@ -19,7 +20,7 @@ async fn prepare_commit(caller: &GroupCaller<'_>, request: &TxnOffsetCommitReque
     if caller.version >= FIRST_IMPLICIT_ADDITION_VERSION {
         let group = authorize_group(access, principal, &request.group_id).await?;
         let producer = create_producer(request.producer_id, request.producer_epoch);
-        add_participants(&access.cluster, key, producer, vec![group]).await?;
+        add_participants(&access.cluster, key, producer, vec![Participant::Group(group)]).await?;
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! A producer's requests to its coordinator: InitProducerId, AddPartitionsToTxn, AddOffsetsToTxn and EndTxn.
 
+use std::io;
+
 use forklog_access::Permission;
 use forklog_access::{LogAccess, Principal};
 use forklog_cluster::{RequestError, Result};
@@ -20,8 +22,12 @@ use forklog_kafka::protocol::messages::{
 };
 use uuid::Uuid;
 
-use super::coordinator::{authorize_key, call_coordinator, create_log_participant, get_error_code};
+use super::coordinator::{
+    authorize_key, call_coordinator, create_log_participant, get_class, get_error_code,
+};
+use super::stalled_offsets::ExpectedOffsets;
 use crate::client::Client;
+use crate::client_profile::ClientLibrary;
 
 /// Flink's default. Kafka's limit is 15 minutes.
 const MAX_TIMEOUT_MS: i32 = 3_600_000;
@@ -32,25 +38,38 @@ const FIRST_FENCED_VERSION: i16 = 2;
 const FIRST_EPOCH_PER_TRANSACTION_VERSION: i16 = 5;
 const MAX_SEEN_COUNT: usize = 16;
 
-/// The latest transaction of each producer in a connection's responses, most recent last.
-///
-/// Before KIP-890, EndTxn does not name its transaction, so a delayed one could end the next. It counts
-/// as ending the one that its connection has seen. If another is open, the request gets a retriable
-/// error that records it, and only a client that still waits on this connection then repeats the request.
+/// The state of a connection to a coordinator.
 #[derive(Default)]
-pub(crate) struct SeenTransactions(Vec<TransactionId>);
+pub(crate) struct TransactionSession {
+    /// The latest transaction of each producer in the connection's responses, most recent last.
+    ///
+    /// Before KIP-890, EndTxn does not name its transaction, so a delayed one could end the next. It can
+    /// end only the one in this list. If another is open, the request gets a retriable error that records
+    /// it, and only a client that still waits on this connection then repeats the request.
+    seen_ids: Vec<TransactionId>,
+    pub expected_offsets: Option<Box<ExpectedOffsets>>,
+}
 
-impl SeenTransactions {
-    fn record_number(&mut self, producer_id: i64, number: u64) {
-        self.0.retain(|id| id.producer_id != producer_id);
-        if self.0.len() == MAX_SEEN_COUNT {
-            self.0.remove(0);
+impl TransactionSession {
+    /// See [`ExpectedOffsets::check_arrival`].
+    pub async fn check_expected_offsets(&mut self) -> io::Result<()> {
+        if let Some(expected) = &self.expected_offsets {
+            Box::pin(expected.check_arrival()).await?;
         }
-        self.0.push(TransactionId { producer_id, number });
+        self.expected_offsets = None;
+        Ok(())
+    }
+
+    fn record_number(&mut self, producer_id: i64, number: u64) {
+        self.seen_ids.retain(|id| id.producer_id != producer_id);
+        if self.seen_ids.len() == MAX_SEEN_COUNT {
+            self.seen_ids.remove(0);
+        }
+        self.seen_ids.push(TransactionId { producer_id, number });
     }
 
     fn find_number(&self, producer_id: i64) -> Option<u64> {
-        self.0.iter().find(|id| id.producer_id == producer_id).map(|id| id.number)
+        self.seen_ids.iter().find(|id| id.producer_id == producer_id).map(|id| id.number)
     }
 }
 
@@ -89,14 +108,14 @@ pub(crate) async fn initialize_producer(
 
 async fn register_participants(
     client: &Client,
-    seen: &mut SeenTransactions,
+    session: &mut TransactionSession,
     (key, producer): (TransactionKey, ProducerEpoch),
     participants: Vec<Participant>,
 ) -> Result<()> {
     let reply =
         call_coordinator(client, key, CoordinatorCommand::Add { producer, participants }).await??;
     if let Some(number) = reply.number {
-        seen.record_number(producer.producer_id, number);
+        session.record_number(producer.producer_id, number);
     }
     Ok(())
 }
@@ -123,7 +142,7 @@ async fn resolve_partitions(
 /// Adds all partitions or none. Later versions are for Kafka's brokers only.
 pub(crate) async fn add_partitions(
     client: &mut Client,
-    seen: &mut SeenTransactions,
+    session: &mut TransactionSession,
     version: i16,
     request: AddPartitionsToTxnRequest,
 ) -> AddPartitionsToTxnResponse {
@@ -138,7 +157,7 @@ pub(crate) async fn add_partitions(
         match resolutions.iter().cloned().collect::<Result<Vec<_>>>() {
             Ok(participants) if participants.is_empty() => Ok(()),
             Ok(participants) => {
-                register_participants(client, seen, (key, producer), participants).await
+                register_participants(client, session, (key, producer), participants).await
             }
             // librdkafka aborts after OPERATION_NOT_ATTEMPTED, whatever the other errors are.
             Err(error) if error.is_retriable() => Err(error),
@@ -170,7 +189,7 @@ pub(super) async fn authorize_group(
     access: &LogAccess,
     principal: &Principal,
     group_id: &str,
-) -> Result<Participant> {
+) -> Result<GroupKey> {
     if group_id.len() > MAX_IDENTIFIER_BYTES {
         let message = format!("group.id has more than {MAX_IDENTIFIER_BYTES} bytes");
         return Err(RequestError::new(ResponseError::InvalidGroupId, message));
@@ -179,12 +198,12 @@ pub(super) async fn authorize_group(
         return Box::pin(access.confirmer.confirm_grants(principal)).await.and(Err(error));
     }
     let namespace = principal.get_group_namespace();
-    Ok(Participant::Group(GroupKey { namespace, group_id: group_id.to_owned() }))
+    Ok(GroupKey { namespace, group_id: group_id.to_owned() })
 }
 
 pub(crate) async fn add_group(
     client: &Client,
-    seen: &mut SeenTransactions,
+    session: &mut TransactionSession,
     version: i16,
     request: AddOffsetsToTxnRequest,
 ) -> AddOffsetsToTxnResponse {
@@ -193,7 +212,20 @@ pub(crate) async fn add_group(
             authorize_key(&client.access, &client.principal, &request.transactional_id).await?;
         let group = authorize_group(&client.access, &client.principal, &request.group_id).await?;
         let producer = create_producer(request.producer_id, request.producer_epoch);
-        register_participants(client, seen, (key, producer), vec![group]).await
+        let class = get_class(&key);
+        register_participants(
+            client,
+            session,
+            (key, producer),
+            vec![Participant::Group(group.clone())],
+        )
+        .await?;
+        if client.profile.get_library() == ClientLibrary::Librdkafka {
+            let (access, producer_id) = (client.access.clone(), producer.producer_id);
+            session.expected_offsets =
+                Some(Box::new(ExpectedOffsets { access, class, key: group, producer_id }));
+        }
+        Ok(())
     };
     let error_code = get_error_code(&addition.await, version >= FIRST_FENCED_VERSION);
     AddOffsetsToTxnResponse::default().with_error_code(error_code)
@@ -202,7 +234,7 @@ pub(crate) async fn add_group(
 /// It succeeds only once all participants have the outcome.
 pub(crate) async fn end_transaction(
     client: &Client,
-    seen: &mut SeenTransactions,
+    session: &mut TransactionSession,
     version: i16,
     request: EndTxnRequest,
 ) -> EndTxnResponse {
@@ -210,7 +242,7 @@ pub(crate) async fn end_transaction(
     let outcome = if request.committed { Outcome::Committed } else { Outcome::Aborted };
     let target = match version {
         FIRST_EPOCH_PER_TRANSACTION_VERSION.. => EndTarget::Epoch,
-        _ => EndTarget::Number(seen.find_number(producer.producer_id)),
+        _ => EndTarget::Number(session.find_number(producer.producer_id)),
     };
     let decision = async {
         let key =
@@ -219,7 +251,7 @@ pub(crate) async fn end_transaction(
             call_coordinator(client, key, CoordinatorCommand::Decide { producer, outcome, target })
                 .await?;
         if let Err(TransactionError::Unconfirmed { number }) = result {
-            seen.record_number(producer.producer_id, number);
+            session.record_number(producer.producer_id, number);
         }
         Ok(result?.producer)
     };

@@ -38,7 +38,7 @@ define_requests! {
         CloseTopic { shard_id: ShardId, topic_id: TopicId, #[tag(120)] split_count: usize } -> () = 2;
         /// With `fork_id`, it leaves out the tails of other live forks.
         GetHoldings { shard_id: ShardId, fork_id: Option<TopicId> } -> ShardHoldings = 3;
-        /// Commits `command`, and then the `Begin` or `End` that it causes. This and the next five
+        /// Commits `command`, and then the `Begin` or `End` that it causes. This and the next six
         /// need `Feature::Transactions`.
         CoordinateTransaction {
             shard_id: ShardId,
@@ -63,6 +63,8 @@ define_requests! {
             namespace: String,
         } -> Vec<(String, CoordinatorSummary)> = 104;
         DescribeProducers { class: TrafficClass, log: LogParticipant } -> Vec<ProducerDescription> = 105;
+        /// Whether the producer's open transaction has offsets of the group. The answer can be outdated.
+        HasStagedOffsets { shard_id: ShardId, class: TrafficClass, key: GroupKey, producer_id: i64 } -> bool = 106;
         /// This and the next need `Feature::Transactions`.
         GetHistoryPositions {
             split_counts: BTreeMap<ShardId, usize>,

@@ -2,7 +2,7 @@
 
 use forklog_cluster::Result;
 use forklog_cluster::TrafficClass;
-use forklog_cluster::protocol::{CommitToParticipants, DescribeProducers};
+use forklog_cluster::protocol::{CommitToParticipants, DescribeProducers, HasStagedOffsets};
 use forklog_core::shard::{
     Participant, ProducerDescription, ShardCommand, ShardOutput, TransactionCommand,
 };
@@ -57,6 +57,18 @@ pub(crate) async fn commit_commands(
     service.cluster.check_cluster_time()?;
     let commits = commands.into_iter().map(|command| commit_command(service, class, command));
     Ok(join_all(commits).await.into_iter().flatten().collect())
+}
+
+pub(crate) async fn has_staged_offsets(
+    service: &ShardService,
+    HasStagedOffsets { shard_id, class, key, producer_id }: HasStagedOffsets,
+) -> Result<bool> {
+    let read = move |machine: &mut ShardMachine| {
+        let mut staged = machine.shard.iter_staged_offsets(&key);
+        staged
+            .any(|open| open.transaction.id.producer_id == producer_id && !open.offsets.is_empty())
+    };
+    service.access_shard(class.get_priority(), shard_id, read).await
 }
 
 pub(crate) async fn describe_producers(
