@@ -29,9 +29,11 @@ fn is_ahead_of_log(header: BatchHeader, shard_error: Option<AppendError>) -> boo
 
 /// After the error code 0, librdkafka reports all earlier batches as delivered, without offsets.
 /// After DUPLICATE_SEQUENCE_NUMBER it reports only that batch, with the response's offset.
+/// A transaction's earlier batches are never missing.
 fn could_imply_missing_batch(client: &Client, header: BatchHeader, appended: Appended) -> bool {
     client.profile.get_library() == ClientLibrary::Librdkafka
         && header.producer_id >= 0
+        && !header.is_transactional
         && (appended.may_follow_gap
             || appended.may_follow_unanswered_batch
             // A forwarded result lacks both flags.
@@ -133,16 +135,8 @@ impl<'a> ResponseBuilder<'a> {
 
     /// Call it after the last partition.
     pub fn record_latency(&self) {
-        let (access, start_time) = (&self.client.access, self.outcome.start_time);
-        let latency = start_time.elapsed();
-        access.metrics.get_class(self.last_class).append_seconds.observe(latency.as_secs_f64());
-        // On a replay node, one production client must not throttle all agents.
-        if self.last_class == TrafficClass::Production
-            && self.first_error.is_none()
-            && !access.cluster.config.is_replay_node()
-        {
-            access.admission.pacer.record_production_append(start_time, latency);
-        }
+        let (start_time, is_ok) = (self.outcome.start_time, self.first_error.is_none());
+        self.client.access.record_append_latency(self.last_class, start_time, is_ok);
     }
 
     /// The end of its connection is the only signal that a client with `acks=0` gets, and makes it

@@ -202,15 +202,13 @@ impl<M: StateMachine> Replica<M> {
                 let output = self.machine.apply(entry.index, entry.term, &entry.data);
                 // A leader never overwrites its own entries, and `leadership` ends with its term.
                 if let Some(leadership) = &mut self.leadership
-                    && let Some((_, reply)) =
-                        leadership.proposals.pop_front_if(|(index, _)| *index == entry.index)
+                    && leadership.proposals.send_replies(entry.index, output)
                 {
                     assert_eq!(
                         entry.term, leadership.term,
                         "entry {} is of another leader",
                         entry.index
                     );
-                    let _ = reply.send(Ok(output));
                 }
             }
             if let Some(leadership) = &mut self.leadership
@@ -264,7 +262,7 @@ impl<M: StateMachine> Replica<M> {
             && self.staged_proposals.iter().all(|(_, reply)| reply.is_some())
         {
             self.staged_proposals.push((create_checkpoint_entry(), None));
-            self.has_new_proposals = true;
+            self.new_proposal_count += 1;
         }
     }
 
@@ -287,6 +285,10 @@ impl<M: StateMachine> Replica<M> {
 
     pub(crate) fn get_memory_bytes(&self) -> u64 {
         self.get_log().get_memory_bytes()
+    }
+
+    pub(crate) fn get_large_entry_bytes(&self) -> u64 {
+        self.get_log().get_large_entry_bytes()
     }
 
     /// The bytes of entries that no durable checkpoint covers yet.
