@@ -25,6 +25,18 @@ The rejected options were reasoned about, and not measured.
 
 - The first version aborted the open transactions of a dropped log, without markers. That is wrong for a decided commit whose marker is still in flight:
   a fork has already shown its records. `End` now reaches closed logs too, by a shard ID that the coordinator stores with each participant.
+- Quix Streams with `exactly-once` hung in 6 of 6 runs after a rolling kill. The first guess was the `DUPLICATE_SEQUENCE_NUMBER` in the last lines of its
+  log, which was wrong: a blocked call delivers no log lines. The cause is [a bug of librdkafka](https://github.com/confluentinc/librdkafka/issues/5511). It discards a broker that
+  Metadata omits, keeps it as the group's coordinator, and waits for it until any connection changes its state. A producer that commits all the time
+  hits that less often, since its failed request evicts the entry.
+
+  | Option | Assessment |
+  | --- | --- |
+  | List absent nodes in Metadata | It changes how all librdkafka clients leave a silent node, and a Metadata request does not show that its sender is transactional. Not measured. |
+  | Close the connection if it is idle after AddOffsetsToTxn | It would disconnect every application that sends its offsets early. Not measured. |
+  | **Close it if the group's shard has no offsets after 1 s** | Chosen. It costs one peer call for a transaction that stays open that long after its offsets. |
+
+- librdkafka's test 0103 expects no leader epoch with a missing offset. forklog sends one for sarama, and now only if the request does not require stable offsets.
 
 ## Kafka Connect without idempotence
 

@@ -42,12 +42,10 @@ can create again for another client. 0045, 0107 and 0111 also ran in the scenari
 
 ### Unsupported features
 
-All are in `docs/guide/kafka-clients.md`.
+All were in `docs/guide/kafka-clients.md`. Six more tests failed for lack of [transactions](#transactions).
 
 | Feature | Tests that fail | The other subtests |
 | --- | --- | --- |
-| Transactions | 0055, 0061, 0137 | Pass |
-| | 0098, 0103, 0129 | |
 | Compaction | 0011 | Pass |
 | | 0077 | |
 | `LogAppendTime`; `message.format.version` | 0052; 0092, which runs only with a broker version below 4.0 | |
@@ -58,6 +56,16 @@ All are in `docs/guide/kafka-clients.md`.
 Skipped by the suite itself: 0028 and 0047 (its known issues), 0097 (needs its own certificates), 0101
 (fetching from followers), 0126 (OAUTHBEARER), 0142 (re-authentication). Without SASL also 0135, at version
 4.0 also 0092, and with the consumer protocol also 0084 and 0132.
+
+### Transactions
+
+These ran later, from commit `a0b50d36e` (2.17), with both group protocols against three nodes with `producer.idempotence.required=false`. Instead of the proxy,
+the test harness created the three topics that rely on automatic creation. 0098 ran with both of its producers, Java 4.3.1 and librdkafka.
+
+| Test | Result |
+| --- | --- |
+| 0055, 0061, 0098, 0129, 0137 | Pass. The part of 0055 that uses the library's mock broker miscounted its Metadata requests under load. |
+| 0103 | Passes, after [one fix](../decisions/transaction-coordinator.md#what-failed) |
 
 ### Assumptions of the tests
 
