@@ -22,6 +22,7 @@ use crate::production::ProductionLoad;
 use crate::timeline::{RunClock, Timeline};
 
 const MAX_THREAD_COUNT: usize = 8;
+const SPARE_BLOCKING_THREAD_COUNT: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
@@ -106,6 +107,8 @@ pub fn run_worker() -> anyhow::Result<()> {
     }
     let thread_count = std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
+    // Each producer can have a thread for the whole run.
+    builder.max_blocking_threads(plan.workload.producers as usize + SPARE_BLOCKING_THREAD_COUNT);
     let runtime = builder.worker_threads(thread_count).enable_all().build()?;
     let recorder = Arc::new(Recorder::new(Timeline::new(&plan.workload)));
     runtime.block_on(async {

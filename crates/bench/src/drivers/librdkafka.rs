@@ -1,7 +1,7 @@
 //! Traffic through librdkafka. Every property that this file does not set has its default.
 
 use std::collections::{BTreeMap, HashMap};
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -108,6 +108,21 @@ async fn start_consumer(
     .await
 }
 
+/// After an assignment, librdkafka's main thread allocates an object for every partition of `topic`, and passes
+/// each to its leader's thread. With 400 consumers that takes seconds, and stalls all threads of the process. These
+/// requests pass through the same threads. See `journal/measurements/librdkafka-latency.md`.
+fn wait_for_initialization(
+    consumer: &StreamConsumer,
+    topic: &str,
+    partitions: Range<u32>,
+) -> Result<(), KafkaError> {
+    consumer.fetch_metadata(Some(topic), METADATA_TIMEOUT)?;
+    for partition in partitions {
+        consumer.fetch_watermarks(topic, partition as i32, METADATA_TIMEOUT)?;
+    }
+    Ok(())
+}
+
 fn convert_message<'a>(message: &'a BorrowedMessage<'_>) -> Record<'a> {
     Record {
         offset: message.offset(),
@@ -174,6 +189,11 @@ impl Driver for LibrdkafkaDriver {
         config.set("group.id", group_id);
         config.set("auto.commit.interval.ms", plan.workload.commit_interval_ms.to_string());
         let consumer = start_consumer(config, &plan.topic, &positions).await?;
+        let (topic, partitions) = (plan.topic.clone(), partitions.clone());
+        let consumer = spawn_blocking(move || {
+            wait_for_initialization(&consumer, &topic, partitions).map(|()| consumer)
+        })
+        .await??;
         Ok((Box::new(Member { consumer }), positions))
     }
 

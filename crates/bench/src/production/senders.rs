@@ -1,4 +1,4 @@
-//! The production producers, the thread that schedules their sends, and their acknowledgements.
+//! The production producers, the threads that schedule their sends, and their acknowledgements.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
@@ -17,6 +17,7 @@ use crate::measurements::{Counter, Latency, Recorder};
 use crate::plan::Plan;
 use crate::record::{RecordIdentity, Source, select_compression};
 use crate::timeline::{RunClock, Timeline};
+use crate::workload::ClientLibrary;
 
 /// A record that full buffers have delayed by this much is counted as failed, and not sent.
 const MAX_SCHEDULING_DELAY: Duration = Duration::from_secs(30);
@@ -82,13 +83,20 @@ impl Tracker {
     }
 }
 
-pub struct Senders {
-    plan: Plan,
+/// The producers for which one thread sends.
+struct SenderThread {
     producers: Vec<Box<dyn RecordSender>>,
+    /// The index of `producers[0]` among the local producers.
+    first_index: usize,
     /// The `Source::Producer` index of each producer.
     sources: Vec<u32>,
-    tracker: Arc<Tracker>,
     arrivals: Box<dyn Iterator<Item = Arrival> + Send>,
+}
+
+pub struct Senders {
+    plan: Plan,
+    threads: Vec<SenderThread>,
+    tracker: Arc<Tracker>,
 }
 
 impl Senders {
@@ -117,33 +125,59 @@ impl Senders {
         };
         let producers = try_join_all(set.local_ids.iter().enumerate().map(start_producer)).await;
         let mean_record_size = plan.get_record_format().get_mean_size();
-        Ok(Self {
-            plan: plan.clone(),
-            producers: producers.context("cannot start a producer")?,
-            sources: set.local_sources.clone(),
-            arrivals: Box::new(generate_arrivals(workload, mean_record_size, set)?),
-            tracker,
-        })
+        let mut producers = producers.context("cannot start a producer")?.into_iter();
+        let producers_per_thread = match workload.client {
+            ClientLibrary::Builtin => set.local_ids.len(),
+            // Its send waits for a lock that its own threads hold, which must not delay other producers.
+            ClientLibrary::Librdkafka => 1,
+        };
+        let create_thread = |first_index| {
+            let indexes = first_index..first_index + producers_per_thread;
+            let part = ProducerSet {
+                local_ids: set.local_ids[indexes.clone()].to_vec(),
+                local_sources: set.local_sources[indexes].to_vec(),
+                ..set.clone()
+            };
+            Ok(SenderThread {
+                producers: producers.by_ref().take(producers_per_thread).collect(),
+                first_index,
+                arrivals: Box::new(generate_arrivals(workload, mean_record_size, &part)?),
+                sources: part.local_sources,
+            })
+        };
+        let threads = (0..set.local_ids.len()).step_by(producers_per_thread).map(create_thread);
+        Ok(Self { plan: plan.clone(), threads: threads.collect::<anyhow::Result<_>>()?, tracker })
     }
 
     /// Sends until the end of the timeline, and waits for the outcome of every record. The logs
     /// are those of the local producers.
     pub async fn send_records(self, clock: RunClock) -> anyhow::Result<SendLogs> {
-        let tracker = self.tracker.clone();
+        let Self { plan, threads, tracker } = self;
         tracker.clock.get_or_init(|| clock);
-        let runtime = tokio::runtime::Handle::current();
-        tokio::task::spawn_blocking(move || runtime.block_on(self.follow_schedule(clock)))
-            .await??;
+        let start_thread = |thread: SenderThread| {
+            let runtime = tokio::runtime::Handle::current();
+            let schedule = thread.follow_schedule(plan.clone(), tracker.clone(), clock);
+            async { tokio::task::spawn_blocking(move || runtime.block_on(schedule)).await? }
+        };
+        // A producer's destruction must not delay the last records of the others.
+        drop(try_join_all(threads.into_iter().map(start_thread)).await?);
         let partitions = tracker.partitions.iter();
         Ok(partitions
             .map(|(partition, state)| (*partition, state.lock().send_logs.clone()))
             .collect())
     }
+}
 
+impl SenderThread {
     /// Blocks its thread between sends, because Tokio's timer has a resolution of 1 ms.
-    async fn follow_schedule(self, clock: RunClock) -> anyhow::Result<()> {
+    async fn follow_schedule(
+        self,
+        plan: Plan,
+        tracker: Arc<Tracker>,
+        clock: RunClock,
+    ) -> anyhow::Result<Vec<Box<dyn RecordSender>>> {
         rustix::thread::set_current_timer_slack(NonZeroU64::new(1))?;
-        let Self { plan, mut producers, sources, tracker, arrivals } = self;
+        let Self { mut producers, first_index, sources, arrivals } = self;
         let (format, end_time) =
             (plan.get_record_format(), Timeline::new(&plan.workload).get_end());
         for arrival in arrivals.take_while(|arrival| arrival.time < end_time) {
@@ -160,12 +194,13 @@ impl Senders {
             let scheduled_ns = time.as_nanos() as u64;
             let create_identity =
                 |sequence| RecordIdentity { source, partition, sequence, key_index, scheduled_ns };
+            let arrival = Arrival { producer_index: first_index + producer_index, ..arrival };
             let sequence = tracker
                 .add_pending(&arrival, |sequence| format.get_size(&create_identity(sequence)));
             let (identity, timestamp) = (create_identity(sequence), clock.to_unix_ms(time));
             producers[producer_index].send_record(&identity, timestamp).await?;
         }
         join_all(producers.iter().map(|producer| producer.wait_for_outcomes())).await;
-        Ok(())
+        Ok(producers)
     }
 }
