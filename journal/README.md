@@ -130,6 +130,8 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Metadata at full scale](measurements/metadata-scale.md)
 - [One node's load at full scale](measurements/node-load.md)
 - [What each of the relay's three ideas gains alone](measurements/relay-ideas.md)
+- [Twelve machines with stock clients](measurements/twelve-machines.md)
+- [librdkafka's latency on one host](measurements/librdkafka-latency.md)
 - [Release 0.3.0 against its rooflines](measurements/release-0.3-rooflines.md)
 - [Retention at scale](measurements/retention-at-scale.md)
 - [Round trips in the creation of a fork](measurements/fork-creation-latency.md)

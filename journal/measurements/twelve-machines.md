@@ -2,3 +2,34 @@
 
 **Question.** Few peers, rounds, partition blocks, fetch coalescing and broker aliases have no valid figure on separate machines.
 What is p99 there now, against release 0.3 and the relay, and what sets it? One host cannot tell, since its packets cost neither a round trip nor a tunnel's CPU time.
+
+**Method.** `benchmarks/machines/twelve.ini` with phases of 10 s, on 12 servers and 10 generators of 6 vCPUs. All runs are of `a58cf198`, without LTO, unless they name another.
+Every record was checked, and no check failed. The *round trip* is a TCP handshake under that load, on the median server.
+
+## The first set of machines
+
+The worst server lost 1.0 to 3.3 cores to other tenants, and a different one in most runs. So only p50 and large differences count.
+
+| Built-in client, 25 MB/s a node, 32 producers | p50, ms | p99, ms | Round trip, p50; p99, ms |
+| --- | --- | --- | --- |
+| Defaults | 27, 20, 25, 20 | 113, 98, 91, 80 | 3.7-5.2; 13-20 |
+| Release 0.3 | 29 | 159 | 6.7; 26 |
+| Coalesced relay, development build | 18 | 119 | 4.8; 25 |
+| CUBIC instead of BBR | 30 | 2,271, from one generator that lost 3.8 cores | 4.7; 28 |
+| No fetch coalescing | 27, 21 | 171, 97 | 4.5; 17-28 |
+| A fetch interval of 10 ms | 29 | 173 | 5.3; 26 |
+| At most one write of produce responses in 4 ms | 24, 20 | 173, 93 | 3.5-5.0; 14-21 |
+| 160 producers; the same with one write in 8 ms | 34; 43 | 608; 573 | 6.0; 19 and 8.6; 34 |
+
+- **The network sets the latency.** A delivery needs two round trips, and one alone had a p99 of 13 to 28 ms. No thread of a server was over 75% busy.
+- **Wrong guess: BBR's window.** On the server with the slowest appends, every sampled connection was limited by the application, with at most 6 of 14 to 39 packets in flight.
+- **Holding produce responses gained nothing.** The generators received 5 to 10% fewer segments, and the servers' CPU time did not change. It was not kept.
+
+| librdkafka | IDs a node | p50, ms | p99, ms | Generator's own delay, p99, ms | Generator's busy cores |
+| --- | --- | --- | --- | --- | --- |
+| 10 MB/s a node, 32 producers | 8 | 17, 22 | 56, 96 | 13, 8 | 3.1, 3.0 |
+| | 1 | 19 | 190 | 8 | 2.8 |
+| 25 MB/s a node, 160 producers | 8 | 5,542 | 19,333 | 19,300 | 4.5 |
+| | 1 | 66 | 1,007 | 691 | 4.1 |
+
+In the last two rows one thread sent for 16 producers, and fell behind. [That was traced on one host](librdkafka-latency.md#one-sender-for-many-producers).
