@@ -28,7 +28,9 @@ Only the last was built. The others were reasoned about, and not measured.
 - **Pins are listed by shard,** so a pin table from before the split would tell the child that nothing is pinned. The controller refuses that query.
 - **Objects are shared.** One holds chunks of several partitions, so copying them would multiply the history by the number of children. A shared
   object that loses its last reference in a shard is only forgotten, like one in a manifest, and the uploader's sweep asks its descendants.
-- **A forced recovery freezes a pending parent** before it serves, since its survivor can lack a freeze whose export the child has imported.
+- **A forced recovery starts with one entry that adds the map's splits,** since its survivor can lack any step. A parent without its freeze would acknowledge appends
+  that its release deletes. A child without its import continues empty. Importing again from a parent that has not released was designed, and not built:
+  it helps only if the same recovery forces both, and the parent would have to hold back its uploads and its collector meanwhile.
 - **Coordinators** count splits in their term, so they load their groups again as after an election.
 
 ## What failed
@@ -36,6 +38,9 @@ Only the last was built. The others were reasoned about, and not measured.
 - A partition lost its first 1,991 acknowledged records, in one of two runs with splits, kills and pauses. A release takes several entries, and between
   them a log can be left without its chunks. The parent's retention took those for expired and committed the log's end as its start to the catalog, which
   the child applied. Retention now skips a log from its freeze.
+- A child whose survivor lacked the import coordinated no group, for ever. Only pending splits had been reconciled.
+- A silent node prolonged a freeze by 2 to 3 s. Copies and the last catalog entry waited for their calls' timeouts, and a new leader of the child
+  waited 1 s after it had found the parent without a leader. Those calls now end when the node is reported down.
 - Ranges of the groups' FNV-1a hash put `group-0` to `group-39` on 6 of 9 nodes: its high bits hardly depend on the last bytes. The hash is now mixed first.
 - After growth to 9 nodes, one led 6 partitions and two led 3. Its followers were all at the mean, so no single transfer helped. Leaderships now pass along chains.
 - With `segment_size_kb`, the write cache is sized for the initial replicas. Fourteen shards that were each below their checkpoint interval filled it

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -83,6 +84,15 @@ def wait_until_balanced(cluster: Cluster, node_count: int) -> None:
     wait_until(is_balanced, f"a balanced cluster of {node_count} nodes", interval_s=0.25)
 
 
+def check_shard_count(cluster: Cluster, expected_count: int) -> None:
+    """Only a split may add a further shard: `forklog verify` keeps creating topics."""
+    shard_count = len(get_status(cluster)["shards"])
+    logs = "".join(cluster.get_log_path(node_id).read_text() for node_id in cluster.nodes)
+    child_ids = {int(text) for text in re.findall(r"ShardSplit \{ child_id: (\d+)", logs)}
+    assert expected_count <= shard_count <= 2 * expected_count
+    assert set(range(expected_count, shard_count)) <= child_ids
+
+
 @contextlib.contextmanager
 def run_verify(cluster: Cluster) -> Iterator[None]:
     history_path = cluster.directory / "history.jsonl"
@@ -131,8 +141,7 @@ def test_growing_restarting_and_shrinking_cause_no_client_error(
             for node_id in [4, 5, 6]:
                 add_node(cluster, node_id)
             wait_until_balanced(cluster, 6)
-            # A topic that `forklog verify` creates later can still cause a split.
-            assert 2 * SHARD_COUNT <= len(get_status(cluster)["shards"]) <= 4 * SHARD_COUNT
+            check_shard_count(cluster, 2 * SHARD_COUNT)
 
             for node_id in cluster.nodes:
                 cluster.kill_nodes([node_id], signal.SIGTERM)

@@ -19,8 +19,7 @@ use forklog_core::membership::{
     Assignment, Group, TERM_AND_VERSION_STEP, TopologyCommand, TopologyError,
 };
 use forklog_core::shard::find_last_owner_id;
-use forklog_core::shard::{ShardCommand, SplitCommand};
-use forklog_core::{LogId, NodeId, ShardId, ShardSplit, TopicId, encode};
+use forklog_core::{LogId, NodeId, ShardId, TopicId, encode};
 use forklog_replication::{
     GroupId, Host, Priority, ReplicaError, ReplicaSummary, StateMachine, SuffixReplacement,
 };
@@ -108,15 +107,6 @@ pub(crate) async fn get_controller_commit_index(membership: &Membership) -> Resu
     Ok(replica.host.get_commit_index(CONTROLLER_GROUP_ID).await?)
 }
 
-/// The survivor can lack the freeze of a pending split whose child already has its state. Appends to the
-/// moved partitions would then be lost.
-fn create_freeze(map: &ClusterMap, parent_id: ShardId) -> Option<SuffixReplacement> {
-    let split =
-        ShardSplit { last_root_id: u64::MAX, ..*map.topology.pending_splits.get(&parent_id)? };
-    let command = encode(&ShardCommand::Split(SplitCommand::Freeze(split)));
-    Some(SuffixReplacement { commit_index: u64::MAX, command })
-}
-
 pub(crate) async fn force_sole_voter(
     membership: &Membership,
     group: Group,
@@ -125,7 +115,9 @@ pub(crate) async fn force_sole_voter(
 ) -> Result<()> {
     let is_forced = match (group, membership.controller.get_replica()) {
         (Group::Shard(shard_id), _) => {
-            let replacement = create_freeze(&membership.cluster.map.load(), shard_id);
+            let command = membership.shards.create_split_recovery(shard_id).await?;
+            let replacement =
+                command.map(|command| SuffixReplacement { commit_index: u64::MAX, command });
             membership
                 .shards
                 .router

@@ -18,7 +18,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{POLL_INTERVAL, RETRY_DELAY};
+use super::{POLL_INTERVAL, RETRY_DELAY, wait_while_live};
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
 
@@ -58,11 +58,12 @@ impl<'a> SplitDriver<'a> {
                 last_root_id: topic_ids.fold(0, u64::max),
                 ..map.topology.pending_splits[&parent_id]
             };
-            if !self.is_urgent
-                && let Err(error) = self.copy_ahead(parent_id, split).await
-            {
-                sleep(FAILED_ROUND_DELAY).await;
-                return Err(error);
+            if !self.is_urgent {
+                let export = self.fetch_export(parent_id, split, false).await?;
+                if let Err(error) = self.copy_ahead(parent_id, split, export).await {
+                    sleep(FAILED_ROUND_DELAY).await;
+                    return Err(error);
+                }
             }
             self.is_urgent = true;
             let export = self.fetch_export(parent_id, split, true).await?;
@@ -83,7 +84,10 @@ impl<'a> SplitDriver<'a> {
             cluster.gossip.get_view().get_shard(parent_id).term + TERM_AND_VERSION_STEP;
         let term_offset = map.shard_table.get_term_offset(parent_id) + parent_term as u32;
         let split = ShardSplit { term_offset, ..split };
-        change_topology(cluster, TopologyCommand::FinishSplit { parent_id, split }).await?;
+        let controller_id =
+            cluster.gossip.get_view().controller_leader.ok_or(ReplicaError::NotLeader)?;
+        let finish = change_topology(cluster, TopologyCommand::FinishSplit { parent_id, split });
+        wait_while_live(cluster, controller_id, finish).await??;
         tracing::info!(parent_id, ?split, import_duration = ?freeze_time.elapsed(), "split a shard");
         Ok(())
     }
@@ -101,22 +105,15 @@ impl<'a> SplitDriver<'a> {
         }
     }
 
-    /// Fails as soon as `node_id` is down, which is long before the call times out.
     async fn call_node<R: PeerRequest<Service = ShardRequest>>(
         &self,
         node_id: NodeId,
         request: R,
     ) -> Result<R::Response> {
-        let wait_for_loss = async {
-            while self.service.cluster.gossip.get_view().live_nodes.contains_key(&node_id) {
-                sleep(RETRY_DELAY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            result = self.service.files.call(node_id, request) => Ok(result.map_err(SegmentError::Io)?),
-            () = wait_for_loss => Err(RequestError::timed_out(format!("node {node_id} is down"))),
-        }
+        let call = self.service.files.call(node_id, request);
+        Ok(wait_while_live(&self.service.cluster, node_id, call)
+            .await?
+            .map_err(SegmentError::Io)?)
     }
 
     fn find_leader(&self, shard_id: ShardId) -> Result<NodeId> {
@@ -150,10 +147,14 @@ impl<'a> SplitDriver<'a> {
     }
 
     /// Copies segments to all replicas while the parent still serves, until few bytes are left.
-    async fn copy_ahead(&self, parent_id: ShardId, split: ShardSplit) -> Result<()> {
+    async fn copy_ahead(
+        &self,
+        parent_id: ShardId,
+        split: ShardSplit,
+        mut export: SplitExport,
+    ) -> Result<()> {
         let (mut class, mut previous_bytes) = (TransferClass::Repair, u64::MAX);
         loop {
-            let export = self.fetch_export(parent_id, split, false).await?;
             if export.is_final {
                 return Ok(());
             }
@@ -170,6 +171,7 @@ impl<'a> SplitDriver<'a> {
             if !is_gaining {
                 (class, previous_bytes) = (TransferClass::Urgent, u64::MAX);
             }
+            export = self.fetch_export(parent_id, split, false).await?;
         }
         // The release deletes the parent's local copies of uploaded chunks.
         while !self

@@ -14,6 +14,7 @@ use futures::future::{RemoteHandle, Shared};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::wait_while_live;
 use crate::files::ShardFiles;
 use crate::segment_identity::check_segment_identity;
 use crate::service::ShardService;
@@ -68,18 +69,19 @@ impl SegmentCopy {
     /// A segment only loses chunks, and a copy has all that were requested. So a file from an earlier
     /// request has these too.
     async fn run(self) -> Result<bool> {
-        let (cluster, mut result) =
-            (&self.files.cluster, self.check_identity().await.map(|()| true));
+        let cluster = &self.files.cluster;
+        let mut result = self.check_identity().await.map(|()| true).map_err(RequestError::from);
         let mut sources = cluster.map.load().topology.get_replicas(self.parent_id).to_vec();
         let rotation = self.segment_id.seal_index as usize % sources.len().max(1);
         sources.rotate_left(rotation);
         sources.retain(|source| cluster.gossip.get_view().live_nodes.contains_key(source));
         for source in sources {
             if result.is_err() {
-                result = self.copy_from(source).await;
+                let copy = async { Ok(self.copy_from(source).await?) };
+                result = wait_while_live(cluster, source, copy).await.flatten();
             }
         }
-        Ok(result?)
+        result
     }
 }
 

@@ -4,11 +4,14 @@
 mod child;
 mod copies;
 mod parent;
+mod recovery;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_cluster::{Cluster, RequestError, Result};
+use forklog_core::NodeId;
 use forklog_env::Pool;
 use tokio::time::sleep;
 
@@ -27,6 +30,24 @@ enum Job {
     Import,
     /// Deletes what the shard's first `split_count` children have taken.
     Release { split_count: usize },
+}
+
+/// Fails as soon as `node_id` is down. A freeze would otherwise last until `call` times out.
+async fn wait_while_live<T>(
+    cluster: &Cluster,
+    node_id: NodeId,
+    call: impl Future<Output = T>,
+) -> Result<T> {
+    let wait_for_loss = async {
+        while cluster.gossip.get_view().live_nodes.contains_key(&node_id) {
+            sleep(RETRY_DELAY).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        output = call => Ok(output),
+        () = wait_for_loss => Err(RequestError::timed_out(format!("node {node_id} is down"))),
+    }
 }
 
 /// Runs each job once in each term in which this node leads its shard.

@@ -118,18 +118,26 @@ impl SplitExport {
             }
         }
         objects.iter().for_each(|(id, state)| export.add_entry(Key::Object(*id), state));
-        if let Some(fence) = fence {
-            let epoch = split.first_object_epoch;
-            export.add_entry(Key::UploadFence, &UploadFence { epoch, ..fence });
-            export.add_entry(Key::FirstEpoch, &epoch);
-            export.add_entry(Key::SharedEpoch, &epoch);
-        }
-        let (origin, seal_offset) = (Some(split), parent.seal_index);
-        export.add_entry(
-            Key::SplitState,
-            &SplitState { origin, seal_offset, ..SplitState::default() },
-        );
+        export.add_origin(split, fence.map_or(0, |fence| fence.time_ms), parent.seal_index);
         Ok(export)
+    }
+
+    /// The state of a child that has lost all that `split` gave it. Its seal indexes follow `seal_offset`.
+    pub fn create_empty_state(split: ShardSplit, seal_offset: u64) -> ImportPage {
+        let (entries, segments) = Default::default();
+        let mut export = Self { is_final: true, entries, segments };
+        export.add_origin(split, 0, seal_offset);
+        export.entries
+    }
+
+    fn add_origin(&mut self, split: ShardSplit, fence_time_ms: i64, seal_offset: u64) {
+        if let epoch @ 1.. = split.first_object_epoch {
+            self.add_entry(Key::UploadFence, &UploadFence { epoch, time_ms: fence_time_ms });
+            self.add_entry(Key::FirstEpoch, &epoch);
+            self.add_entry(Key::SharedEpoch, &epoch);
+        }
+        let state = SplitState { origin: Some(split), seal_offset, ..SplitState::default() };
+        self.add_entry(Key::SplitState, &state);
     }
 
     fn add_entry(&mut self, key: Key, value: &impl serde::Serialize) {

@@ -27,6 +27,9 @@ pub enum SplitCommand {
     Import { page_index: u32, entries: ImportPage, is_last: bool } = 2,
     /// The catalog has recorded the split, so the parent deletes what has moved.
     Release(ShardSplit) = 3,
+    /// The first entry of a forced recovery, whose survivor can lack any step of a split. It freezes
+    /// those of `splits` that the shard does not have, and imports `origin` unless it has one.
+    Recover { origin: Option<ImportPage>, splits: Vec<ShardSplit> } = 4,
 }
 
 #[wire_format]
@@ -66,13 +69,13 @@ impl Shard {
         self.split_state.splits = splits;
     }
 
-    /// The one of the catalog's `finished` splits to release next. After a forced recovery, that can be
-    /// any of them.
+    /// The one of the catalog's `finished` splits to release next. On disks that were copied at different
+    /// times, that can be one that was never frozen.
     pub fn find_releasable_split(&self, finished: &[ShardSplit]) -> Option<ShardSplit> {
         let (released, frozen) = self.get_splits().split_at(self.split_state.released_count);
-        finished.iter().copied().find(|split| match frozen {
-            [frozen] => frozen.child_id == split.child_id,
-            _ => released.iter().all(|other| other.child_id != split.child_id),
+        finished.iter().copied().find(|split| match frozen.first() {
+            Some(frozen) => frozen.child_id == split.child_id,
+            None => released.iter().all(|other| other.child_id != split.child_id),
         })
     }
 
@@ -148,19 +151,30 @@ impl Shard {
                 return self.import_page(page_index, entries, is_last);
             }
             SplitCommand::Release(split) => return self.release_split(split),
+            SplitCommand::Recover { origin, splits } => {
+                let output = origin.map(|entries| self.import_page(0, entries, true));
+                splits.into_iter().for_each(|split| self.add_frozen_split(split));
+                return output.unwrap_or(ShardOutput::None);
+            }
         }
         ShardOutput::None
     }
 
+    /// Has no effect while an earlier split is not released.
     fn freeze_split(&mut self, split: ShardSplit) {
-        if !self.is_frozen() && self.get_splits().iter().all(|s| s.child_id != split.child_id) {
+        if !self.is_frozen() {
+            self.add_frozen_split(split);
+        }
+    }
+
+    fn add_frozen_split(&mut self, split: ShardSplit) {
+        if self.get_splits().iter().all(|other| other.child_id != split.child_id) {
             self.split_state.splits.push(split);
             self.objects.share_objects(u32::MAX, &mut self.changes);
         }
     }
 
     fn release_split(&mut self, split: ShardSplit) -> ShardOutput {
-        // A forced recovery can have lost the freeze.
         self.freeze_split(split);
         let index = self.split_state.released_count;
         match self.split_state.splits.get_mut(index) {
@@ -181,7 +195,9 @@ impl Shard {
         self.transactions.remove_moved_state(&split);
         self.split_state.released_count += 1;
         self.changes.set(&Key::SplitState, &self.split_state);
-        self.objects.share_objects(split.first_object_epoch, &mut self.changes);
+        if !self.is_frozen() {
+            self.objects.share_objects(split.first_object_epoch, &mut self.changes);
+        }
         ShardOutput::None
     }
 

@@ -9,6 +9,7 @@ mod placement;
 mod races;
 mod recovery_races;
 mod slow_nodes;
+mod split_faults;
 mod splits;
 
 use std::time::Duration;

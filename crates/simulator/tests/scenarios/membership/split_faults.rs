@@ -1,0 +1,135 @@
+//! Splits during which nodes fall silent, or are lost with their disks.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+
+use forklog_client::{Connection, OffsetQuery, ResponseError};
+
+use super::lost_majority::recover_cluster;
+use super::*;
+
+/// Enough for both shards of a split to hold some.
+const GROUP_COUNT: usize = 8;
+/// The time to notice a silent node, an election, and the rest of the split.
+const MAX_FREEZE_DURATION: Duration = Duration::from_millis(1800);
+
+impl Scenario {
+    /// Starts a split of [`TOPIC`]'s shard, and returns its leader as soon as that refuses the topic.
+    async fn start_freeze(&self, shard_id: u32) -> Result<&Node> {
+        let (leader, _) = self.query_leader(self.cluster.get_node(1)).await?;
+        let (partition, connection) = (get_partition(TOPIC), self.connect(leader).await?);
+        leader.execute_admin(AdminRequest::SplitShard { shard_id, first_partition: 0 }).await?;
+        loop {
+            if let Err(error) = connection.list_offset(&partition, OffsetQuery::Latest).await {
+                assert_eq!(error.get_code(), Some(ResponseError::NotLeaderOrFollower));
+                return Ok(leader);
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    /// Waits until one of `nodes` serves [`TOPIC`], and returns its end offset.
+    async fn wait_for_end_offset(&self, nodes: &[&Node]) -> Result<i64> {
+        let mut connections = Vec::<Connection>::new();
+        for node in nodes {
+            connections.push(self.connect(node).await?);
+        }
+        wait_until(TIMEOUT, async || {
+            for connection in &connections {
+                let partition = get_partition(TOPIC);
+                if let Ok(end) = connection.list_offset(&partition, OffsetQuery::Latest).await {
+                    return Ok(end.offset);
+                }
+            }
+            anyhow::bail!("no node serves {TOPIC}")
+        })
+        .await
+    }
+
+    async fn check_groups_work(&self, offset: i64) -> Result<()> {
+        let offsets = BTreeMap::from([(get_partition(TOPIC), offset)]);
+        for group in (0..GROUP_COUNT).map(|index| format!("group-{index}")) {
+            self.client.commit_group_offsets(&group, &offsets).await?;
+            assert_eq!(self.client.fetch_group_offsets(&group, None).await?, offsets, "{group}");
+        }
+        Ok(())
+    }
+
+    /// Erases all nodes but `survivor`, and recovers their groups.
+    async fn recover_from_survivor(&self, survivor: &Node) -> Result<()> {
+        self.cluster.list_other_nodes(survivor).iter().for_each(|node| node.host.erase_disk());
+        survivor.host.cut_power();
+        self.cluster.get_network().heal_links(1.0);
+        self.cluster.start_servers()?;
+        sleep(Duration::from_secs(5)).await;
+        ensure!(!recover_cluster(self, survivor, &[], true).await?.is_empty());
+        self.cluster.wait_until_healthy().await
+    }
+}
+
+#[test]
+fn silent_node_prolongs_a_freeze_only_until_it_is_noticed() {
+    run_scenario(async |scenario| {
+        for shard_id in 0..12 {
+            let end_id = 200 * (i64::from(shard_id) + 1);
+            scenario.append_records(TOPIC, end_id - 200..end_id).await?;
+            scenario.start_freeze(shard_id).await?;
+            sleep(Duration::from_millis(8 * u64::from(shard_id / 3))).await;
+            let (node, start_time) = (scenario.cluster.get_node(shard_id % 3 + 1), Instant::now());
+            node.host.set_paused(true);
+            let others = scenario.cluster.list_other_nodes(node);
+            assert_eq!(scenario.wait_for_end_offset(&others).await?, end_id);
+            let duration = start_time.elapsed();
+            ensure!(duration < MAX_FREEZE_DURATION, "shard {shard_id} was frozen for {duration:?}");
+            node.host.set_paused(false);
+            scenario.cluster.wait_until_healthy().await?;
+        }
+        scenario.check_records(TOPIC, 0..2400).await
+    });
+}
+
+#[test]
+fn survivor_of_any_step_of_a_split_keeps_its_records_and_serves_groups() {
+    for delay_ms in [0, 5, 10, 20, 40] {
+        run_scenario(async |scenario| {
+            scenario.append_records(TOPIC, 0..100).await?;
+            sleep(Duration::from_secs(2)).await;
+            let leader = scenario.start_freeze(0).await?;
+            sleep(Duration::from_millis(delay_ms)).await;
+            let survivor = scenario.cluster.list_other_nodes(leader)[delay_ms as usize % 2];
+            scenario.cluster.isolate_node(survivor);
+            scenario.wait_for_end_offset(&scenario.cluster.list_other_nodes(survivor)).await?;
+            scenario.recover_from_survivor(survivor).await?;
+            scenario.append_records(TOPIC, 100..200).await?;
+            scenario.check_groups_work(7).await?;
+            scenario.restart_cluster().await?;
+            scenario.check_records(TOPIC, 0..200).await
+        });
+    }
+}
+
+/// The survivor's shard replicas stop at the freeze, but its controller replica and its map go on.
+#[test]
+fn survivor_that_lacks_the_import_of_a_finished_split_continues_the_child_empty() {
+    run_scenario(async |scenario| {
+        scenario.append_records(TOPIC, 0..100).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        sleep(Duration::from_secs(2)).await;
+        let leader = scenario.start_freeze(0).await?;
+        let survivor = scenario.cluster.list_other_nodes(leader)[0];
+        let (disk, directory) = (survivor.host.get_disk(), survivor.get_data_path("shards"));
+        disk.set_write_failure(directory.clone(), ErrorKind::StorageFull, u64::MAX);
+        scenario.wait_for_end_offset(&scenario.cluster.list_other_nodes(survivor)).await?;
+        sleep(Duration::from_secs(2)).await;
+        survivor.host.cut_power();
+        disk.set_write_failure(directory, ErrorKind::StorageFull, 0);
+        scenario.recover_from_survivor(survivor).await?;
+        scenario.check_groups_work(7).await?;
+        ensure!(scenario.client.try_get_topic_metadata(FORK).await.is_err());
+        scenario.append_records(TOPIC, 100..200).await?;
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 100..200).await?;
+        scenario.client.delete_topic(TOPIC).await?;
+        scenario.cluster.wait_until_segments_are_deleted().await
+    });
+}
