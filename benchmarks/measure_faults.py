@@ -4,7 +4,9 @@ The load is the `freight` profile without agents. The fault starts with the thir
 """
 
 import argparse
+import collections
 import contextlib
+import functools
 import json
 import mmap
 import shutil
@@ -70,19 +72,22 @@ def rebuild_node(cluster: Cluster, _: float) -> None:
     cluster.restart_nodes([1])
 
 
-def churn_producers(cluster: Cluster, duration_s: float) -> None:
-    """Each of very many producer IDs appends one record to the same partition."""
+def churn_producers(cluster: Cluster, duration_s: float, has_new_ids: bool = True) -> None:
+    """Each of very many producer IDs appends one record to the same partition, and then the topic
+    is forked. Without `has_new_ids`, one producer sends as many requests.
+    """
     cluster.create_topic("churn", 1)
     template, start_time = build_batch([b"value"], producer_id=0), time.monotonic()
     prefix = struct.pack(">hhii", -1, -1, 30_000, 1) + encode_string(b"churn")
     prefix += struct.pack(">iii", 1, 0, len(template))
 
-    def encode_request(producer_id: int) -> bytes:
-        batch = template[:43] + struct.pack(">q", producer_id) + template[51:]
+    def encode_request(index: int) -> bytes:
+        producer_id, sequence = (index, 0) if has_new_ids else (0, index)
+        batch = template[:43] + struct.pack(">qhi", producer_id, 0, sequence) + template[57:]
         batch = replace_payload(batch, "none", template[BATCH_HEADER_SIZE:])
         return encode_frame(0, 3, b"churn", prefix + batch)
 
-    id_count, refusal_count = int(duration_s * CHURN_IDS_PER_S), 0
+    id_count, error_counts = int(duration_s * CHURN_IDS_PER_S), collections.Counter[int]()
     with contextlib.closing(RawClient(cluster)) as client:
         connection = client.connect_node(client.find_leader("churn"))
         for first_id in range(0, id_count, CHURN_WINDOW):
@@ -90,10 +95,10 @@ def churn_producers(cluster: Cluster, duration_s: float) -> None:
             ids = range(first_id, first_id + CHURN_WINDOW)
             connection.socket.sendall(b"".join(map(encode_request, ids)))
             # The error code precedes two offsets and the throttle time.
-            refusal_count += sum(
-                (connection.receive_frame() or b"")[-22:-20] != bytes(2) for _ in ids
-            )
-    print(f"{refusal_count} of {id_count} producers were refused")
+            codes = ((connection.receive_frame() or b"")[-22:-20] for _ in ids)
+            error_counts.update(int.from_bytes(code, "big") for code in codes)
+    print("requests by error code:", dict(error_counts))
+    cluster.run_command("fork", "create", "churn-fork", "--parent", "churn")
     resident_pages = (
         Path(f"/proc/{node.pid}/statm").read_text().split()[1] for node in cluster.nodes.values()
     )
@@ -116,6 +121,7 @@ FAULTS: dict[str, Callable[[Cluster, float], None]] = {
     "drain": drain_node,
     "rebuild": rebuild_node,
     "producer-churn": churn_producers,
+    "producer-churn-control": functools.partial(churn_producers, has_new_ids=False),
     "remove-dead": remove_dead_node,
 }
 

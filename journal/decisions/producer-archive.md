@@ -15,11 +15,14 @@ Only the last was built.
 | Also refuse unknown producers that are older than the newest forgotten one | Safe and bounded, but a long-lived service could never write to that partition for the first time. |
 | Refuse them only if their timestamps are not above all forgotten ones | The first plan. It assumes that a retry keeps its timestamps, and kafkajs gives it new ones. |
 | A Bloom filter of forgotten IDs | About 2 bytes each, but a forgotten producer that is still alive could never continue. |
-| Pack idle producers into pages, without digests | Chosen. It refuses nobody. |
+| Pack idle producers into pages | Chosen. It refuses nobody. |
 
-A page has 128 producers, with IDs and offsets as differences. A producer that returns is unpacked. Its batches have no digest, as after an upgrade from
-release 0.1, so the leader's existing comparison with the stored batch decides whether a request is a retry. A producer that has reused or rewound sequences
-needs its digests, and is not archived.
+A page has 128 producers, with IDs and offsets as differences. A producer that returns is unpacked. A producer that has reused or rewound sequences
+needs all its digests, and is not archived.
+
+At first an archived batch had no digest, so the leader compared a retry with the stored batch, and refused it once retention had deleted that. It now keeps
+the 8 bytes that cover its records, which decide as they do for any other producer. That takes a producer with one batch from about 10 bytes to 18.
+Four bytes would have acknowledged other records once in 2^32 reuses of a sequence, and the whole digest takes 20.
 
 A new producer's ID is usually above all archived ones, which one comparison shows. An old unknown ID costs one range check for each page.
 

@@ -499,7 +499,6 @@ fn retry_is_refused_after_that_of_its_rival_got_an_offset() {
 
 #[test]
 fn archived_producer_continues_without_a_refusal_and_stores_no_retry() {
-    let mut unverified_count = 0;
     for seed in 0..10 {
         let (mut random, mut producer) =
             (StdRng::seed_from_u64(seed), Producer::new(Command::Current));
@@ -513,8 +512,8 @@ fn archived_producer_continues_without_a_refusal_and_stores_no_retry() {
                     let (sequence, text, offset) = &sent[sent.len() - 1 - age];
                     match producer.append_text(0, *sequence, text) {
                         Ok(appended) => {
-                            assert_eq!(appended.base_offset, *offset, "seed {seed}");
-                            unverified_count += u32::from(appended.is_unverified);
+                            let result = (appended.base_offset, appended.is_unverified);
+                            assert_eq!(result, (*offset, false), "seed {seed}");
                         }
                         Err(error) => assert!(age >= 5, "seed {seed}: {error}"),
                     }
@@ -533,7 +532,15 @@ fn archived_producer_continues_without_a_refusal_and_stores_no_retry() {
             }
         }
     }
-    assert!(unverified_count > 0, "no retry has met an archived batch");
+}
+
+#[test]
+fn other_records_with_the_sequence_of_an_archived_batch_are_unverified() {
+    let mut producer = Producer::new(Command::Current);
+    producer.append_text(0, 0, "a").unwrap();
+    producer.archive();
+    assert!(producer.append_text(0, 0, "b").unwrap().is_unverified);
+    assert!(!producer.append_text(0, 0, "a").unwrap().is_unverified);
 }
 
 #[test]

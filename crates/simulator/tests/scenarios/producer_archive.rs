@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::scenario::*;
 
 #[test]
-fn archived_producer_is_deduplicated_by_its_stored_batch_after_a_restart() {
+fn archived_producer_is_deduplicated_after_a_restart_and_after_the_deletion_of_its_batches() {
     let mut settings = ClusterSettings::default();
     (settings.node_config.memory_limit_mb, settings.node_config.initial_shard_count) =
         (32, Some(24));
@@ -31,6 +31,10 @@ fn archived_producer_is_deduplicated_by_its_stored_batch_after_a_restart() {
         let error = leader.produce(&partition, create_batch(producer, 2, 7..8)).await.unwrap_err();
         assert_ne!(error.get_code(), Some(ResponseError::NotLeaderOrFollower), "{error}");
         assert_eq!(scenario.append_batch(&partition, &batches[1]).await?, 2);
+        scenario.client.delete_records(&partition, 400).await?;
+        assert_eq!(leader.produce(&partition, batches[1].clone()).await?, 2);
+        leader.produce(&partition, create_batch(producer, 0, 7..9)).await.unwrap_err();
+        assert_eq!(leader.produce(&partition, batches[0].clone()).await?, 0);
         let next_batch = create_batch(producer, 3, 500..501);
         assert_eq!(scenario.append_batch(&partition, &next_batch).await?, 500);
         Ok(())

@@ -1,9 +1,10 @@
-//! The idle producers of a log that has very many, in about 10 bytes each.
+//! The idle producers of a log that has very many, in about 8 bytes each and 10 for each batch.
 //!
-//! An archived producer keeps its sequences and offsets, but no digests: the leader compares a retry
-//! with the stored batch instead. See `journal/decisions/producer-archive.md`.
+//! An archived batch keeps its sequence, its offset and the digest that identifies its retry. The leader
+//! compares any other batch of that sequence with the stored one. See `journal/decisions/producer-archive.md`.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -24,8 +25,8 @@ struct ArchivedProducer {
     epoch: i16,
     base_sequence: i32,
     epoch_first_record: Option<[u8; 4]>,
-    /// (record count, base offset delta)
-    batches: SmallVec<[(i32, i64); WINDOW_SIZE]>,
+    /// (record count, base offset delta, digest of the records or zeros)
+    batches: SmallVec<[(i32, i64, [u8; 8]); WINDOW_SIZE]>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,6 +45,16 @@ impl RecentBatch {
     /// No other batch has bounds without a digest.
     pub(super) fn was_archived(&self) -> bool {
         self.digest.is_none() && self.timestamp_bounds.is_some()
+    }
+
+    fn get_records_digest(&self) -> Option<NonZeroU64> {
+        self.digest.map(|digest| digest.records).or(self.archived_digest)
+    }
+
+    /// Returns this batch, with a digest if the archived one shows that `retry` has the same records.
+    pub(super) fn verify_retry(&self, retry: &Self) -> Self {
+        let digest = retry.digest.filter(|digest| Some(digest.records) == self.archived_digest);
+        Self { digest: self.digest.or(digest), ..*self }
     }
 }
 
@@ -70,7 +81,8 @@ impl ProducerPage {
             let RecentBatch { epoch, base_sequence, .. } = producer.batches[0];
             let archive_batch = |batch: &RecentBatch| {
                 let previous_offset = std::mem::replace(&mut offset, batch.base_offset);
-                (batch.record_count, batch.base_offset - previous_offset)
+                let digest = batch.get_records_digest().map_or(0, NonZeroU64::get);
+                (batch.record_count, batch.base_offset - previous_offset, digest.to_le_bytes())
             };
             ArchivedProducer {
                 id_delta: producer.id.abs_diff(std::mem::replace(&mut id, producer.id)),
@@ -107,13 +119,13 @@ impl ProducerPage {
         let archived = producers.into_iter().find(|archived| {
             id += archived.id_delta as i64;
             if id != expected_id {
-                offset += archived.batches.iter().map(|(_, delta)| delta).sum::<i64>();
+                offset += archived.batches.iter().map(|(_, delta, _)| delta).sum::<i64>();
             }
             id == expected_id
         })?;
         let ArchivedProducer { epoch, base_sequence, epoch_first_record, .. } = archived;
         let mut sequence = base_sequence;
-        let restore_batch = |(record_count, offset_delta)| {
+        let restore_batch = |(record_count, offset_delta, digest)| {
             offset += offset_delta;
             let end_sequence = add_sequences(sequence, record_count);
             RecentBatch {
@@ -124,6 +136,7 @@ impl ProducerPage {
                 digest: None,
                 session_id: SessionId::default(),
                 timestamp_bounds: Some(self.timestamp_bounds),
+                archived_digest: NonZeroU64::new(u64::from_le_bytes(digest)),
             }
         };
         Some(Producer {

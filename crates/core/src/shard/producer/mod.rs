@@ -9,6 +9,7 @@ mod rewinds;
 mod sequence_only;
 mod table;
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use forklog_encoding::wire_format;
@@ -82,6 +83,9 @@ pub(super) struct RecentBatch {
     /// They show that a record is not inside the batch, also once the batch cannot be read.
     #[tag(90)]
     pub timestamp_bounds: Option<(i64, i64)>,
+    /// What the archive has kept of `digest`: its field `records`.
+    #[tag(47)]
+    archived_digest: Option<NonZeroU64>,
 }
 
 impl RecentBatch {
@@ -95,6 +99,7 @@ impl RecentBatch {
             session_id: evidence.map(|evidence| evidence.session_id).unwrap_or_default(),
             timestamp_bounds: evidence
                 .and_then(|evidence| Some((evidence.content.min_timestamp?, header.max_timestamp))),
+            archived_digest: None,
         }
     }
 
@@ -240,7 +245,7 @@ impl Producer {
             if std::mem::replace(&mut original.session_id, batch.session_id) == batch.session_id {
                 self.unreliable_session_id = Some(batch.session_id);
             }
-            return Ok(Some(*original));
+            return Ok(Some(original.verify_retry(&batch)));
         }
         let last_batch = self.get_last_batch();
         if batch.epoch < last_batch.epoch {

@@ -34,6 +34,7 @@ impl From<SequenceOnlyProducer> for Producer {
                 digest,
                 session_id,
                 timestamp_bounds: None,
+                archived_digest: None,
             }
         };
         let batches = value.batches.into_iter().map(create_batch).collect();

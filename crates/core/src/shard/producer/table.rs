@@ -137,6 +137,7 @@ impl ProducerTable {
             .iter()
             .map(|stored| RecentBatch { digest: stored.digest.or(stored_digest), ..*stored })
             .find(|stored| batch.is_retry_of(stored))
+            .map(|original| original.verify_retry(&batch))
     }
 
     /// Whether the producer's batches here can have started at another sequence than 0.
