@@ -58,6 +58,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [I/O scheduler](decisions/io-scheduler.md)
 - [Idempotency keys](decisions/idempotency-keys.md)
 - [Keeping forks out of production's disk space](decisions/disk-protection.md)
+- [One disk account for entries, snapshots and the WAL](decisions/disk-account.md)
 - [Key filters](decisions/key-filters.md)
 - [Late requests](decisions/late-requests.md)
 - [Layers of the server](decisions/server-layers.md)

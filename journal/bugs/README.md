@@ -148,7 +148,7 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [A replay node reported a hung store only after 30 to 40 s](object-store/replay-node-exceeds-store-timeout.md)
 - [A shard that had lost its state swept its whole history](object-store/sweep-of-lost-state.md)
 - [A store that failed for one leader filled all three disks](object-store/leader-without-store.md)
-- [After an outage of the store, a full follower never catches up](object-store/full-follower-keeps-uploaded-chunks.md)
+- [After an outage of the store, a full follower never caught up](object-store/full-follower-keeps-uploaded-chunks.md)
 - [Dead members without replicas stopped all uploads after a restart](object-store/dead-members-stop-uploads.md)
 - [DeleteRecords did not clear the report of a lost object in folded history](object-store/missing-object-outlives-delete-records.md)
 - [Folding kept lost objects from being uploaded again](object-store/folding-prevents-reupload.md)

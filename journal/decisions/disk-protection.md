@@ -77,8 +77,8 @@ The new rule first failed two scenarios with severed forks. A segment that was b
 full follower was full for 40 to 80 ms. It now counts once, which the second row includes. With the rule alone, four runs peaked at 491 to 499 MiB, against 513 to 545.
 
 Not measured: letting any full replica stop its shards, which triples the production that one
-full disk stops; and a full follower that drops appends, which would also miss the deletions that free it. So a follower that is full for
-another reason, such as a smaller limit, still passes it.
+full disk stops; and a full follower that drops appends, which would also miss the deletions that free it. So a follower that was full for
+another reason, such as a smaller limit, still passed it, until [the disk account](disk-account.md).
 
 ## Calls on the replication thread
 

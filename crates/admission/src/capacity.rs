@@ -50,10 +50,9 @@ pub fn check_replica_capacity(
             .iter()
             .filter(|id| view.live_nodes.get(id).is_some_and(|report| report.disk.is_full))
     };
-    // One full follower stops no shard, unless the leader is about to stop it too.
+    // One full follower falls behind instead, unless the leader will soon stop the shard anyway.
     let own_report = view.live_nodes.get(&cluster.config.node_id);
-    let tolerated_count =
-        usize::from(own_report.is_none_or(|report| !report.disk.is_about_to_fill));
+    let tolerated_count = usize::from(own_report.is_none_or(|report| !report.disk.is_low));
     match full_replicas()
         .find(|&&node_id| node_id == cluster.config.node_id)
         .or(full_replicas().nth(tolerated_count))

@@ -23,9 +23,10 @@ pub struct DiskReport {
     pub fork_held_bytes: u64,
     pub is_over_fork_budget: bool,
     pub is_full: bool,
-    /// Appends at their recent peak rate would fill it within a few seconds. Peers are not told.
+    /// It is nearly full, or appends at their recent peak rate would fill it within a few seconds.
+    /// Peers are not told.
     #[serde(skip)]
-    pub is_about_to_fill: bool,
+    pub is_low: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

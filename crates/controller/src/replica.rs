@@ -48,6 +48,7 @@ impl GroupFiles<CatalogMachine> for CatalogFiles {
 
     async fn fetch_files(
         &self,
+        _host: &Host<CatalogMachine>,
         _source: NodeId,
         _group_id: GroupId,
         _machine: &CatalogMachine,

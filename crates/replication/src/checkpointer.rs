@@ -252,7 +252,7 @@ impl<M: StateMachine> Checkpointer<M> {
             .free_deleted_files(&self.host, self.group_id, &restored.machine, logged_indexes)
             .await;
         self.group_files
-            .fetch_files(source, self.group_id, &restored.machine, self.durable_index)
+            .fetch_files(&self.host, source, self.group_id, &restored.machine, self.durable_index)
             .await?;
         let checkpoint = Checkpoint::decode(snapshot)?;
         match self.file.replace(&checkpoint).await {

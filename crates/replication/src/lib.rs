@@ -21,7 +21,7 @@ pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replica
 pub use identity::mark_as_restored;
 pub use lease::{GrantedLease, HeldLease, LeaseDuration};
 pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
-pub use replica::{Impairment, Lease, Replica, ReplicaSummary, SuffixReplacement};
+pub use replica::{DiskCredit, Impairment, Lease, Replica, ReplicaSummary, SuffixReplacement};
 pub use transport::{
     ANY_NODE, Channel, Dialer, HANDSHAKE_TIMEOUT, LocalProcess, PeerConnection, ProcessIdentity,
     RequestPermit, RpcClient, RpcError, RpcHandler, VersionRange, accept_peer, serve_rpc,

@@ -117,6 +117,7 @@ pub trait GroupFiles<M: StateMachine>: Send + Sync + 'static {
     /// `durable_index` is that of the checkpoint that `machine` replaces.
     async fn fetch_files(
         &self,
+        host: &Host<M>,
         source: NodeId,
         group_id: GroupId,
         machine: &M,

@@ -15,6 +15,7 @@ use forklog_replication::Impairment;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::directory_size::{DirectorySize, MEASUREMENT_INTERVAL};
+use crate::disk_account::get_reserve_bytes;
 use crate::disk_forecast::TopicUsage;
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
@@ -24,15 +25,13 @@ const PEAK_RATE_DECAY_TIME: Duration = Duration::from_secs(20);
 /// Replicas free the same files up to about this far apart, so a flood fills them at different times.
 const FILL_HORIZON: Duration = Duration::from_secs(4);
 const FORECAST_TIMEOUT: Duration = Duration::from_secs(2);
-/// The WAL and checkpoints need space to commit the deletions that end a shortage.
-const SYSTEM_RESERVE_PERCENT: u64 = 2;
-const MAX_SYSTEM_RESERVE_BYTES: u64 = 1 << 30;
 /// Refused forks resume only with this much more space, or their first appends would stop them again.
 const HYSTERESIS_PERCENT: u64 = 2;
 /// An exhausted budget stops continuous forks once their topics have appended this share of the
 /// limit. A stop is permanent and frees nothing, so an earlier one would save less than that.
 const STOP_THRESHOLD_PERCENT: u64 = 3;
-/// A node with at most this many times the system reserve replaces no leader whose disk is full.
+/// A node with at most this many times the reserve replaces no leader whose disk is full, and
+/// refuses appends to a shard with a full follower.
 const LOW_SPACE_FACTOR: u64 = 4;
 
 /// One topic in one shard.
@@ -183,16 +182,16 @@ fn publish_report(
     let DiskForecast { limit_bytes, held_bytes: fork_held_bytes, .. } = *forecast;
     let is_over_fork_budget =
         !service.router.get_status().is_empty() && !forecast.can_pin(forked_ids.iter());
-    let (is_full, is_about_to_fill) = (trend.is_full(limit_bytes), trend.is_about_to_fill());
+    let (is_full, is_low) = (trend.is_full(limit_bytes), trend.is_low(limit_bytes));
     service.router.set_impairment(Impairment::FullDisk, is_full);
-    service.router.set_impairment(Impairment::LowSpace, trend.is_low(limit_bytes));
+    service.router.set_impairment(Impairment::LowSpace, is_low);
     let report = DiskReport {
         used_bytes,
         limit_bytes,
         fork_held_bytes,
         is_over_fork_budget,
         is_full,
-        is_about_to_fill,
+        is_low,
     };
     let previous = service.disk_report.swap(Arc::new(report));
     if (is_over_fork_budget, is_full) != (previous.is_over_fork_budget, previous.is_full) {
@@ -204,7 +203,7 @@ fn publish_report(
             fork_held_bytes,
             "the disk budget changed state"
         );
-    } else if is_about_to_fill == previous.is_about_to_fill {
+    } else if is_low == previous.is_low {
         return;
     }
     service.cluster.gossip.report_changed.notify_one();
@@ -243,10 +242,6 @@ async fn send_forecasts(
     }
 }
 
-fn get_system_reserve_bytes(limit_bytes: u64) -> u64 {
-    (limit_bytes / 100 * SYSTEM_RESERVE_PERCENT).min(MAX_SYSTEM_RESERVE_BYTES)
-}
-
 /// How fast the free space falls.
 #[derive(Default)]
 struct FreeSpaceTrend {
@@ -265,18 +260,14 @@ impl FreeSpaceTrend {
 
     /// It keeps space for the appends that arrive before the next measurement takes effect.
     fn is_full(&self, limit_bytes: u64) -> bool {
-        let reserve_bytes = get_system_reserve_bytes(limit_bytes);
+        let reserve_bytes = get_reserve_bytes(limit_bytes);
         let arriving_bytes = 2.0 * self.bytes_per_second * MIN_MEASUREMENT_INTERVAL.as_secs_f64();
         self.free_bytes <= reserve_bytes + (arriving_bytes as u64).min(2 * reserve_bytes)
     }
 
     fn is_low(&self, limit_bytes: u64) -> bool {
-        self.free_bytes <= LOW_SPACE_FACTOR * get_system_reserve_bytes(limit_bytes)
-            || self.is_about_to_fill()
-    }
-
-    fn is_about_to_fill(&self) -> bool {
-        (self.free_bytes as f64) < self.bytes_per_second * FILL_HORIZON.as_secs_f64()
+        self.free_bytes <= LOW_SPACE_FACTOR * get_reserve_bytes(limit_bytes)
+            || (self.free_bytes as f64) < self.bytes_per_second * FILL_HORIZON.as_secs_f64()
     }
 
     /// The time until the next measurement, in which a quarter of the free space goes at most.
@@ -297,6 +288,9 @@ pub(crate) async fn measure_disk(service: Arc<ShardService>) {
                 meter.create_forecast(&service, &directory, &forked_ids.load_full()).await
             {
                 trend.record_free_bytes(forecast.free_bytes);
+                let account = &service.files.disk_account;
+                let credit = account.record_measurement(forecast.limit_bytes, forecast.free_bytes);
+                service.router.set_disk_credit(credit);
                 if service.disk_report.load().is_over_fork_budget {
                     let margin_bytes = forecast.limit_bytes / 100 * HYSTERESIS_PERCENT;
                     forecast.free_bytes = forecast.free_bytes.saturating_sub(margin_bytes);

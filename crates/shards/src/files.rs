@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::mpsc;
 
+use crate::disk_account::{DiskAccount, compute_growth};
 use crate::machine::ShardMachine;
 use crate::moves::{Direction, MoveTransfers, choose_transfer_class};
 use crate::segment_identity::check_segment_identity;
@@ -49,6 +50,7 @@ pub(crate) struct ShardFiles {
     pub suspect_segments: mpsc::UnboundedSender<SegmentId>,
     pub new_segments: mpsc::Sender<NewSegment>,
     pub damaged_segments: Gauge,
+    pub disk_account: Arc<DiskAccount>,
     pub cluster: Arc<Cluster>,
     pub segments: Arc<SegmentStore>,
     pub moves: Arc<MoveTransfers>,
@@ -219,6 +221,7 @@ impl GroupFiles<ShardMachine> for ShardFiles {
 
     async fn fetch_files(
         &self,
+        host: &Host<ShardMachine>,
         source: NodeId,
         shard_id: GroupId,
         machine: &ShardMachine,
@@ -242,6 +245,9 @@ impl GroupFiles<ShardMachine> for ShardFiles {
                 missing.push(seal_index);
             }
         }
+        let missing_bytes = machine.shard.count_live_bytes(&missing);
+        let sizes = (missing_bytes, compute_growth(host, shard_id, machine).await);
+        let _admission = self.disk_account.admit_snapshot(&self.cluster, shard_id, sizes).await?;
         let end_index = machine.shard.iter_segments(0).last().map_or(0, |index| index + 1);
         let new_count = AtomicUsize::new(0);
         tokio::select! {

@@ -6,6 +6,7 @@ mod appender;
 mod collector;
 mod compaction;
 mod directory_size;
+mod disk_account;
 mod disk_budget;
 mod disk_forecast;
 mod end_leases;

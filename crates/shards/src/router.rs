@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use forklog_core::{NodeId, ShardId};
 use forklog_replication::{
-    Host, HostOptions, HostStatistics, Impairment, PeerConnection, StatusTable,
+    DiskCredit, Host, HostOptions, HostStatistics, Impairment, PeerConnection, StatusTable,
 };
 
 use crate::files::ShardFiles;
@@ -87,6 +87,11 @@ impl ShardRouter {
 
     pub(crate) fn set_impairment(&self, impairment: Impairment, is_present: bool) {
         self.iter_hosts().for_each(|host| host.set_impairment(impairment, is_present));
+    }
+
+    pub(crate) fn set_disk_credit(&self, credit: DiskCredit) {
+        let [host] = &self.hosts;
+        host.set_disk_credit(credit);
     }
 
     pub fn set_cut_links(&self, peers: &[NodeId]) {

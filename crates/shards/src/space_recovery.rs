@@ -1,5 +1,5 @@
-//! Frees the space of deletions that a replica has not applied. A full node cannot store the entries
-//! that carry them, so it reads them from the leader's checkpoint, which takes no space.
+//! Frees the space of deletions and uploads that a replica has not applied. A full node gets none of
+//! the entries that carry them, so it reads them from the leader's checkpoint, which takes no space.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,6 +11,7 @@ use forklog_core::ShardId;
 use forklog_replication::{Host, Priority, ReplicaError};
 use forklog_storage::{SegmentId, SegmentStore};
 
+use crate::disk_account::compute_growth;
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
 
@@ -50,7 +51,8 @@ async fn list_folded_ordinals(
 }
 
 /// Frees the chunks that `snapshot`, a committed state, has deleted. It skips `kept_indexes`, and
-/// keeps the folded chunks for which the local state may have no object.
+/// keeps the uploaded and folded chunks for which the local state may have no object. The segments
+/// after `kept_indexes` are from interrupted copies, and the local state names none of their chunks.
 pub(crate) async fn free_deleted_chunks(
     host: &Host<ShardMachine>,
     segments: &SegmentStore,
@@ -64,7 +66,10 @@ pub(crate) async fn free_deleted_chunks(
     for seal_index in segments.list_segments(shard_id).await.unwrap_or_default() {
         if seal_index <= snapshot.durable_index && !kept_indexes.contains(&seal_index) {
             let id = SegmentId { shard_id, seal_index };
-            let mut ordinals = snapshot.shard.list_kept_ordinals(seal_index);
+            let mut ordinals = match seal_index < kept_indexes.end {
+                true => snapshot.shard.list_kept_ordinals(seal_index),
+                false => snapshot.shard.get_live_ordinals(seal_index).to_vec(),
+            };
             ordinals.extend(folded_ordinals.remove(&seal_index).unwrap_or_default());
             ordinals.sort_unstable();
             if let Err(error) = segments.retain_chunks(id, &ordinals).await {
@@ -94,11 +99,14 @@ pub(crate) async fn free_space_of_lagging_replicas(service: Arc<ShardService>) {
                     .await
             {
                 let kept_indexes = match snapshot.shard.get_objects().count_manifests() {
-                    0 => 0..0,
+                    0 => u64::MAX..u64::MAX,
                     _ => durable_index + 1..u64::MAX,
                 };
                 let (host, segments) = (service.router.host_for(shard_id), &service.segments);
                 free_deleted_chunks(host, segments, shard_id, &snapshot, kept_indexes).await;
+                if compute_growth(host, shard_id, &snapshot).await == 0 {
+                    host.skip_to_leader_checkpoint(shard_id);
+                }
             }
         }
     }

@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 use crate::activity::watch_production_activity;
 use crate::collector::collect_garbage;
 use crate::compaction::{CompactionStatus, compact_logs};
+use crate::disk_account::DiskAccount;
 use crate::disk_budget::measure_disk;
 use crate::end_leases::EndLeases;
 use crate::files::{NewSegment, ShardFiles};
@@ -62,6 +63,7 @@ impl ShardService {
             suspect_segments: suspect_sender,
             new_segments: new_sender,
             damaged_segments: Gauge::default(),
+            disk_account: Arc::new(DiskAccount::new()),
             moves: Arc::new(MoveTransfers::new(cluster.clone())),
         };
         let objects = ObjectService::open(&cluster)?;

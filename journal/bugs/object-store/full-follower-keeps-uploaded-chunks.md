@@ -1,4 +1,4 @@
-# After an outage of the store, a full follower never catches up
+# After an outage of the store, a full follower never caught up
 
 **Found by** the independent test of [the fix that keeps folded chunks](space-recovery-frees-folded-chunks.md).
 
@@ -7,6 +7,7 @@
 **Cause.** A replica evicts a chunk only once its own state records the upload. The entries and the snapshot that record it both need space. Chunks that are uploaded but not folded always had this deadlock.
 That fix extended it to folded ones, which the follower used to free, at the risk of a loss in a forced recovery.
 
-**Fix.** None yet. A revert would end only the second case, and bring back the loss. Not tried: reserving space for one checkpoint, so that the follower can install the leader's without the local copies, and then evict.
+**Fix.** The follower stops before [a reserve](../../decisions/disk-account.md), from which it installs the leader's checkpoint. Its own state then records the uploads, and it evicts.
+A revert of the earlier fix would have ended only the second case, and brought back the loss.
 
-**Test.** The expected failure `full_follower_keeps_uploaded_chunks`. It has the default sizes, so nothing is folded. With `object_manifest_chunks=4`, the follower was stuck in 3 of 3 runs of the finder, and in none of 5 later ones.
+**Test.** `scenarios::follower_that_an_outage_of_the_store_has_filled_evicts_after_it`.

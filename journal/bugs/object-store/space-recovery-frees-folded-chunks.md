@@ -13,5 +13,5 @@ Rejected: freeing nothing while the leader has a manifest. A full follower with 
 
 **Tests.** `scenarios::full_follower_frees_deleted_chunks_and_keeps_folded_ones`, `scenarios::failed_snapshot_installation_frees_deleted_chunks_and_keeps_folded_ones`.
 
-**Cost.** A lagging replica keeps folded chunks that it has not seen uploaded until it installs a snapshot, and needs space for that snapshot beside them. If they have filled its disk, [it never catches up](full-follower-keeps-uploaded-chunks.md). Each pass makes one call
+**Cost.** A lagging replica keeps folded chunks that it has not seen uploaded until it installs a snapshot, and needs space for that snapshot beside them. That [takes a reserve](full-follower-keeps-uploaded-chunks.md). Each pass makes one call
 on the replication thread for 32 manifests. The time was not measured.

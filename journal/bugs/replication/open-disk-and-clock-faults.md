@@ -5,9 +5,7 @@ virtual machine's wall and monotonic clocks are behind together, so the node wou
 
 **`chown` or a changed hard link after a crash** makes an intact disk suspect, since it [looks like a restore in place](chown-distrusts-disk.md).
 
-**A follower above its `disk_limit_mb`** still takes entries while its volume has space. Withholding them would leave its shards without a quorum after one more failure, until something is deleted.
-
 **A start with small blobs** takes one read for each batch in the WAL: 10,046 reads for 10,000 batches, against 45 without blobs. With 5 ms for a read, 5,000 batches took 31 s, against 1 s.
 It needs a `blob_min_batch_bytes` far below the default. Merging adjacent reads would shorten it, and was not built.
 
-**Expected failures.** `clock_ahead_pauses_retention`, `chown_distrusts_disk`, `follower_exceeds_disk_limit` and `slow_start_with_blobs`.
+**Expected failures.** `clock_ahead_pauses_retention`, `chown_distrusts_disk` and `slow_start_with_blobs`.

@@ -9,7 +9,7 @@ A reserve would not do: others can take it, and a follower that lags needs the s
 
 **Wrong guess.** Freeing only the segments of durable checkpoints was not enough. The waiting writes, all of deleted records, took the freed space again.
 
-**Still open.** If others shrink a running node's volume to about four times its write cache, the WAL alone can take all the freed space. A restart sizes the cache to the volume only if its total size has changed.
+If others shrank a running node's volume to about four times its write cache, the WAL alone could still take all the freed space. [The disk account](../../decisions/disk-account.md) ended that.
 
 **Tests.** `scenarios::full_leader_hands_over_and_frees_its_volume_after_a_deletion`, `scenarios::returning_node_frees_expired_segments_before_it_copies_new_ones`.
 

@@ -26,8 +26,8 @@ use crate::checkpointer::RestoredMachine;
 use crate::identity::write_stop_file;
 use crate::transport::{LinkEvent, serve_inbound_link};
 use crate::{
-    Channel, Dialer, GroupFiles, GroupId, Impairment, NodeId, PeerConnection, ReplicaError,
-    StateMachine,
+    Channel, Dialer, DiskCredit, GroupFiles, GroupId, Impairment, NodeId, PeerConnection,
+    ReplicaError, StateMachine,
 };
 
 #[derive(Clone)]
@@ -273,6 +273,19 @@ impl<M: StateMachine> Host<M> {
     pub fn set_impairment(&self, impairment: Impairment, is_present: bool) {
         self.run(Priority::High, move |replicas| {
             replicas.context.impairments.update(impairment, is_present)
+        });
+    }
+
+    pub fn set_disk_credit(&self, credit: DiskCredit) {
+        self.run(Priority::High, move |replicas| replicas.context.disk_credit = credit);
+    }
+
+    /// Has the follower install its leader's checkpoint, if that is later than its own state.
+    pub fn skip_to_leader_checkpoint(&self, group_id: GroupId) {
+        self.run(Priority::Low, move |Replicas { replicas, context, .. }| {
+            if let Some(replica) = replicas.get_mut(&group_id) {
+                replica.skip_to_leader_checkpoint(context);
+            }
         });
     }
 

@@ -5,9 +5,12 @@ use std::sync::atomic::Ordering;
 use tokio::time::Instant;
 
 use super::{HostOptions, Replicas};
-use crate::{GroupId, Replica, StateMachine};
+use crate::{DiskCredit, GroupId, Replica, StateMachine};
 
 const MAX_CHEAP_COPY_BYTES: u64 = 32 << 10;
+
+/// It takes effect if others shrink the volume: at the start, `memory_bytes` is a smaller share of that.
+const WAL_DISK_PERCENT: u64 = 8;
 
 const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
 /// A few busy groups get no larger shares, which leaves memory for what arrives during a paced flush.
@@ -56,13 +59,13 @@ impl HostOptions {
     }
 
     /// Above this size of the WAL, a group that needs its oldest file takes a checkpoint.
-    fn get_wal_soft_limit(&self) -> u64 {
-        self.memory_bytes + 2 * self.wal_file_size
+    fn get_wal_soft_limit(&self, credit: DiskCredit) -> u64 {
+        self.memory_bytes.min(credit.limit_bytes / 100 * WAL_DISK_PERCENT) + 2 * self.wal_file_size
     }
 
     /// The files up to the size at which entries are copied forward, and the spare files.
-    pub(super) fn get_retained_wal_file_count(&self) -> usize {
-        (self.get_wal_soft_limit() * 3 / 2 / self.wal_file_size) as usize + 2
+    pub(super) fn get_retained_wal_file_count(&self, credit: DiskCredit) -> usize {
+        (self.get_wal_soft_limit(credit) * 3 / 2 / self.wal_file_size) as usize + 2
     }
 }
 
@@ -141,6 +144,9 @@ impl<M: StateMachine> Replicas<M> {
         let (options, context) = (&self.host.0.options, &mut self.context);
         let wal_bytes = context.wal.get_size() + context.wal.get_spare_size();
         self.host.0.statistics.wal_bytes.store(wal_bytes, Ordering::Relaxed);
+        context
+            .wal
+            .set_retained_file_count(options.get_retained_wal_file_count(context.disk_credit));
         if let Some((required_sequence, release_sequence)) = self.pending_release {
             if self.durable_sequence < required_sequence {
                 return;
@@ -149,7 +155,7 @@ impl<M: StateMachine> Replicas<M> {
             self.pending_release = None;
         }
         let Some(end_sequence) = context.wal.get_oldest_file_end_sequence() else { return };
-        let soft_limit = options.get_wal_soft_limit();
+        let soft_limit = options.get_wal_soft_limit(context.disk_credit);
         let wal_size = context.wal.get_size();
         let is_old =
             |sequence: Option<u64>| sequence.is_some_and(|sequence| sequence < end_sequence);

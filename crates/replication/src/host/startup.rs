@@ -14,7 +14,7 @@ use crate::checkpointer::{Checkpointer, MAX_CONCURRENT_LARGE_WRITES, RestoredMac
 use crate::identity::{DiskIdentity, find_last_change_time};
 use crate::replica::log::LogPosition;
 use crate::wal_record::{LOST_INCARNATION, StoredGroup, WalContents};
-use crate::{GroupFiles, GroupId, StateMachine};
+use crate::{DiskCredit, GroupFiles, GroupId, StateMachine};
 
 const LINK_EVENT_CAPACITY: usize = 1024;
 const CONCURRENT_CHECKPOINT_READS: usize = 8;
@@ -33,7 +33,7 @@ impl<M: StateMachine> Host<M> {
             directory: options.directory.join("wal"),
             file_size: options.wal_file_size,
             pool: options.pool,
-            retained_file_count: options.get_retained_wal_file_count(),
+            retained_file_count: options.get_retained_wal_file_count(DiskCredit::UNLIMITED),
             sync_monitor: options.sync_monitor.clone(),
         };
         let change_time = find_last_change_time(&environment, &wal_options.directory).await?;

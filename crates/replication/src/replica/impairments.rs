@@ -17,6 +17,8 @@ const HANDOVER_DELAY: u32 = 2;
 const CUT_LINK_HANDOVER_DELAY: Duration = Duration::from_secs(10);
 /// The bit of a replica with a cut link to another member, which it could send no entries.
 const CUT_LINK_MASK: u64 = 1;
+/// The bit that a heartbeat response adds while the node's [`super::DiskCredit`] is exhausted.
+pub(super) const NO_CREDIT_MASK: u64 = 16;
 /// A follower without space learns of deletions only from the leader's checkpoints.
 const DELETION_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -99,7 +101,7 @@ impl<M: StateMachine> Replica<M> {
 
     /// Whether the follower `node_id` is no more impaired than this leader.
     pub(super) fn is_follower_as_healthy(&self, context: &Context, node_id: NodeId) -> bool {
-        self.get_follower_mask(node_id) <= self.get_impairment_mask(context)
+        self.get_follower_mask(node_id) & !NO_CREDIT_MASK <= self.get_impairment_mask(context)
     }
 
     fn get_follower_mask(&self, node_id: NodeId) -> u64 {
@@ -121,11 +123,14 @@ impl<M: StateMachine> Replica<M> {
         self.find_successor(context, self.membership.iter_candidates().filter(is_healthier), delay)
     }
 
-    /// Whether the follower `node_id` gets no entries, because it cannot flush them and the other
-    /// voters commit without it. They would fill the memory that its other replicas need.
-    pub(super) fn is_follower_suspended(&self, node_id: NodeId) -> bool {
+    /// Whether the follower `node_id` gets no entries, because it cannot store them and the other
+    /// voters commit without it. They would fill the memory or the disk that its other replicas need.
+    /// A leader with little space refuses appends for a full follower instead, and sends it the rest.
+    pub(super) fn is_follower_suspended(&self, context: &Context, node_id: NodeId) -> bool {
         let Some(leadership) = &self.leadership else { return false };
-        let can_write = |id| self.get_follower_mask(id) & Impairment::WriteFailure.get_mask() == 0;
+        let has_space = !context.impairments.0.contains_key(&Impairment::LowSpace);
+        let mask = Impairment::WriteFailure.get_mask() | if has_space { NO_CREDIT_MASK } else { 0 };
+        let can_write = |id| self.get_follower_mask(id) & mask == 0;
         let is_in_sync =
             |id| leadership.followers.get(&id).is_none_or(|f| f.in_sync_since.is_some());
         !can_write(node_id)

@@ -82,7 +82,9 @@ impl<M: StateMachine> Replica<M> {
             }
             MessageType::MsgTimeoutNow => self.can_lead(context),
             MessageType::MsgAppend | MessageType::MsgSnapshot if self.is_diverged() => false,
-            MessageType::MsgAppend => !self.is_installing_snapshot(),
+            MessageType::MsgAppend => {
+                !self.is_installing_snapshot() && self.charge_entries(context, message)
+            }
             MessageType::MsgSnapshot => is_current && self.handle_compacted_log(context, message),
             MessageType::MsgHeartbeat if is_current => {
                 // A heartbeat's commit index relies on what this replica acknowledged earlier.
@@ -166,7 +168,9 @@ impl<M: StateMachine> Replica<M> {
                         message.context = Bytes::copy_from_slice(&stamp.to_le_bytes());
                     }
                 }
-                MessageType::MsgAppend if self.is_follower_suspended(message.to as NodeId) => {
+                MessageType::MsgAppend
+                    if self.is_follower_suspended(context, message.to as NodeId) =>
+                {
                     continue;
                 }
                 MessageType::MsgAppend if !message.entries.is_empty() => {
@@ -177,7 +181,8 @@ impl<M: StateMachine> Replica<M> {
                 // Raft uses none of these fields in this message. Releases 0.1 and 0.2 use `reject`.
                 MessageType::MsgHeartbeatResponse => {
                     message.reject = !self.can_lead(context);
-                    message.log_term = self.get_impairment_mask(context);
+                    message.log_term = self.get_impairment_mask(context)
+                        | self.report_credit(context, message.term);
                     message.index = self.get_checkpoint_request(context);
                 }
                 MessageType::MsgSnapshot => {

@@ -4,6 +4,7 @@ pub(crate) mod blobs;
 mod catch_up;
 mod commands;
 mod configurations;
+mod disk_credit;
 mod divergence;
 mod election;
 mod erasure;
@@ -35,6 +36,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use self::configurations::Membership;
+pub use self::disk_credit::DiskCredit;
 pub use self::impairments::Impairment;
 use self::leadership::Leadership;
 pub use self::leadership::Lease;
@@ -75,6 +77,7 @@ pub(crate) struct Context {
     pub is_leadership_disabled: bool,
     /// A WAL write has been pending for too long.
     pub is_disk_stalled: bool,
+    pub disk_credit: DiskCredit,
     /// Those of the whole node.
     pub impairments: impairments::Impairments,
     pub cut_links: impairments::CutLinks,
@@ -107,6 +110,7 @@ impl Context {
             last_appended_sequence: 0,
             is_leadership_disabled: false,
             is_disk_stalled: false,
+            disk_credit: DiskCredit::UNLIMITED,
             impairments: Default::default(),
             cut_links: Default::default(),
             round_trips: Default::default(),
@@ -173,6 +177,8 @@ pub struct Replica<M: StateMachine> {
     jobs: mpsc::UnboundedSender<Job<M>>,
     installation: Installation<M>,
     is_checkpoint_damaged: bool,
+    /// The term of the last heartbeat response, if that has reported an exhausted [`DiskCredit`].
+    exhaustion_term: Option<u64>,
     follower_reads: follower_reads::FollowerReads,
     impairments: impairments::Impairments,
     divergence: divergence::DivergenceState,
@@ -273,6 +279,7 @@ impl<M: StateMachine> Replica<M> {
             jobs,
             installation: Installation::None,
             is_checkpoint_damaged: false,
+            exhaustion_term: None,
             impairments: Default::default(),
             follower_reads: Default::default(),
             divergence: divergence::DivergenceState::new(restored.term_starts),

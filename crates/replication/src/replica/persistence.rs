@@ -292,7 +292,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// The bytes of entries that no durable checkpoint covers yet.
-    pub(crate) fn get_unflushed_bytes(&self) -> u64 {
+    pub fn get_unflushed_bytes(&self) -> u64 {
         self.get_memory_bytes()
             - self.checkpoints.evictable.iter().map(|(.., byte_count)| byte_count).sum::<u64>()
     }
@@ -304,7 +304,7 @@ impl<M: StateMachine> Replica<M> {
             - self.get_flushing_bytes()
     }
 
-    pub(crate) fn get_flushing_bytes(&self) -> u64 {
+    pub fn get_flushing_bytes(&self) -> u64 {
         self.checkpoints.bytes_in_progress.iter().sum()
     }
 

@@ -1,5 +1,6 @@
 //! The limits on a node's disk and memory use.
 
+mod disk_account;
 mod disk_pressure;
 mod restarts;
 mod write_failures;

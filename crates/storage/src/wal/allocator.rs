@@ -44,7 +44,6 @@ pub(super) struct Allocator {
     pub shared: Arc<Shared>,
     pub directory: PathBuf,
     pub file_size: u64,
-    pub retained_file_count: usize,
     pub manifest: Manifest,
     /// False for a new log, and for one whose corrupt suffix `manifest` omits.
     pub is_manifest_durable: bool,
@@ -120,8 +119,9 @@ impl Allocator {
 
     /// When a spare file may be removed, if there are more files than are retained.
     fn get_surplus_time(&self) -> Option<Instant> {
-        let has_surplus = self.manifest.files.len() > self.retained_file_count
-            && self.get_spare_count() > MIN_SPARE_COUNT;
+        let state = self.shared.state.lock();
+        let has_surplus = self.manifest.files.len() > state.retained_file_count
+            && state.spare_files.len() > MIN_SPARE_COUNT;
         has_surplus.then_some(self.earliest_removal_time)
     }
 

@@ -124,6 +124,8 @@ struct State {
     active_file_position: u64,
     spare_files: VecDeque<OpenFile>,
     release_sequence: u64,
+    /// See [`WalOptions::retained_file_count`].
+    retained_file_count: usize,
     /// That of the newest file that the writer has taken.
     last_generation: u64,
     /// [`Wal::start_erasure`] has covered the generations below it.
@@ -196,6 +198,7 @@ impl Wal {
             sealed_files: log.sealed_files,
             active_file_position: log.active_file.as_ref().map_or(0, |file| file.position),
             spare_files: log.spare_files,
+            retained_file_count,
             ..State::default()
         };
         let shared = Arc::new(Shared { state: Mutex::new(state), ..Shared::default() });
@@ -212,7 +215,6 @@ impl Wal {
             shared: shared.clone(),
             directory,
             file_size,
-            retained_file_count,
             manifest: log.manifest,
             is_manifest_durable: log.is_manifest_durable,
             earliest_removal_time: tokio::time::Instant::now(),
@@ -272,6 +274,15 @@ impl Wal {
         let mut state = self.shared.state.lock();
         state.release_sequence = state.release_sequence.max(sequence.min(self.last_sequence + 1));
         self.shared.release_sealed_files(&mut state);
+    }
+
+    /// Replaces [`WalOptions::retained_file_count`].
+    pub fn set_retained_file_count(&mut self, file_count: usize) {
+        if std::mem::replace(&mut self.shared.state.lock().retained_file_count, file_count)
+            > file_count
+        {
+            self.shared.allocator_event.notify_one();
+        }
     }
 
     /// Returns the bytes written to unreleased files.

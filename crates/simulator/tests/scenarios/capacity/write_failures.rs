@@ -11,7 +11,7 @@ use forklog_simulator::{Node, OBJECT_STORE_URL};
 use super::*;
 
 /// The write cache is 1 MiB for each shard.
-fn create_settings(shard_count: u32) -> ClusterSettings {
+pub(super) fn create_settings(shard_count: u32) -> ClusterSettings {
     let mut settings = ClusterSettings::default();
     settings.node_config.initial_shard_count = Some(shard_count);
     settings.node_config.segment_size_kb = Some(256);
@@ -20,7 +20,10 @@ fn create_settings(shard_count: u32) -> ClusterSettings {
 }
 
 /// Appends about 400 kB/s to [`TOPIC`]. A thousand records take 210 kB.
-async fn append_paced_records(scenario: &Scenario, record_ids: Range<i64>) -> Result<()> {
+pub(super) async fn append_paced_records(
+    scenario: &Scenario,
+    record_ids: Range<i64>,
+) -> Result<()> {
     let producer = scenario.client.init_producer_id().await?;
     for first_id in record_ids.clone().step_by(100) {
         let sequence = (first_id - record_ids.start) as i32;
@@ -31,7 +34,7 @@ async fn append_paced_records(scenario: &Scenario, record_ids: Range<i64>) -> Re
     Ok(())
 }
 
-fn set_free_bytes(node: &Node, free_bytes: u64) {
+pub(super) fn set_free_bytes(node: &Node, free_bytes: u64) {
     let disk = node.host.get_disk();
     disk.set_capacity_bytes(disk.get_used_bytes("/") + free_bytes);
 }
