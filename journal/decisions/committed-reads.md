@@ -20,6 +20,11 @@ The rejected options were reasoned about, and not measured.
 | Whole transactions at offsets or a time | No: each partition follows its markers | Moving the fork points. The user has named them, and branch points give a consistent past. |
 | Promotion with an open transaction in the fork | Refused | Aborting it, which would discard records that the producer is about to commit. |
 
+## What failed
+
+- The first version refused a promotion only while a transaction was open. With `record_limits` from a description in mid-transaction, it then promoted the first
+  records of one that had since committed. A second query now confirms that no log with transactions has grown.
+
 ## Planted bugs
 
 Each bug was put into the server in turn, for `forklog-simulator 0..4 --generators transactions`. Those that few seeds found ran on `0..20`, and in the

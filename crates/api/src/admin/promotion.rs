@@ -129,6 +129,9 @@ pub struct PartitionPromotion {
     /// The offsets of `promoted_ranges` that have no record, because of `skip_conflicts`.
     #[tag(160)]
     pub skipped_record_count: i64,
+    /// The fork has had transactions here, so the counts include markers and aborted records.
+    #[tag(109)]
+    pub has_transactions: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -216,7 +216,11 @@ impl Coordinator<'_> {
             }
         }
         self.exclude_later_records();
-        Ok(refusal)
+        if refusal.is_some() || self.is_stopped() {
+            return Ok(refusal);
+        }
+        timeout_at(self.deadline + ANSWER_TIMEOUT, Box::pin(self.find_transaction_refusal()))
+            .await?
     }
 
     /// With the limits, appends to the fork cannot restart a long check. A count needs all records.

@@ -7,5 +7,6 @@
 mod closure;
 mod coordinator;
 mod report;
+mod transactions;
 
 pub(crate) use self::coordinator::promote_fork;

@@ -42,6 +42,7 @@ struct TailState {
     pending_offsets: Range<i64>,
     /// The own offset of the first record of an open transaction.
     unstable_offset: Option<i64>,
+    has_transactions: bool,
     /// The parent's offsets of each promotion.
     promoted_offsets: Vec<Range<i64>>,
     skipped_record_count: i64,
@@ -75,6 +76,7 @@ fn read_tail(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Op
     Ok(tail.map(|pending_offsets| TailState {
         pending_offsets,
         unstable_offset: shard.find_first_unstable_offset(source.log_id),
+        has_transactions: shard.has_transactions(&LogSource::from_stored_log(source.log_id)),
         promoted_offsets,
         skipped_record_count: promotions
             .iter()
@@ -245,6 +247,7 @@ impl<'a> PartitionWork<'a> {
             promoted_ranges: tail.promoted_offsets.iter().map(convert_offsets).collect(),
             pending_record_count: own_offsets.end - start,
             skipped_record_count: tail.skipped_record_count,
+            has_transactions: tail.has_transactions,
             ..PartitionPromotion::default()
         };
         let (parent, checks_keys) =

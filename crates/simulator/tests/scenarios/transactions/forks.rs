@@ -153,6 +153,39 @@ fn promotion_copies_only_committed_records_and_waits_for_an_open_transaction() {
 }
 
 #[test]
+fn record_limits_from_within_a_transaction_promote_no_part_of_it() {
+    run_scenario(async |scenario| {
+        let (name, configs) = ("wide", [("fork.promote.enable".into(), "true".into())]);
+        scenario.client.create_topic(name, 2, &configs).await?;
+        let producer = start_producer(scenario, "producer").await?;
+        let fetch_limits = async |fork: &str| {
+            let request = serde_json::json!({"describe_fork": {"name": fork}});
+            let limits = scenario.execute_json(request).await?["record_limits"].take();
+            anyhow::Ok(serde_json::from_value(limits)?)
+        };
+        for (fork, later_partition) in [("same-partition", 0), ("other-partition", 1)] {
+            scenario.create_fork(fork, name).await?;
+            producer.write(fork, 0..1).await?;
+            let record_limits = fetch_limits(fork).await?;
+            producer.write_records(&TopicPartition::new(fork, later_partition), 1..2).await?;
+            producer.end_transaction(true).await?;
+            let check = ConflictCheck::None;
+            let mut request = PromotionRequest { name: fork.into(), check, ..Default::default() };
+            // With the marker's offset, only the other partition shows that the transaction goes on.
+            for record_limits in [record_limits, Some([(0, 2)].into())] {
+                request.record_limits = record_limits;
+                let report = scenario.client.promote_fork(&request).await?;
+                assert_eq!(report.status, PromotionStatus::Refused, "{report:?}");
+            }
+            request.record_limits = fetch_limits(fork).await?;
+            let report = scenario.client.promote_fork(&request).await?;
+            assert_eq!(report.status, PromotionStatus::Promoted, "{report:?}");
+        }
+        scenario.check_committed(name, [0, 1, 0]).await
+    });
+}
+
+#[test]
 fn transaction_that_was_open_at_the_fork_point_conflicts_unless_it_aborts() {
     run_scenario(async |scenario| {
         scenario.enable_promotion(TOPIC).await?;
