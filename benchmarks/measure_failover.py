@@ -49,10 +49,10 @@ class Driver:
                 case [b"acknowledged", index, _, _] | [index] if index.isdigit():
                     self.completion_times.setdefault(int(index), time.monotonic())
 
-    def find_longest_delay_s(self, start_time: float, indexes: range) -> float:
-        """Returns infinity if a record has failed or is still pending."""
+    def list_delays_s(self, start_time: float, indexes: range) -> list[float]:
+        """The delay of a record that has failed or is still pending is infinite."""
         get_time = self.completion_times.get
-        return max(get_time(i, math.inf) - start_time - i * SEND_INTERVAL_S for i in indexes)
+        return [get_time(i, math.inf) - start_time - i * SEND_INTERVAL_S for i in indexes]
 
 
 def list_consumer_commands(servers: str, topic: str, settings: list[str]) -> dict[str, list[str]]:
@@ -112,9 +112,11 @@ def apply_fault(cluster: Cluster, node_id: int, fault: str, duration_s: float) -
 
 def print_delays(drivers: list[Driver], start_time: float, indexes: range) -> None:
     for label in dict.fromkeys(driver.label for driver in drivers):
-        delays = [d.find_longest_delay_s(start_time, indexes) for d in drivers if d.label == label]
+        samples = [d.list_delays_s(start_time, indexes) for d in drivers if d.label == label]
+        delays, ordered = list(map(max, samples)), sorted(itertools.chain(*samples))
         slow_count = sum(delay > 3 for delay in delays)
-        summary = f"median {statistics.median(delays):5.2f} s, worst {max(delays):5.2f} s"
+        summary = f"median {statistics.median(delays):6.3f} s, worst {max(delays):6.3f} s"
+        summary += f", p99 of all records {ordered[len(ordered) * 99 // 100]:6.3f} s"
         print(f"  {summary}, {slow_count} of {len(delays)} above 3 s: {label}")
 
 

@@ -1,6 +1,7 @@
 """Measures production's p99 in each 5 s around one fault or operation, on a new local cluster.
 
 The load is the `freight` profile without agents. The fault starts with the third interval.
+`cut` and `silence` need root and an own network namespace, as from `unshare --net`.
 """
 
 import argparse
@@ -9,7 +10,9 @@ import contextlib
 import functools
 import json
 import mmap
+import os
 import shutil
+import signal
 import struct
 import subprocess
 import tempfile
@@ -18,6 +21,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from support.cluster import Cluster
+from support.network import create_bridged_nodes, cut_links, run_shell
 from support.node import get_binary
 from support.raw import (
     BATCH_HEADER_SIZE,
@@ -27,13 +31,21 @@ from support.raw import (
     encode_string,
     replace_payload,
 )
+from support.waiting import wait_until
 
 INTERVAL_S = 5
 BASELINE_INTERVAL_COUNT = 2
 ZONE_COUNT = 3
 # The time for a throttled node's pauses, and their period.
 PAUSE_S, THROTTLE_PERIOD_S = 0.03, 0.1
+COPY_TIMEOUT_S = 600
 CHURN_IDS_PER_S, CHURN_WINDOW = 20_000, 200
+
+
+def print_status(cluster: Cluster) -> None:
+    status = cluster.get_status([2])
+    print("leaderships:", *(node["leader_count"] for node in status["nodes"]))
+    print("problems:", *(problem[:70] for problem in status["problems"][:3]))
 
 
 def throttle_node(cluster: Cluster, duration_s: float) -> None:
@@ -50,9 +62,19 @@ def pause_node(cluster: Cluster, duration_s: float) -> None:
     cluster.nodes[1].resume()
 
 
+def cut_off_node(cluster: Cluster, duration_s: float, is_cut_from_clients: bool = False) -> None:
+    cut_links(cluster, [1], list(cluster.nodes)[1:])
+    if is_cut_from_clients:
+        run_shell("nft add rule ip faults input drop", cluster.nodes[1].command_prefix)
+    time.sleep(duration_s)
+    for node in cluster.nodes.values():
+        run_shell("nft flush chain ip faults input", node.command_prefix)
+
+
 def kill_and_start(cluster: Cluster, node_ids: list[int], duration_s: float) -> None:
     cluster.kill_nodes(node_ids)
     time.sleep(duration_s)
+    print_status(cluster)
     cluster.start_nodes(node_ids)
 
 
@@ -60,6 +82,7 @@ def restart_each_node(cluster: Cluster, _: float) -> None:
     for node_id in cluster.nodes:
         cluster.stop_nodes([node_id])
         cluster.restart_nodes([node_id])
+        cluster.wait_until_healthy()
 
 
 def drain_node(cluster: Cluster, _: float) -> None:
@@ -69,7 +92,8 @@ def drain_node(cluster: Cluster, _: float) -> None:
 def rebuild_node(cluster: Cluster, _: float) -> None:
     cluster.stop_nodes([1])
     shutil.rmtree(cluster.nodes[1].data_dir)
-    cluster.restart_nodes([1])
+    cluster.start_nodes([1])
+    cluster.wait_until_healthy(COPY_TIMEOUT_S)
 
 
 def churn_producers(cluster: Cluster, duration_s: float, has_new_ids: bool = True) -> None:
@@ -109,10 +133,17 @@ def remove_dead_node(cluster: Cluster, _: float) -> None:
     cluster.kill_nodes([1])
     cluster.run_text_command("cluster", "remove", "1", node_ids=[2])
 
+    def is_rebuilt() -> bool:
+        return cluster.attempt_command("cluster", "status", "--check", node_ids=[2]).returncode == 0
+
+    wait_until(is_rebuilt, "the rebuild", COPY_TIMEOUT_S, interval_s=0.5)
+
 
 FAULTS: dict[str, Callable[[Cluster, float], None]] = {
     "throttle": throttle_node,
     "pause": pause_node,
+    "cut": cut_off_node,
+    "silence": lambda cluster, duration_s: cut_off_node(cluster, duration_s, True),
     "kill": lambda cluster, duration_s: kill_and_start(cluster, [1], duration_s),
     "zone": lambda cluster, duration_s: kill_and_start(
         cluster, list(cluster.nodes)[::ZONE_COUNT], duration_s
@@ -151,6 +182,7 @@ def main() -> None:
     parser.add_argument("--history-mb", type=int, default=0)
     parser.add_argument("--fault-s", type=float, default=15)
     parser.add_argument("--phase-s", type=int, default=40)
+    parser.add_argument("--set", action="append", default=[], help="KEY=VALUE for each node")
     parser.add_argument("fault", choices=FAULTS)
     parser.add_argument("bench_options", nargs=argparse.REMAINDER, help="for `forklog bench`")
     arguments = parser.parse_args()
@@ -158,7 +190,12 @@ def main() -> None:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         cluster = Cluster(directory, {"memory_limit_mb": 1024, "production_threads": 2})
         cleanup.callback(cluster.close)
-        cluster.create_nodes(arguments.nodes)
+        cluster.update_settings(**dict(setting.split("=", 1) for setting in arguments.set))
+        if arguments.fault in ("cut", "silence"):
+            for pid in create_bridged_nodes(cluster, arguments.nodes):
+                cleanup.callback(os.kill, pid, signal.SIGKILL)
+        else:
+            cluster.create_nodes(arguments.nodes)
         for node_id, node in cluster.nodes.items():
             node.update_settings(rack=f"zone-{node_id % ZONE_COUNT}")
         cluster.initialize()
@@ -168,7 +205,7 @@ def main() -> None:
         start_time = time.monotonic()
         FAULTS[arguments.fault](cluster, arguments.fault_s)
         print(f"{arguments.fault} took {time.monotonic() - start_time:.1f} s")
-        print("problems at its end:", cluster.get_status([2])["problems"])
+        print_status(cluster)
         report, log = load.communicate()
         phase = json.loads(report)["control"]
         for name in "interval_p99_ms", "interval_max_ms":

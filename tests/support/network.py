@@ -19,8 +19,8 @@ def run_shell(script: str, command_prefix: Iterable[str] = ()) -> None:
     subprocess.run([*command_prefix, "sh", "-ec", script], check=True)
 
 
-def create_namespace(node_id: int) -> list[str]:
-    """Returns the command prefix that enters the new namespace."""
+def create_namespace(node_id: int) -> tuple[int, list[str]]:
+    """Returns the process that holds the new namespace, and the command prefix that enters it."""
     pid = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
     own_namespace = os.readlink("/proc/self/ns/net")
     wait_until(lambda: os.readlink(f"/proc/{pid}/ns/net") != own_namespace, "the namespace")
@@ -35,18 +35,22 @@ def create_namespace(node_id: int) -> list[str]:
         "nft 'add chain ip faults input { type filter hook input priority 0; }'",
         command_prefix,
     )
-    return command_prefix
+    return pid, command_prefix
 
 
-def create_bridged_nodes(cluster: Cluster, node_count: int) -> None:
-    """Like `Cluster.create_nodes`, but each node gets its own namespace and IP address."""
+def create_bridged_nodes(cluster: Cluster, node_count: int) -> list[int]:
+    """Like `Cluster.create_nodes`, but each node gets its own namespace and IP address. Returns the
+    processes that hold the namespaces."""
     run_shell(
         f"ip link add br0 type bridge; ip addr add {GATEWAY_HOST}/24 dev br0; ip link set br0 up"
     )
+    pids = []
     for node_id in range(1, node_count + 1):
         node = cluster.create_node(node_id, get_host(node_id), insecure="true")
-        node.command_prefix = create_namespace(node_id)
+        pid, node.command_prefix = create_namespace(node_id)
+        pids.append(pid)
     cluster.set_initial_nodes({key: node.peer_address for key, node in cluster.nodes.items()})
+    return pids
 
 
 def cut_links(cluster: Cluster, first_ids: Iterable[int], second_ids: Iterable[int]) -> None:
