@@ -213,7 +213,7 @@ impl Client {
     /// replay nodes gets none, so that it refreshes its brokers too.
     pub fn find_other_leader(&self, target: &Target, shard_id: ShardId) -> Option<(i32, i32)> {
         let (routes, config) = (self.create_routes(), &self.access.cluster.config);
-        let leader = routes.view.get_shard(shard_id).leader.filter(|&leader| {
+        let leader = routes.find_shard_leader(shard_id).1.filter(|&leader| {
             leader != config.node_id && !config.is_replay_node() && !routes.are_to_replay_nodes()
         })?;
         let epoch = target.get_leader_epoch(routes.get_leader_version(shard_id));

@@ -106,6 +106,12 @@ impl ClientProfile {
         self.is_forklog_client
     }
 
+    /// Whether the client looks up the address of a leader that a Fetch response names without one.
+    /// kafka-python raises an error instead. aiokafka's Fetch versions have no such field.
+    pub fn resolves_leader_hints(&self) -> bool {
+        self.has_api_versions_0
+    }
+
     pub fn is_forklog_metadata_request(&self, metadata_version: i16) -> bool {
         self.is_forklog_client && metadata_version >= MIN_FORKLOG_METADATA_VERSION
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicU64;
 use arc_swap::{ArcSwap, Guard};
 use forklog_core::NodeId;
 use forklog_env::Environment;
+use forklog_replication::KnownLeaders;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -21,6 +22,8 @@ pub struct Gossip {
     pub(crate) reports: Mutex<BTreeMap<NodeId, ReceivedReport>>,
     /// Notify it when this node's report has changed.
     pub report_changed: Arc<Notify>,
+    /// Of the shards of which this node has a replica.
+    pub known_leaders: Arc<KnownLeaders>,
     pub(crate) view_outdated: Notify,
     pub(crate) peer_disconnected: Notify,
     /// Wakes all waiters after each new view.
@@ -41,6 +44,7 @@ impl Gossip {
             )),
             reports: Mutex::default(),
             report_changed: Arc::default(),
+            known_leaders: Arc::default(),
             view_outdated: Notify::new(),
             peer_disconnected: Notify::new(),
             view_changed: Notify::new(),

@@ -1,10 +1,11 @@
-//! Keeps a transfer of leadership from costing clients a retry backoff.
+//! Keeps a transfer of leadership from costing clients a retry backoff or a long poll.
+//! See `journal/decisions/handover.md`.
 
 use std::time::Duration;
 
 use forklog_core::ShardId;
 use forklog_kafka::protocol::ResponseError;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::cluster::Cluster;
 use crate::error::RequestError;
@@ -14,6 +15,9 @@ use crate::traffic_class::TrafficClass;
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(100);
 /// Active clients learn of a split within this time.
 const SPLIT_DISCOVERY_DURATION: Duration = Duration::from_secs(5);
+/// The clients of a shard find its new leader within this time.
+const TAKEOVER_DISCOVERY_DURATION: Duration = Duration::from_secs(1);
+const MIN_SHORTENED_POLL: Duration = Duration::from_millis(2);
 
 impl Cluster {
     /// Delays a NOT_LEADER_OR_FOLLOWER until the response can name the new leader. A client that is
@@ -39,18 +43,49 @@ impl Cluster {
         {
             return;
         }
+        let find_leader = || self.create_routes(false).find_shard_leader(shard_id);
+        let (refusal_term, _) = find_leader();
         let wait_for_successor = async {
             loop {
                 let view_changed = self.gossip.view_changed.notified();
-                let leader = self.gossip.get_view().get_shard(shard_id).leader;
-                if leader.is_some_and(|leader| leader != self.config.node_id) {
+                let table_changed = self.gossip.known_leaders.table_changed.notified();
+                let (term, leader) = find_leader();
+                if leader.is_some_and(|id| id != self.config.node_id || term > refusal_term) {
                     return;
                 }
-                view_changed.await;
+                tokio::select! {
+                    biased;
+                    () = table_changed => {}
+                    () = view_changed => {}
+                }
             }
         };
         let loss_time = self.gossip.get_view().get_shard(shard_id).leaderless_since;
         let deadline = loss_time.unwrap_or_else(Instant::now) + SUCCESSOR_TIMEOUT;
         let _ = timeout_at(deadline, wait_for_successor).await;
+    }
+
+    /// Completes when a long poll that began at `start_time` should end, because this node has taken
+    /// over a shard. A client sends a node one fetch at a time, so it cannot ask for that shard's
+    /// partitions before. The polls grow by half each, and so add at most half to the time that a
+    /// client takes to find this node.
+    ///
+    /// Call it on the production pool.
+    pub async fn wait_for_shortened_poll(&self, start_time: Instant) {
+        let leaders = &self.gossip.known_leaders;
+        loop {
+            let takeover = leaders.takeover_time_changed.notified();
+            match leaders.get_takeover_time() {
+                Some(time) if start_time < time + TAKEOVER_DISCOVERY_DURATION => {
+                    let duration = ((start_time - time) / 2).max(MIN_SHORTENED_POLL);
+                    tokio::select! {
+                        biased;
+                        () = Box::pin(sleep_until(start_time + duration)) => return,
+                        () = takeover => {}
+                    }
+                }
+                _ => takeover.await,
+            }
+        }
     }
 }

@@ -2,14 +2,19 @@
 //! nodes, whatever it asks about.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::NodeState;
 use forklog_core::replay::ReplayRouter;
 use forklog_core::{LogId, NodeId, Placement, ShardId};
+use forklog_replication::LeaderTable;
 
 use crate::cluster::Cluster;
 use crate::view::ClusterView;
+
+/// The report of a new leader arrives within this time, also if its rate is limited.
+const SUCCESSOR_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct BrokerEntry<'routes> {
     pub node_id: NodeId,
@@ -20,6 +25,7 @@ pub struct BrokerEntry<'routes> {
 pub struct ClientRoutes {
     pub map: Arc<ClusterMap>,
     pub view: Arc<ClusterView>,
+    local_leaders: Arc<LeaderTable>,
     /// Present for a client of the replay nodes.
     replay_router: Option<ReplayRouter>,
 }
@@ -31,7 +37,8 @@ impl Cluster {
         let (map, view) = (self.map.load_full(), self.gossip.get_view().clone());
         let replay_router =
             (prefers_replay_nodes && map.replay.is_in_use()).then(|| map.replay.create_router());
-        ClientRoutes { map, view, replay_router }
+        let local_leaders = self.gossip.known_leaders.get_table();
+        ClientRoutes { map, view, local_leaders, replay_router }
     }
 }
 
@@ -76,18 +83,39 @@ impl ClientRoutes {
         Vec::from_iter(brokers.iter().map(|broker| broker.kafka_address)).join(",")
     }
 
+    /// The latest term that a report or a local replica shows, and its leader if that is alive.
+    pub fn find_shard_leader(&self, shard_id: ShardId) -> (u64, Option<NodeId>) {
+        let shard = self.view.get_shard(shard_id);
+        match self.local_leaders.get(&shard_id) {
+            Some(&(term, leader)) if term > shard.term => {
+                (term, self.view.live_nodes.contains_key(&leader).then_some(leader))
+            }
+            _ => (shard.term, shard.leader),
+        }
+    }
+
+    /// During a handover it is the former leader, whose refusal names the new one. A client that is
+    /// told of no leader backs off.
+    fn find_storage_node(&self, shard_id: ShardId) -> Option<NodeId> {
+        self.find_shard_leader(shard_id).1.or_else(|| {
+            let shard = self.view.get_shard(shard_id);
+            let is_recent = shard.leaderless_since?.elapsed() < SUCCESSOR_REPORT_TIMEOUT;
+            shard.former_leader.filter(|id| is_recent && self.view.live_nodes.contains_key(id))
+        })
+    }
+
     pub fn find_leader(&self, placement: &Placement, log_id: LogId) -> Option<NodeId> {
         match &self.replay_router {
             Some(router) => router.find_leader(placement.root_id, log_id),
             None => {
                 let shard_id = self.map.shard_table.get_shard_id(placement, log_id.partition);
-                self.view.get_shard(shard_id).leader
+                self.find_storage_node(shard_id)
             }
         }
     }
 
     pub fn find_coordinator(&self, shard_id: ShardId) -> Option<NodeId> {
-        let leader = self.view.get_shard(shard_id).leader?;
+        let leader = self.find_storage_node(shard_id)?;
         self.replay_router.as_ref().map_or(Some(leader), |router| router.find_coordinator(shard_id))
     }
 
@@ -95,7 +123,7 @@ impl ClientRoutes {
     pub fn get_leader_version(&self, shard_id: ShardId) -> u64 {
         let set = &self.map.replay;
         let version = if self.are_to_replay_nodes() { set.version } else { set.storage_version };
-        self.view.get_shard(shard_id).term
+        self.find_shard_leader(shard_id).0
             + u64::from(version)
             + u64::from(self.map.shard_table.get_term_offset(shard_id))
     }

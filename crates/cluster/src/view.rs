@@ -69,6 +69,8 @@ pub struct ShardView {
     /// Never falls, so that leader epochs only rise.
     pub term: u64,
     pub in_sync_replicas: Vec<NodeId>,
+    /// Without a `leader`, the last known one.
+    pub former_leader: Option<NodeId>,
     /// When the last known leader was lost.
     pub leaderless_since: Option<Instant>,
     /// When this node learned of `term`, and of the term before it.
@@ -133,6 +135,7 @@ impl ClusterView {
         let remove_leader = |shard: &ShardView| ShardView {
             term: shard.term,
             term_starts: shard.term_starts,
+            former_leader: shard.leader.or(shard.former_leader),
             leaderless_since: shard.leaderless_since.or(Some(now)),
             ..ShardView::default()
         };
@@ -154,6 +157,7 @@ impl ClusterView {
                         leader: Some(node_id),
                         term,
                         in_sync_replicas,
+                        former_leader: None,
                         leaderless_since: None,
                     };
                 }
@@ -187,6 +191,7 @@ impl ClusterView {
             leader: None,
             term: 0,
             in_sync_replicas: Vec::new(),
+            former_leader: None,
             leaderless_since: None,
             term_starts: [None; 2],
         };

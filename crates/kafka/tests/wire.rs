@@ -152,7 +152,7 @@ fn convert_topic(partitions: &[FetchedPartition], version: i16) -> FetchableTopi
         let mut records = BytesMut::new();
         partition.batches.iter().for_each(|batch| batch.encode(&mut records));
         let (node_id, epoch) =
-            partition.current_leader.filter(|_| version >= 16).unwrap_or((-1, -1));
+            partition.current_leader.filter(|_| version >= 12).unwrap_or((-1, -1));
         let leader = LeaderIdAndEpoch::default().with_leader_id(node_id.into());
         PartitionData::default()
             .with_partition_index(partition.partition)

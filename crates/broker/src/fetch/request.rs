@@ -98,7 +98,7 @@ impl Fetcher {
         };
         self.session.check_name_bytes().map_err(create_protocol_error)?;
         let start_time = Instant::now();
-        let deadline =
+        let mut deadline =
             start_time + Duration::from_millis(request.max_wait_ms.max(0) as u64).min(MAX_WAIT);
         let (requested_bytes, mut min_bytes) =
             (request.max_bytes.max(0) as usize, request.min_bytes.max(0) as usize);
@@ -155,7 +155,17 @@ impl Fetcher {
                         .await;
                 } else if session.dirty_slots.is_empty() {
                     has_waited |= Instant::now() < deadline;
-                    match session.wait_for_change(deadline).await {
+                    let change = tokio::select! {
+                        biased;
+                        change = session.wait_for_change(deadline) => change,
+                        () = client.access.cluster.wait_for_shortened_poll(start_time),
+                            if pool_class == TrafficClass::Production =>
+                        {
+                            deadline = Instant::now();
+                            None
+                        }
+                    };
+                    match change {
                         Some(change) => session.accept_change(change),
                         _ if std::mem::take(&mut has_waited) => {
                             // After a wait that is longer than a lease, a valid lease shows a quorum

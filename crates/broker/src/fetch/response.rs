@@ -16,6 +16,8 @@ use crate::client::Client;
 use crate::discovery::{check_metadata_age, check_route};
 use crate::responses::describe_brokers;
 
+const FIRST_ENDPOINTS_VERSION: i16 = 16;
+
 /// The size of the records from the end of `batches` to `end_offset`, if they are like those.
 fn estimate_unread_bytes(batches: &[StoredBatch], end_offset: i64) -> usize {
     let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return 0 };
@@ -168,7 +170,9 @@ pub(super) fn encode_fetch(
         partitions.push(describe_slot(client, session, replay, slot_index, content));
     }
     let mut endpoints = Vec::new();
-    if partitions.iter().any(|partition| partition.current_leader.is_some()) {
+    if version < FIRST_ENDPOINTS_VERSION && !client.profile.resolves_leader_hints() {
+        partitions.iter_mut().for_each(|partition| partition.current_leader = None);
+    } else if partitions.iter().any(|partition| partition.current_leader.is_some()) {
         endpoints = describe_brokers!(client.create_routes(), NodeEndpoint, with_node_id);
     }
     encode_fetch_response(output, correlation_id, version, 0, session.id, &partitions, &endpoints);

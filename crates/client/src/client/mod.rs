@@ -3,6 +3,7 @@
 mod admin;
 mod group_offsets;
 mod groups;
+mod leader_hint;
 mod liveness;
 mod metadata;
 mod offset_changes;
@@ -22,6 +23,7 @@ use tokio::time::Instant;
 pub use admin::{ConfigEntry, ForkOptions};
 pub(crate) use group_offsets::{Membership, commit_offsets, fetch_offsets};
 pub use groups::{GroupDescription, GroupListing, GroupMember};
+pub(crate) use leader_hint::LeaderHint;
 pub use metadata::{ClusterMetadata, PartitionMetadata, TopicMetadata};
 pub use offset_changes::OffsetSnapshot;
 pub(crate) use retry::Retry;

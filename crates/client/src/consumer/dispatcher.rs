@@ -17,22 +17,26 @@ pub(super) async fn dispatch_cursors(client: Client, config: ConsumerConfig, cur
     let (failure_sender, mut failures) = mpsc::unbounded_channel::<Cursor>();
     let mut fetchers = BTreeMap::new();
     loop {
-        let (cursors, metadata) = tokio::select! {
-            biased;
-            Some(cursor) = failures.recv() => {
-                router.add_item(&cursor.partition.topic.clone(), cursor, true);
-                continue;
-            }
-            lookup = router.wait_for_lookup() => lookup,
-        };
         let mut cursors_by_leader = BTreeMap::<i32, Vec<Cursor>>::new();
-        for cursor in cursors {
-            match metadata.clone().and_then(|topic| topic.get_leader(cursor.partition.partition)) {
-                Ok(leader) => cursors_by_leader.entry(leader).or_default().push(cursor),
-                Err(error) if error.is_retriable() && !error.is_unknown_topic() => {
-                    router.add_item(&cursor.partition.topic.clone(), cursor, true);
+        let mut failed_cursors = Vec::new();
+        tokio::select! {
+            biased;
+            _ = failures.recv_many(&mut failed_cursors, usize::MAX) => {}
+            (cursors, metadata) = router.wait_for_lookup() => for cursor in cursors {
+                let partition = cursor.partition.partition;
+                match metadata.clone().and_then(|topic| topic.get_leader(partition)) {
+                    Ok(leader) => cursors_by_leader.entry(leader).or_default().push(cursor),
+                    Err(error) if error.is_retriable() && !error.is_unknown_topic() => {
+                        failed_cursors.push(cursor);
+                    }
+                    Err(error) => cursor.report_error(error),
                 }
-                Err(error) => cursor.report_error(error),
+            },
+        }
+        for mut cursor in failed_cursors {
+            match cursor.leader_hint.take_leader() {
+                Some(leader) => cursors_by_leader.entry(leader).or_default().push(cursor),
+                None => router.add_item(&cursor.partition.topic.clone(), cursor, true),
             }
         }
         for (leader, cursors) in cursors_by_leader {

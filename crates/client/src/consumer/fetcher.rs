@@ -186,6 +186,8 @@ impl Fetcher {
 
     fn handle_partition_data(&mut self, partition: &TopicPartition, data: PartitionData) {
         let Some((cursor, offset)) = self.cursors.get_mut(partition) else { return };
+        let leader = &data.current_leader;
+        cursor.leader_hint.record_leader(*leader.leader_id, leader.leader_epoch);
         let result = FetchedRecords::from_response(cursor.partition.clone(), *offset, data);
         let result = result.and_then(|records| {
             let epoch = records.batches.first().map_or(-1, |batch| batch.leader_epoch);

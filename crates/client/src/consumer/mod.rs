@@ -131,6 +131,7 @@ pub(crate) fn start_fetching(
         partition: assignment.partition,
         position: assignment.start,
         log_epoch: None,
+        leader_hint: Default::default(),
         end_offset: assignment.end_offset.unwrap_or(i64::MAX),
         output: output.clone(),
         progress: progress.clone(),
@@ -252,6 +253,7 @@ struct Cursor {
     position: StartOffset,
     /// Identifies the log that `position` is in, once a node has told it.
     log_epoch: Option<i32>,
+    leader_hint: crate::client::LeaderHint,
     end_offset: i64,
     output: mpsc::UnboundedSender<Item>,
     progress: Arc<Progress>,

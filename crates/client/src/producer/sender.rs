@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_env::HashMap;
 use forklog_kafka::protocol::messages::ProduceResponse;
+use forklog_kafka::protocol::messages::produce_response::PartitionProduceResponse;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -16,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use super::accumulator::Completion;
 use super::window::{Recovery, Window};
 use super::{BatchReport, Shared};
-use crate::client::Router;
+use crate::client::{LeaderHint, Router};
 use crate::connection::build_produce_request;
 use crate::{ClientError, Connection, Result, TopicMetadata, TopicPartition, check_error_code};
 
@@ -34,6 +35,7 @@ pub(super) struct Sender {
 struct PartitionState {
     partition: TopicPartition,
     route: Route,
+    leader_hint: LeaderHint,
     window: Window,
     acknowledgement_time: Option<Instant>,
     /// With `stops_at_failure`, the error of the first batch that failed.
@@ -117,6 +119,7 @@ impl Sender {
         self.partitions.extend(new_partitions.map(|partition| PartitionState {
             partition: partition.clone(),
             route: Route::Unknown,
+            leader_hint: LeaderHint::default(),
             window: Window::default(),
             acknowledgement_time: None,
             final_error: None,
@@ -151,11 +154,13 @@ impl Sender {
             return;
         }
         let topic = self.partitions[index].partition.topic.clone();
-        for PartitionState { partition, route, window, .. } in &mut self.partitions {
+        for PartitionState { partition, route, window, leader_hint, .. } in &mut self.partitions {
             if let Route::Leader { node_id, is_scheduled: false } = route
                 && partition.topic == topic
                 && window.is_empty()
-                && let Ok(leader) = metadata.get_leader(partition.partition)
+                && let Ok(entry) = metadata.get_partition(partition.partition)
+                && !leader_hint.is_newer_than(entry.leader_epoch)
+                && let Some(leader) = entry.leader
             {
                 *node_id = leader;
             }
@@ -163,6 +168,9 @@ impl Sender {
     }
 
     fn route_partition(&mut self, index: usize, metadata: &Result<Arc<TopicMetadata>>) {
+        if self.partitions[index].route != Route::Pending {
+            return;
+        }
         let partition = self.partitions[index].partition.partition;
         match metadata.clone().and_then(|metadata| metadata.get_leader(partition)) {
             Ok(node_id) => {
@@ -196,6 +204,11 @@ impl Sender {
         if state.window.is_empty() && !self.shared.accumulator.lock().has_batches(index) {
             self.shared.client.invalidate_topic_metadata(&state.partition.topic);
             state.route = Route::Unknown;
+        } else if let Some(node_id) = state.leader_hint.take_leader() {
+            state.route = Route::Leader { node_id, is_scheduled: false };
+            // The lookup only updates the idle partitions.
+            self.router.add_item(&state.partition.topic, index, true);
+            self.schedule_partition(index);
         } else {
             self.look_up_leader(index, true);
         }
@@ -365,11 +378,15 @@ impl Sender {
                 self.get_node(node_id).in_flight_count -= 1;
                 let mut results = result.map(index_results);
                 for batch in batches {
-                    let partition = &self.partitions[batch.partition_index].partition;
-                    let result = match &mut results {
-                        Ok(results) => results
-                            .remove(partition)
-                            .unwrap_or_else(|| Err(ClientError::from_missing_entry(partition))),
+                    let state = &mut self.partitions[batch.partition_index];
+                    let result = match results.as_mut().map(|all| all.remove(&state.partition)) {
+                        Ok(Some(entry)) => {
+                            let leader = &entry.current_leader;
+                            state.leader_hint.record_leader(*leader.leader_id, leader.leader_epoch);
+                            check_error_code(entry.error_code, entry.error_message.as_ref())
+                                .map(|()| entry.base_offset)
+                        }
+                        Ok(None) => Err(ClientError::from_missing_entry(&state.partition)),
                         Err(error) => Err(error.clone()),
                     };
                     self.handle_batch_result(batch, result);
@@ -402,16 +419,13 @@ impl Sender {
     }
 }
 
-fn index_results(response: ProduceResponse) -> HashMap<TopicPartition, Result<i64>> {
+fn index_results(response: ProduceResponse) -> HashMap<TopicPartition, PartitionProduceResponse> {
     let mut results = HashMap::default();
     for topic in response.responses {
-        results.extend(topic.partition_responses.iter().map(|entry| {
-            let result = check_error_code(entry.error_code, entry.error_message.as_ref());
-            (
-                TopicPartition::from_name(&topic.name, entry.index),
-                result.map(|()| entry.base_offset),
-            )
-        }));
+        let entries = topic.partition_responses.into_iter();
+        results.extend(
+            entries.map(|entry| (TopicPartition::from_name(&topic.name, entry.index), entry)),
+        );
     }
     results
 }

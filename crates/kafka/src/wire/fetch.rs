@@ -35,7 +35,7 @@ pub struct FetchedPartition {
     /// The last stable offset, unless it is `high_watermark`.
     pub unstable_offset: Option<i64>,
     pub log_start_offset: i64,
-    /// The leader's node ID and epoch (KIP-951); sent from version 16, which adds its address.
+    /// The leader's node ID and epoch (KIP-951); sent from version 12.
     pub current_leader: Option<(i32, i32)>,
     /// The node that the client should fetch from (KIP-392); sent from version 11.
     pub preferred_replica: Option<i32>,
@@ -156,7 +156,7 @@ impl FetchEncoder<'_> {
             }
         }
         match partition.current_leader {
-            Some((node_id, leader_epoch)) if self.version >= 16 => {
+            Some((node_id, leader_epoch)) if self.version >= 12 => {
                 // The last byte is the structure's own tagged field count.
                 let mut field = [0; 9];
                 let mut cursor = &mut field[..];

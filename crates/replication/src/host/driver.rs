@@ -101,6 +101,7 @@ impl<M: StateMachine> Replicas<M> {
             Outbox::new(dialer.clone(), options.channel, options.get_link_pool(), link_events);
         let mut context = Context {
             blob_store: options.blob_store.clone(),
+            known_leaders: options.known_leaders.clone(),
             last_appended_sequence: last_sequence,
             startup_recovery_cause: identity.get_recovery_cause(),
             ..Context::new(dialer.environment.clone(), wal, outbox, identity.get_incarnation())

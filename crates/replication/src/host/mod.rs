@@ -53,6 +53,7 @@ pub struct HostOptions {
     pub sync_monitor: Option<Arc<SyncMonitor>>,
     /// Notified after each change of the [`StatusTable`].
     pub status_listener: Arc<Notify>,
+    pub known_leaders: Arc<crate::KnownLeaders>,
 }
 
 impl HostOptions {

@@ -154,6 +154,8 @@ impl<M: StateMachine> Replica<M> {
             leadership
                 .set_configuration(self.membership.get_latest(), self.get_last_position().index);
             (self.leadership, self.election_count) = (Some(leadership), 0);
+            // The former leader holds its clients' requests until it learns of the first commit.
+            self.broadcast_commits_until(context.now + self.options.election_timeout);
             self.raft.ping();
         }
     }

@@ -22,10 +22,13 @@ pub(super) struct FollowerReads {
 impl<M: StateMachine> Replica<M> {
     /// Call it on the leader for each read of a follower.
     pub fn extend_commit_broadcast(&mut self) {
-        let end_time = Instant::now() + COMMIT_BROADCAST_DURATION;
-        if self.get_leader_term().is_some()
-            && self.follower_reads.broadcast_end_time.replace(end_time).is_none()
-        {
+        if self.get_leader_term().is_some() {
+            self.broadcast_commits_until(Instant::now() + COMMIT_BROADCAST_DURATION);
+        }
+    }
+
+    pub(super) fn broadcast_commits_until(&mut self, end_time: Instant) {
+        if self.follower_reads.broadcast_end_time.replace(end_time).is_none() {
             self.raft.skip_bcast_commit(false);
             self.raft.ping();
             self.is_poll_required = true;

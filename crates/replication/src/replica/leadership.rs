@@ -82,6 +82,8 @@ pub(super) struct Leadership<M: StateMachine> {
     pub is_established: bool,
     /// A transfer lets its target ignore the followers' promise, at any later time of this term.
     pub is_lease_revoked: bool,
+    /// See `Replica::defer_transfer`.
+    pub deferred_transfer: Option<raft::eraftpb::Message>,
     pub proposals: SubmittedProposals<M>,
     /// (the last stamp sent before the read arrived, read), in arrival order.
     reads: VecDeque<(u64, ConfirmedRead<M>)>,
@@ -114,6 +116,7 @@ impl<M: StateMachine> Leadership<M> {
             has_applied_own_entry: false,
             is_established: false,
             is_lease_revoked: false,
+            deferred_transfer: None,
             proposals: SubmittedProposals::new(),
             reads: VecDeque::new(),
             checkpoint_proposal_index: 0,

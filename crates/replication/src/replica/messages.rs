@@ -178,6 +178,10 @@ impl<M: StateMachine> Replica<M> {
                         leadership.record_sent_entries(message.to as NodeId);
                     }
                 }
+                MessageType::MsgTimeoutNow => match self.defer_transfer(message) {
+                    Some(due_message) => message = due_message,
+                    None => continue,
+                },
                 // Raft uses none of these fields in this message. Releases 0.1 and 0.2 use `reject`.
                 MessageType::MsgHeartbeatResponse => {
                     message.reject = !self.can_lead(context);

@@ -10,6 +10,7 @@ mod election;
 mod erasure;
 mod follower_reads;
 mod followers;
+mod handover;
 mod impairments;
 mod leadership;
 pub(crate) mod log;
@@ -65,6 +66,7 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub catch_up_limits: catch_up::CatchUpLimits,
     pub peer_silences: peer_silences::PeerSilences,
+    pub known_leaders: std::sync::Arc<crate::KnownLeaders>,
     pub now: Instant,
     /// Ticks since the last round of heartbeats. All groups send theirs together, so that those for
     /// one peer share a frame.
@@ -103,6 +105,7 @@ impl Context {
             outbox,
             catch_up_limits: Default::default(),
             peer_silences: Default::default(),
+            known_leaders: Default::default(),
             now: Instant::now(),
             heartbeat_phase: 0,
             incarnation,
@@ -164,6 +167,8 @@ pub struct Replica<M: StateMachine> {
     staged_proposals: Vec<(Entry, Option<ProposalReply<M>>)>,
     last_leader_contact: Instant,
     election_deadline: Instant,
+    /// The latest term whose leader is in [`Context::known_leaders`].
+    announced_term: u64,
     /// The terms in which this replica has voted since it last had a leader, up to a limit.
     election_count: u32,
     recovery: Option<Recovery>,
@@ -269,6 +274,7 @@ impl<M: StateMachine> Replica<M> {
             staged_proposals: Vec::new(),
             last_leader_contact: if is_new_group { options.boot_time } else { context.now },
             election_deadline: options.boot_time,
+            announced_term: 0,
             election_count: 0,
             recovery: None,
             is_record_required: true,
@@ -403,6 +409,7 @@ impl<M: StateMachine> Replica<M> {
         self.run_confirmed_reads();
         self.handle_ready(context);
         self.apply_committed_entries(context);
+        self.advance_handover(context);
     }
 
     fn run_confirmed_reads(&mut self) {

@@ -44,6 +44,7 @@ fn create_host_options(
         blob_store: None,
         sync_monitor: None,
         status_listener: cluster.gossip.report_changed.clone(),
+        known_leaders: Arc::default(),
     }
 }
 
@@ -68,6 +69,7 @@ async fn open_shards(
     let segments = Arc::new(SegmentStore::open(&cluster.environment, segment_options).await?);
     let (channel, pool) = (Channel::ShardRaft, Pool::Replication);
     let options = HostOptions {
+        known_leaders: cluster.gossip.known_leaders.clone(),
         checkpoint_bytes: config.segment_size_kb.map(|size_kb| size_kb << 10),
         blob_store: Some(segments.get_blob_store()),
         sync_monitor: Some(sync_monitor.clone()),

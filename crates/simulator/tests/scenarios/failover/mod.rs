@@ -2,6 +2,7 @@
 //! the timeout that it must not depend on.
 
 mod cut_links;
+mod handovers;
 mod slow_links;
 
 use std::time::Duration;
