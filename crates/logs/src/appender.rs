@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use forklog_cluster::protocol::ForwardedAppend;
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::catalog::RequestGuard;
 use forklog_core::shard::{AppendCondition, AppendItem, AppendResult, BatchEvidence, ShardOutput};
@@ -23,7 +24,7 @@ pub const MAX_VALIDATION_AGE: Duration = Duration::from_millis(200);
 pub const MAX_FORK_ENTRY_SIZE: usize = 128 << 10;
 
 /// The batches that one shard appends in one entry.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ShardAppend {
     pub items: SmallVec<[AppendItem; 2]>,
     pub batches: SmallVec<[Bytes; 2]>,
@@ -36,6 +37,27 @@ pub struct ShardAppend {
     pub connection_id: u64,
     /// If present, only the leader of this term proposes the entry.
     pub term: Option<u64>,
+}
+
+impl ShardAppend {
+    /// Returns the entry for another node, which proposes it only as the leader of `term`.
+    pub fn into_forwarded(
+        self,
+        shard_id: ShardId,
+        term: u64,
+        admission_timeout: Duration,
+    ) -> ForwardedAppend {
+        ForwardedAppend {
+            shard_id,
+            term,
+            admission_timeout,
+            items: self.items.into_vec(),
+            batches: self.batches.into_vec(),
+            evidence: self.evidence.into_vec(),
+            byte_count: self.byte_count,
+            condition: self.condition,
+        }
+    }
 }
 
 /// One for each batch of a [`ShardAppend`].

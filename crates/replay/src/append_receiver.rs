@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use forklog_cluster::protocol::{AppendSender, ForwardAppends, ForwardedAppend, ForwardedResult};
+use forklog_cluster::protocol::{
+    AppendSender, ForwardAppends, ForwardedAppend, ForwardedResult, UNORDERED_STREAM_ID,
+};
 use forklog_cluster::{RequestError, Result};
 use forklog_logs::{LogAppender, ShardAppend};
 use parking_lot::Mutex;
@@ -64,7 +66,10 @@ impl AppendReceiver {
     ) -> Result<Vec<Result<Vec<ForwardedResult>>>> {
         let (arrival_time, mut proposals) = (Instant::now(), Vec::new());
         let AppendSender { connection_id, class, principal_key } = message.sender;
-        let guard = self.lock_sender(&message).await?;
+        let guard = match message.stream_id {
+            UNORDERED_STREAM_ID => None,
+            _ => Some(self.lock_sender(&message).await?),
+        };
         for entry in message.appends {
             let ForwardedAppend { shard_id, term, byte_count, condition, .. } = entry;
             let append = ShardAppend {

@@ -137,20 +137,11 @@ impl AppendStream {
         deadline: Instant,
         permit: Option<BytePermit>,
     ) -> PendingAppend {
-        let ShardAppend { items, batches, evidence, byte_count, condition, connection_id, term } =
-            append;
         let (reply, results) = oneshot::channel();
-        let waiter = Waiter { batch_count: items.len(), reply, _permit: permit };
-        let append = ForwardedAppend {
-            shard_id,
-            term: term.expect("the append is bound to its leader's term"),
-            admission_timeout: deadline - Instant::now(),
-            items: items.into_vec(),
-            batches: batches.into_vec(),
-            evidence: evidence.into_vec(),
-            byte_count,
-            condition,
-        };
+        let waiter = Waiter { batch_count: append.items.len(), reply, _permit: permit };
+        let term = append.term.expect("the append is bound to its leader's term");
+        let connection_id = append.connection_id;
+        let append = append.into_forwarded(shard_id, term, deadline - Instant::now());
         let _ =
             self.queue.send((AppendSender { connection_id, class, principal_key }, append, waiter));
         PendingAppend::Delegated(results)

@@ -2,6 +2,7 @@
 //! through five stages: [`resolve`], [`admit`], [`validate`], [`propose`] and [`respond`].
 
 mod admit;
+mod forwarding;
 mod new_epoch;
 mod outcome;
 mod propose;

@@ -31,6 +31,8 @@ pub(super) struct PartitionAppend {
     pub stored_digest: Option<BatchDigest>,
     /// Why the shard has refused the batch.
     pub shard_error: Option<AppendError>,
+    /// Another node leads the shard, and has given the result.
+    pub is_forwarded: bool,
     pub result: Result<Appended>,
 }
 
@@ -43,6 +45,7 @@ impl PartitionAppend {
             digest: None,
             stored_digest: None,
             shard_error: None,
+            is_forwarded: false,
             result: Err(RequestError::timed_out("")),
         }
     }

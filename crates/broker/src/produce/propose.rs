@@ -10,10 +10,12 @@ use forklog_access::LogAccess;
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::shard::{AppendError, Appended};
+use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{MAX_FORK_ENTRY_SIZE, PendingAppend, ShardAppend};
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout_at};
 
+use super::forwarding::{ForwardableEntry, ForwardingOrder};
 use super::outcome::{PartitionAppend, ProduceOutcome};
 use super::validate::PreparedBatch;
 use crate::client::Client;
@@ -62,16 +64,19 @@ impl ShardEntries {
         client: &Client,
         connection_id: u64,
         fork_deadline: Instant,
+        mut forwarding: Option<&mut ForwardingOrder>,
     ) -> SmallVec<[Proposal; 1]> {
         let (appender, principal_key) = (&client.access.appender, client.principal.key);
         let mut proposals = SmallVec::new();
         for ((class, shard_id), entries) in self.0 {
             for ShardEntry { mut append, partition_indexes } in entries {
                 append.connection_id = connection_id;
+                let order = forwarding.as_mut().filter(|_| class == TrafficClass::Production);
+                let copy = order.and_then(|order| order.copy_entry(shard_id, &append));
                 let pending = appender
                     .start_append(class, principal_key, shard_id, append, fork_deadline)
                     .await;
-                proposals.push(Proposal { class, shard_id, partition_indexes, pending });
+                proposals.push(Proposal { class, shard_id, partition_indexes, pending, copy });
             }
         }
         proposals
@@ -99,6 +104,7 @@ pub(super) struct Proposal {
     shard_id: ShardId,
     partition_indexes: PartitionIndexes,
     pending: Result<PendingAppend>,
+    copy: Option<Box<ForwardableEntry>>,
 }
 
 impl Proposal {
@@ -110,13 +116,26 @@ impl Proposal {
         outcome: &mut ProduceOutcome,
         (deadline, fork_timeout): (Instant, Duration),
     ) {
-        let Self { class, shard_id, partition_indexes, pending } = self;
-        let results = async { timeout_at(deadline, pending?.wait_for_results()).await? }.await;
+        let Self { class, shard_id, partition_indexes, pending, mut copy } = self;
+        let mut results = async { timeout_at(deadline, pending?.wait_for_results()).await? }.await;
+        let mut is_forwarded = false;
         if let Err(error) = &results {
             Box::pin(access.cluster.delay_refusal(class, shard_id, error)).await;
+            if let Some(copy) = copy.as_mut()
+                && error.is(ResponseError::NotLeaderOrFollower)
+                && let Some(answer) = Box::pin(copy.send_to_leader(&access.cluster, shard_id)).await
+            {
+                (results, is_forwarded) = (answer, true);
+            }
+        }
+        if let Some(copy) = copy
+            && results.as_ref().is_ok_and(|results| results.iter().all(|result| result.is_ok()))
+        {
+            copy.report_success();
         }
         for (position, index) in partition_indexes.into_iter().enumerate() {
             let append = &mut outcome.partitions[index];
+            append.is_forwarded = is_forwarded;
             append.shard_error = results.as_ref().ok().and_then(|all| all[position].err());
             if append.shard_error == Some(AppendError::NotStored) {
                 continue;

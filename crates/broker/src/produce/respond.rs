@@ -14,12 +14,21 @@ use forklog_kafka::records::BatchHeader;
 use forklog_logs::Target;
 
 use super::outcome::{PartitionAppend, ProduceOutcome, ResolvedTopic};
+use crate::broker_aliases::{get_alias_count, get_alias_id, select_alias};
 use crate::client::Client;
 use crate::client_profile::ClientLibrary;
 use crate::responses::{describe_brokers, split_error};
 use crate::transport::{Output, Shutdown};
 
 const MIN_LEADER_HINT_VERSION: i16 = 10;
+
+/// Whether the client moves to a leader that a successful response names.
+pub(super) fn takes_leader_from_success(client: &Client, outcome: &ProduceOutcome) -> bool {
+    client.profile.get_library() == ClientLibrary::Librdkafka
+        && outcome.header.request_api_version >= MIN_LEADER_HINT_VERSION
+        && outcome.is_response_expected
+        && !client.access.cluster.config.is_replay_node()
+}
 
 /// After OUT_OF_ORDER_SEQUENCE_NUMBER for such a batch, librdkafka sends it again in a new epoch.
 fn is_ahead_of_log(header: BatchHeader, shard_error: Option<AppendError>) -> bool {
@@ -48,6 +57,8 @@ pub(super) struct ResponseBuilder<'a> {
     /// A new connection, and the metadata that comes with it, can cure one of the errors.
     needs_reconnection: bool,
     has_leader_hint: bool,
+    /// A node and one of its aliases. Their client has one partition in a request.
+    hinted_alias: Option<(i32, i32)>,
     /// That of the last partition with a target.
     last_class: TrafficClass,
 }
@@ -65,6 +76,7 @@ impl<'a> ResponseBuilder<'a> {
             first_error: None,
             needs_reconnection: false,
             has_leader_hint: false,
+            hinted_alias: None,
             last_class: client.get_class(),
         }
     }
@@ -104,6 +116,11 @@ impl<'a> ResponseBuilder<'a> {
                 {
                     partition.error_code = ResponseError::DuplicateSequenceNumber.code();
                 }
+                if let Ok(target) = target
+                    && append.is_forwarded
+                {
+                    self.add_leader_hint(target, &mut partition);
+                }
             }
             Err(error) => {
                 metrics.append_errors.record_error(&error);
@@ -127,6 +144,10 @@ impl<'a> ResponseBuilder<'a> {
             && let shard_id = target.get_shard_id(&self.client.access.cluster, index)
             && let Some((leader, epoch)) = self.client.find_other_leader(target, shard_id)
         {
+            let alias_count = if target.is_fork() { 1 } else { get_alias_count(self.client) };
+            let alias_index = select_alias(target.get_id(), partition.index, alias_count);
+            self.hinted_alias = Some((leader, alias_index)).filter(|_| alias_index > 0);
+            let leader = get_alias_id(leader, alias_index);
             partition.current_leader =
                 LeaderIdAndEpoch::default().with_leader_id(leader.into()).with_leader_epoch(epoch);
             self.has_leader_hint = true;
@@ -172,6 +193,12 @@ impl<'a> ResponseBuilder<'a> {
         if self.has_leader_hint {
             response.node_endpoints =
                 describe_brokers!(self.client.create_routes(), NodeEndpoint, with_node_id);
+        }
+        if let Some((node_id, alias_index)) = self.hinted_alias
+            && let Some(node) = response.node_endpoints.iter().find(|node| node.node_id == node_id)
+        {
+            let alias = node.clone().with_node_id(get_alias_id(node_id, alias_index).into());
+            response.node_endpoints.push(alias);
         }
         output.push_response(&self.outcome.header, &response)
     }

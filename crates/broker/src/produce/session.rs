@@ -12,10 +12,11 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::admit::Admission;
+use super::forwarding::ForwardingOrder;
 use super::outcome::{PartitionAppend, ProduceOutcome};
 use super::propose::{Proposal, ShardEntries};
 use super::resolve::{TargetResolver, check_producer_cluster};
-use super::respond::ResponseBuilder;
+use super::respond::{ResponseBuilder, takes_leader_from_success};
 use super::retries::{RetryHistory, RetryTracker};
 use super::sources::ResolvedSources;
 use super::transaction::AddedLogs;
@@ -27,6 +28,7 @@ use crate::transport::{Output, RequestReader, Shutdown};
 #[derive(Default)]
 pub(crate) struct ProduceSession {
     resolver: TargetResolver,
+    forwarding: ForwardingOrder,
     retries: RetryTracker,
     window: WindowTracker,
     added_logs: AddedLogs,
@@ -87,7 +89,9 @@ impl ProduceSession {
             ProduceOutcome { header, is_response_expected, start_time, topics, partitions };
         let entries = self.build_entries(client, request, admission, &context, &mut outcome).await;
         let connection_id = reader.origin_tracker.get_connection_id();
-        let proposals = entries.propose(client, connection_id, fork_deadline).await;
+        let forwarding =
+            takes_leader_from_success(client, &outcome).then_some(&mut self.forwarding);
+        let proposals = entries.propose(client, connection_id, fork_deadline, forwarding).await;
         if start_time.elapsed() > MAX_VALIDATION_AGE {
             // Resolving is what renews a lease, and the buffered requests can each wait as long.
             self.forget_targets();

@@ -59,6 +59,10 @@ pub struct ForwardedClient {
     pub connection_flags: BTreeMap<u64, TopicId>,
 }
 
+/// The `stream_id` of a storage node's `ForwardAppends`, which sends the next only after the response.
+/// Its `sequence` is 0, so release 0.3 refuses it.
+pub const UNORDERED_STREAM_ID: u64 = 0;
+
 /// One sender's appends keep their order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AppendSender {
