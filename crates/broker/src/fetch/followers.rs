@@ -30,7 +30,10 @@ fn list_followed_shards(
             && (session.redirects.is_in_own_rack(client) || slot.leader_epoch >= get_epoch());
         is_followed.then_some(shard_id)
     };
-    slot_indexes.filter(|_| session.redirects.is_enabled()).filter_map(find_shard).collect()
+    // The refusal of a slow node sends the client back to the leader.
+    let is_enabled = session.redirects.is_enabled()
+        && !routes.map.slow_nodes.contains_key(&client.access.cluster.config.node_id);
+    slot_indexes.filter(|_| is_enabled).filter_map(find_shard).collect()
 }
 
 async fn confirm_shards(client: &Client, session: &mut FetchSession, shard_ids: BTreeSet<ShardId>) {

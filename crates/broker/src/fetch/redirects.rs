@@ -69,11 +69,14 @@ impl Redirects {
         view: &ClusterView,
         shard_id: ShardId,
     ) -> Option<NodeId> {
-        let mut replicas = view.get_shard(shard_id).in_sync_replicas.iter().filter(|node_id| {
-            view.live_nodes.get(node_id).is_some_and(|report| {
-                self.client_rack.is_empty() || report.rack.as_ref() == Some(&self.client_rack)
-            })
-        });
+        let map = client.access.cluster.map.load();
+        let replicas = view.get_shard(shard_id).in_sync_replicas.iter();
+        let mut replicas =
+            replicas.filter(|id| !map.slow_nodes.contains_key(id)).filter(|node_id| {
+                view.live_nodes.get(node_id).is_some_and(|report| {
+                    self.client_rack.is_empty() || report.rack.as_ref() == Some(&self.client_rack)
+                })
+            });
         let count = Some(replicas.clone().count()).filter(|&count| count > 0)?;
         replicas.nth(client.broker.redirect_count.fetch_add(1, Ordering::Relaxed) % count).copied()
     }
