@@ -27,7 +27,7 @@ use tokio::sync::mpsc;
 
 use crate::disk_account::{DiskAccount, compute_growth};
 use crate::machine::ShardMachine;
-use crate::moves::{Direction, MoveTransfers, choose_transfer_class};
+use crate::moves::{MoveTransfers, choose_transfer_class};
 use crate::segment_identity::check_segment_identity;
 use crate::space_recovery::{free_deleted_chunks, is_space_scarce};
 
@@ -84,7 +84,7 @@ impl ShardFiles {
         is_paced: bool,
     ) -> io::Result<Bytes> {
         let paced_length = if is_paced { length } else { 0 };
-        self.moves.admit_transfer(Direction::Inbound, paced_length).await;
+        self.moves.admit_inbound(paced_length).await;
         self.call(source, ReadSegment { segment_id, position, length, paced_length, class }).await
     }
 

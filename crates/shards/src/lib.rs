@@ -25,6 +25,7 @@ mod producer_archival;
 mod promotion;
 mod promotion_resources;
 mod reader;
+mod rebuild_rate;
 mod reclamation;
 mod repair;
 mod requests;

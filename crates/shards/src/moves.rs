@@ -8,6 +8,10 @@ use forklog_admission::RateLimiter;
 use forklog_cluster::Cluster;
 use forklog_core::{NodeId, ShardId};
 use forklog_storage::TransferClass;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::rebuild_rate::RebuildRate;
 
 /// The segments that one replica copies at a time.
 const MIN_CONCURRENT_COPIES: usize = 3;
@@ -42,17 +46,12 @@ impl CopyShare {
     }
 }
 
-#[derive(Clone, Copy)]
-pub(crate) enum Direction {
-    Inbound,
-    Outbound,
-}
-
 pub(crate) struct MoveTransfers {
     cluster: Arc<Cluster>,
     bytes_per_second: u64,
-    /// Indexed by [`Direction`].
-    limiters: [RateLimiter; 2],
+    inbound_limiter: RateLimiter,
+    outbound_limiter: RateLimiter,
+    rebuild_rate: Mutex<RebuildRate>,
     congestion_limiter: RateLimiter,
     pub copy_share: CopyShare,
 }
@@ -62,16 +61,33 @@ impl MoveTransfers {
         Self {
             bytes_per_second: cluster.config.move_rate_mb << 20,
             cluster,
-            limiters: Default::default(),
+            inbound_limiter: RateLimiter::default(),
+            outbound_limiter: RateLimiter::default(),
+            rebuild_rate: Mutex::default(),
             congestion_limiter: RateLimiter::default(),
             copy_share: CopyShare::default(),
         }
     }
 
-    /// Waits until a transfer of `byte_count` bytes may start.
-    pub async fn admit_transfer(&self, direction: Direction, byte_count: u32) {
-        let limiter = &self.limiters[direction as usize];
-        limiter.pace_amount(byte_count.into(), self.bytes_per_second, Duration::from_secs(1)).await;
+    /// Waits until this node may request `byte_count` bytes of a move.
+    pub async fn admit_inbound(&self, byte_count: u32) {
+        let (limiter, rate) = (&self.inbound_limiter, self.bytes_per_second);
+        limiter.pace_amount(byte_count.into(), rate, Duration::from_secs(1)).await;
+    }
+
+    /// Waits until this node may send `byte_count` bytes of a move of `shard_id`.
+    pub async fn admit_outbound(&self, shard_id: ShardId, byte_count: u32, is_congested: bool) {
+        let mut rate = self.bytes_per_second;
+        if byte_count > 0 && self.has_dead_voter(shard_id) {
+            let factor = self.rebuild_rate.lock().update_factor(is_congested, Instant::now());
+            rate = (rate as f64 * factor) as u64;
+        }
+        self.outbound_limiter.pace_amount(byte_count.into(), rate, Duration::from_secs(1)).await;
+    }
+
+    fn has_dead_voter(&self, shard_id: ShardId) -> bool {
+        let (map, view) = (self.cluster.map.load(), self.cluster.gossip.get_view());
+        map.topology.get_replicas(shard_id).iter().any(|id| !view.live_nodes.contains_key(id))
     }
 
     /// Waits until this node may send `byte_count` bytes. A `rate_limit` of 0 means no congestion.

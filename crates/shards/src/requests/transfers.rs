@@ -9,7 +9,6 @@ use forklog_cluster::protocol::{
 use forklog_cluster::{RequestError, Result};
 use forklog_storage::{MAX_TRANSFER_LENGTH, SegmentManifest, TransferClass};
 
-use crate::moves::Direction;
 use crate::reclamation::{get_live_chunks, get_live_ordinals, list_live_segments};
 use crate::segment_identity::check_segment_identity;
 use crate::service::ShardService;
@@ -32,9 +31,11 @@ pub(super) async fn count_segments(
 pub(super) async fn read_segment(service: &ShardService, request: ReadSegment) -> Result<Bytes> {
     let ReadSegment { segment_id, position, length, paced_length, class } = request;
     let moves = &service.files.moves;
-    moves.admit_transfer(Direction::Outbound, paced_length.min(MAX_TRANSFER_LENGTH)).await;
+    let statistics = service.router.host_for(segment_id.shard_id).get_statistics();
+    let is_congested = statistics.copy_rate_limit.load(Ordering::Relaxed) > 0;
+    let paced_length = paced_length.min(MAX_TRANSFER_LENGTH);
+    moves.admit_outbound(segment_id.shard_id, paced_length, is_congested).await;
     if class == TransferClass::Repair {
-        let statistics = service.router.host_for(segment_id.shard_id).get_statistics();
         let rate_limit = statistics.copy_rate_limit.load(Ordering::Relaxed);
         moves.yield_to_congestion(length.min(MAX_TRANSFER_LENGTH), rate_limit).await;
     }
