@@ -1,6 +1,6 @@
-"""Measures production's p99 in each 5 s around one fault or operation, on a new local cluster.
+"""Measures production's p99 in each 5 s around faults or operations, on a new local cluster.
 
-The load is the `freight` profile without agents. The fault starts with the third interval.
+The load is the `freight` profile without agents. The first fault starts with the third interval.
 `cut` and `silence` need root and an own network namespace, as from `unshare --net`.
 """
 
@@ -8,6 +8,7 @@ import argparse
 import collections
 import contextlib
 import functools
+import itertools
 import json
 import mmap
 import os
@@ -35,6 +36,7 @@ from support.waiting import wait_until
 
 INTERVAL_S = 5
 BASELINE_INTERVAL_COUNT = 2
+LOAD_START_DELAY_S = 8
 ZONE_COUNT = 3
 # The time for a throttled node's pauses, and their period.
 PAUSE_S, THROTTLE_PERIOD_S = 0.03, 0.1
@@ -44,8 +46,8 @@ CHURN_IDS_PER_S, CHURN_WINDOW = 20_000, 200
 
 def print_status(cluster: Cluster) -> None:
     status = cluster.get_status([2])
-    print("leaderships:", *(node["leader_count"] for node in status["nodes"]))
-    print("problems:", *(problem[:70] for problem in status["problems"][:3]))
+    leader_counts = [node["leader_count"] for node in status["nodes"]]
+    print("leaderships:", *leader_counts, *(text for text in status["problems"] if "slow" in text))
 
 
 def throttle_node(cluster: Cluster, duration_s: float) -> None:
@@ -54,6 +56,7 @@ def throttle_node(cluster: Cluster, duration_s: float) -> None:
         time.sleep(PAUSE_S)
         cluster.nodes[1].resume()
         time.sleep(THROTTLE_PERIOD_S - PAUSE_S)
+    print_status(cluster)
 
 
 def pause_node(cluster: Cluster, duration_s: float) -> None:
@@ -157,41 +160,76 @@ FAULTS: dict[str, Callable[[Cluster, float], None]] = {
 }
 
 
-def start_load(cluster: Cluster, arguments: argparse.Namespace) -> subprocess.Popen[str]:
-    """Returns when the measured phase starts."""
+def start_load(
+    cluster: Cluster, arguments: argparse.Namespace, client: str, start_time_ms: int
+) -> subprocess.Popen[str]:
     command = [
         *(str(get_binary()), "bench", "--profile=freight", "--json"),
         *("--agents=0", "--idle-forks=0", "--warmup-s=5"),
         f"--bootstrap-server={cluster.bootstrap_servers}",
         f"--phase-s={arguments.phase_s}",
         f"--history-mb={arguments.history_mb}",
+        f"--client={client}",
+        f"--start-at={start_time_ms}",
         *arguments.bench_options,
     ]
-    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def wait_for_phase(load: subprocess.Popen[str]) -> None:
     output = ""
-    for line in process.stderr or ():
+    for line in load.stderr or ():
         if line.startswith("Measuring"):
-            return process
+            return
         output += line
     raise SystemExit(f"forklog bench ended before its measured phase:\n{output}")
+
+
+def apply_faults(cluster: Cluster, arguments: argparse.Namespace) -> dict[int, str]:
+    """Returns each fault by the index of its first interval. A whole interval follows each."""
+    phase_start_time, interval_index, faults = time.monotonic(), BASELINE_INTERVAL_COUNT, {}
+    for fault in arguments.faults:
+        time.sleep(max(0, phase_start_time + interval_index * INTERVAL_S - time.monotonic()))
+        faults[interval_index], start_time = fault, time.monotonic()
+        FAULTS[fault](cluster, arguments.fault_s)
+        print(f"{fault} took {time.monotonic() - start_time:.1f} s")
+        interval_index = int((time.monotonic() - phase_start_time) / INTERVAL_S) + 2
+    return faults
+
+
+def print_intervals(client: str, report: str, faults: dict[int, str]) -> None:
+    phase = json.loads(report)["control"]
+    print(f"{client}, p99/maximum in ms:", end="")
+    for index, pair in enumerate(
+        zip(phase["interval_p99_ms"], phase["interval_max_ms"], strict=True)
+    ):
+        print(
+            f"\n  {faults[index]}:" if index in faults else "",
+            "{:.1f}/{:.0f}".format(*pair),
+            end="",
+        )
+    print()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--history-mb", type=int, default=0)
-    parser.add_argument("--fault-s", type=float, default=15)
+    parser.add_argument("--fault-s", type=float, default=14)
     parser.add_argument("--phase-s", type=int, default=40)
     parser.add_argument("--set", action="append", default=[], help="KEY=VALUE for each node")
-    parser.add_argument("fault", choices=FAULTS)
+    parser.add_argument("--clients", default="builtin", help="each has a load of its own")
+    parser.add_argument("faults", type=lambda text: text.split(","), help=", ".join(FAULTS))
     parser.add_argument("bench_options", nargs=argparse.REMAINDER, help="for `forklog bench`")
     arguments = parser.parse_args()
+    if unknown_faults := set(arguments.faults) - set(FAULTS):
+        parser.error(f"unknown faults: {', '.join(sorted(unknown_faults))}")
     with contextlib.ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         cluster = Cluster(directory, {"memory_limit_mb": 1024, "production_threads": 2})
         cleanup.callback(cluster.close)
         cluster.update_settings(**dict(setting.split("=", 1) for setting in arguments.set))
-        if arguments.fault in ("cut", "silence"):
+        if {"cut", "silence"} & set(arguments.faults):
             for pid in create_bridged_nodes(cluster, arguments.nodes):
                 cleanup.callback(os.kill, pid, signal.SIGKILL)
         else:
@@ -199,18 +237,19 @@ def main() -> None:
         for node_id, node in cluster.nodes.items():
             node.update_settings(rack=f"zone-{node_id % ZONE_COUNT}")
         cluster.initialize()
-        load = start_load(cluster, arguments)
-        cleanup.callback(load.terminate)
-        time.sleep(BASELINE_INTERVAL_COUNT * INTERVAL_S)
-        start_time = time.monotonic()
-        FAULTS[arguments.fault](cluster, arguments.fault_s)
-        print(f"{arguments.fault} took {time.monotonic() - start_time:.1f} s")
-        print_status(cluster)
-        report, log = load.communicate()
-        phase = json.loads(report)["control"]
-        for name in "interval_p99_ms", "interval_max_ms":
-            print(name, *(f"{latency_ms:.1f}" for latency_ms in phase[name]))
-        print(log.splitlines()[-1])
+        # The start time names a load's topic.
+        start_times_ms = itertools.count(int((time.time() + LOAD_START_DELAY_S) * 1000))
+        loads = {}
+        for client in arguments.clients.split(","):
+            loads[client] = start_load(cluster, arguments, client, next(start_times_ms))
+            cleanup.callback(loads[client].terminate)
+        for load in loads.values():
+            wait_for_phase(load)
+        faults = apply_faults(cluster, arguments)
+        for client, load in loads.items():
+            report, log = load.communicate()
+            print_intervals(client, report, faults)
+            print(log.splitlines()[-1])
 
 
 if __name__ == "__main__":
