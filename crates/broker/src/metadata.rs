@@ -158,8 +158,10 @@ fn encode_metadata(
     let topics = std::mem::replace(&mut response.topics, placeholders);
     let tag_count_size = usize::from(version >= 9);
     let authorized_operations_size = if (8..=10).contains(&version) { 4 } else { 0 };
+    let tag_count_size_with_error = tag_count_size + if version >= 13 { 2 } else { 0 };
     let mut prefix = encode_value(&response, version)?;
-    let suffix = prefix.split_off(prefix.len() - authorized_operations_size - tag_count_size);
+    let suffix =
+        prefix.split_off(prefix.len() - authorized_operations_size - tag_count_size_with_error);
     prefix.truncate(prefix.len() - placeholders_size);
     let (mut body, mut frame) = (OutputBuffer::default(), OutputBuffer::default());
     body.put_i32(correlation_id);
@@ -232,6 +234,14 @@ pub(crate) async fn describe_metadata(
         .with_cluster_id(Some(client.access.cluster.config.cluster_id.clone().into()))
         .with_controller_id(select_controller(&routes, client))
         .with_topics(topics);
+    // Java closes the connections to all nodes of its metadata, and starts from `bootstrap.servers`.
+    if version >= 13
+        && client.profile.get_library() == crate::client_profile::ClientLibrary::Java
+        && client.has_production_traffic
+        && routes.view.silent_loss_time > Some(client.accept_time)
+    {
+        response.error_code = ResponseError::RebootstrapRequired.code();
+    }
     let (alias_count, node_count) = (get_alias_count(client), response.brokers.len());
     for alias_index in 1..alias_count {
         response.brokers.extend_from_within(..node_count);

@@ -32,7 +32,7 @@ const MAX_VERSIONS: &[(ApiKey, i16)] = &[
     (ApiKey::Produce, 13),
     (ApiKey::Fetch, 16),
     (ApiKey::ListOffsets, 8),
-    (ApiKey::Metadata, 12),
+    (ApiKey::Metadata, 13),
     (ApiKey::OffsetCommit, 10),
     (ApiKey::OffsetFetch, 10),
     (ApiKey::FindCoordinator, 5),
