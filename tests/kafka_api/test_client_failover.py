@@ -5,15 +5,18 @@ import contextlib
 import os
 import signal
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import aiokafka
 import confluent_kafka
 import pytest
+from kafka.protocol.metadata import ApiVersionsRequest
 
 from support.clients import ConfluentClient, KafkaPythonClient
 from support.cluster import Cluster, run_cluster
-from support.raw import RawClient
+from support.raw import ErrorCode, RawClient, build_batch, build_produce
 from support.waiting import TIMEOUT_S, wait_until
 
 PARTITION_COUNT = 48
@@ -119,3 +122,61 @@ def test_aiokafka_resets_its_position_after_a_change_of_leader(
             return (await consumer.getone()).value
 
     assert asyncio.run(asyncio.wait_for(read_first_value(), TIMEOUT_S)) == b"first"
+
+
+def test_follower_forwards_only_idempotent_batches_of_librdkafka(
+    cluster: Cluster, raw: RawClient, topic: str
+) -> None:
+    leader_id = raw.find_leader(topic)
+    follower_id = next(node_id for node_id in cluster.nodes if node_id != leader_id)
+    producer_id = raw.allocate_producer_id()
+    batches = [build_batch([b"value"], producer_id, sequence=index) for index in range(5)]
+
+    def send_batches(client_id: str, batches: list[bytes]) -> list[tuple[int, int]]:
+        connection = raw.connect_node(follower_id, client_id=client_id)
+        connection.call(ApiVersionsRequest(version=2))
+        connection.send_requests(*(build_produce(topic, batch, version=10) for batch in batches))
+        results = [
+            connection.receive_response().responses[0].partition_responses[0] for _ in batches
+        ]
+        assert {result.current_leader.leader_id for result in results} == {leader_id}
+        return [(result.error_code, result.base_offset) for result in results]
+
+    refusal = (ErrorCode.NOT_LEADER_OR_FOLLOWER, -1)
+    assert send_batches("other", batches) == [refusal] * 5
+    assert send_batches("rdkafka", [build_batch([b"value"])]) == [refusal]
+    # librdkafka takes this code as the success of only that batch.
+    expected = [(ErrorCode.DUPLICATE_SEQUENCE_NUMBER, offset) for offset in range(5)]
+    assert send_batches("rdkafka", batches) == expected
+    assert send_batches("rdkafka", batches) == expected, "a retry gets its original offset"
+
+
+def test_librdkafka_keeps_its_order_through_a_rolling_restart(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    confluent.create_topic(name, PARTITION_COUNT)
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
+    producer = confluent_kafka.Producer(config | {"linger.ms": 0})
+    # Each record's value is the offset that it must get.
+    reports: list[tuple[object, int, int]] = []
+
+    def record_delivery(error: object, message: Any) -> None:
+        reports.append((error, message.offset(), int(message.value())))
+
+    def restart_nodes() -> None:
+        for node_id in cluster.nodes:
+            cluster.stop_nodes([node_id])
+            cluster.restart_nodes([node_id])
+            cluster.wait_until_healthy()
+
+    with ThreadPoolExecutor() as executor:
+        restarts, record_count = executor.submit(restart_nodes), 0
+        while not restarts.done():
+            offset, partition = divmod(record_count, 6)
+            producer.produce(name, b"%d" % offset, partition=partition, on_delivery=record_delivery)
+            producer.poll(0.001)
+            record_count += 1
+        restarts.result()
+    assert producer.flush(TIMEOUT_S) == 0
+    assert len(reports) == record_count
+    assert [report for report in reports if report[0] or report[1] != report[2]] == []

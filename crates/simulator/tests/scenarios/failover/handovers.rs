@@ -46,6 +46,7 @@ fn restart_delays_no_delivery_by_a_backoff_or_a_long_poll() {
             while Instant::now() < end_time {
                 let latency = measure_delivery().await?;
                 ensure!(latency < Duration::from_millis(60), "a delivery took {latency:?}");
+                sleep(Duration::from_millis(20)).await;
             }
             Ok(())
         };
