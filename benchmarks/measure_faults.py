@@ -143,6 +143,7 @@ def remove_dead_node(cluster: Cluster, _: float) -> None:
 
 
 FAULTS: dict[str, Callable[[Cluster, float], None]] = {
+    "none": lambda _, duration_s: time.sleep(duration_s),
     "throttle": throttle_node,
     "pause": pause_node,
     "cut": cut_off_node,
