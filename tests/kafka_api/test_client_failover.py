@@ -125,8 +125,10 @@ def test_aiokafka_resets_its_position_after_a_change_of_leader(
 
 
 def test_follower_forwards_only_idempotent_batches_of_librdkafka(
-    cluster: Cluster, raw: RawClient, topic: str
+    cluster: Cluster, raw: RawClient, name: str
 ) -> None:
+    topic = name
+    cluster.create_topic(topic, 1, "producer.idempotence.required=false")
     leader_id = raw.find_leader(topic)
     follower_id = next(node_id for node_id in cluster.nodes if node_id != leader_id)
     producer_id = raw.allocate_producer_id()
