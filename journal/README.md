@@ -51,6 +51,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Generated names](decisions/generated-names.md)
 - [Group requests through replay nodes](decisions/group-proxy.md)
 - [Handover and failover](decisions/failover.md)
+- [Hiding a handover from clients](decisions/handover.md)
 - [Hard-linked copies of a data directory](decisions/hard-links.md)
 - [How a WAL commit reaches the disk](decisions/wal-io.md)
 - [How long faults may delay a fork's expiry](decisions/expiry-delay.md)
@@ -77,6 +78,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Only a command restores a cluster](decisions/restores.md)
 - [Ordering late requests without wall clocks](decisions/request-order.md)
 - [Few Raft peers](decisions/few-peers.md)
+- [The rate of a rebuild](decisions/rebuild-rate.md)
 - [Partition ranges on few leaders](decisions/partition-locality.md)
 - [Partitions that a fetch response leaves out](decisions/fetch-response-limits.md)
 - [Placing replicas and leaders](decisions/placement.md)
