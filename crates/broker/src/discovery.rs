@@ -11,6 +11,7 @@ use forklog_kafka::protocol::messages::{ApiKey, ListOffsetsResponse};
 use tokio::time::Instant;
 
 use crate::client::Client;
+use crate::client_profile::ClientLibrary;
 
 /// A node in a minority serves the shards that it knows, but then makes an idle client try another.
 const MINORITY_DISCOVERY_TIME: Duration = Duration::from_secs(1);
@@ -26,6 +27,7 @@ pub(crate) struct DiscoveryState {
     reported_loss_time: Option<Instant>,
     /// Likewise, the last version of the set of replay nodes.
     reported_replay_version: u32,
+    pub has_produced: bool,
 }
 
 impl DiscoveryState {
@@ -34,6 +36,7 @@ impl DiscoveryState {
             misrouted_lookup_time: None,
             reported_loss_time: cluster.gossip.get_view().silent_loss_time,
             reported_replay_version: cluster.map.load().replay.version,
+            has_produced: false,
         }
     }
 }
@@ -75,6 +78,16 @@ pub(crate) fn check_metadata_age(client: &mut Client) -> Result<()> {
         return Ok(());
     }
     Err(RequestError::not_leader("a node has failed; refresh the metadata, and retry"))
+}
+
+/// Java's producer gives up a request to a silent node only at its timeout, or when it closes all
+/// connections to start again from `bootstrap.servers`. Its new connections are not affected.
+pub(crate) fn is_rebootstrap_due(client: &Client) -> bool {
+    let cluster = &client.access.cluster;
+    cluster.config.rebootstrap_enabled
+        && client.profile.get_library() == ClientLibrary::Java
+        && client.discovery.has_produced
+        && cluster.gossip.get_view().silent_loss_time > Some(client.accept_time)
 }
 
 /// While aiokafka resets a position, it repeats a refused ListOffsets at the same node until its

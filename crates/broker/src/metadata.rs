@@ -25,6 +25,7 @@ use crate::authorized_operations::{get_cluster_operations, get_topic_operations}
 use crate::broker_aliases::{get_alias_count, get_alias_id, select_alias};
 use crate::client::Client;
 use crate::deadlines::finish_fork_work;
+use crate::discovery::is_rebootstrap_due;
 use crate::responses::describe_brokers;
 use crate::unresolved_names::{describe_unresolved_name, is_unresolved, resolve_metadata_keys};
 
@@ -36,6 +37,7 @@ const DESCRIBED_PARTITION_BYTES: usize = 256;
 const ENCODED_PARTITION_BYTES: usize = 48;
 /// A socket's buffer takes a smaller response, which therefore does not wait behind replays.
 const MIN_RESERVED_RESPONSE_BYTES: usize = 256 << 10;
+const FIRST_ERROR_CODE_VERSION: i16 = 13;
 const BROKER_ENDPOINT_TYPE: i8 = 1;
 
 /// Where the partitions of a response's topic come from.
@@ -158,10 +160,10 @@ fn encode_metadata(
     let topics = std::mem::replace(&mut response.topics, placeholders);
     let tag_count_size = usize::from(version >= 9);
     let authorized_operations_size = if (8..=10).contains(&version) { 4 } else { 0 };
-    let tag_count_size_with_error = tag_count_size + if version >= 13 { 2 } else { 0 };
+    let error_code_size = if version >= FIRST_ERROR_CODE_VERSION { 2 } else { 0 };
     let mut prefix = encode_value(&response, version)?;
-    let suffix =
-        prefix.split_off(prefix.len() - authorized_operations_size - tag_count_size_with_error);
+    let suffix_size = authorized_operations_size + error_code_size + tag_count_size;
+    let suffix = prefix.split_off(prefix.len() - suffix_size);
     prefix.truncate(prefix.len() - placeholders_size);
     let (mut body, mut frame) = (OutputBuffer::default(), OutputBuffer::default());
     body.put_i32(correlation_id);
@@ -228,18 +230,16 @@ pub(crate) async fn describe_metadata(
         }
         topic.error_code == 0
     });
+    if !sources.is_empty() && client.get_class() == TrafficClass::Production {
+        client.access.cluster.wait_for_due_elections().await;
+    }
     let routes = client.create_routes();
     let mut response = MetadataResponse::default()
         .with_brokers(describe_brokers!(routes, MetadataResponseBroker, with_node_id))
         .with_cluster_id(Some(client.access.cluster.config.cluster_id.clone().into()))
         .with_controller_id(select_controller(&routes, client))
         .with_topics(topics);
-    // Java closes the connections to all nodes of its metadata, and starts from `bootstrap.servers`.
-    if version >= 13
-        && client.profile.get_library() == crate::client_profile::ClientLibrary::Java
-        && client.has_production_traffic
-        && routes.view.silent_loss_time > Some(client.accept_time)
-    {
+    if version >= FIRST_ERROR_CODE_VERSION && is_rebootstrap_due(client) {
         response.error_code = ResponseError::RebootstrapRequired.code();
     }
     let (alias_count, node_count) = (get_alias_count(client), response.brokers.len());
@@ -399,7 +399,7 @@ mod tests {
             bytes
         };
         let describe = |index| vec![MetadataResponsePartition::default(); index];
-        for (version, topic_count) in (0..=12).flat_map(|version| [(version, 0), (version, 200)]) {
+        for (version, topic_count) in (0..=13).flat_map(|version| [(version, 0), (version, 200)]) {
             let create_topic = |code| MetadataResponseTopic::default().with_error_code(code);
             let mut response = MetadataResponse::default()
                 .with_brokers(vec![MetadataResponseBroker::default()])

@@ -65,6 +65,11 @@ pub struct NodeConfig {
     /// MiB a second that a node sends, and that it receives, for replicas that move.
     pub move_rate_mb: u64,
     pub balancing_enabled: bool,
+    /// Sends Java's producers back to `bootstrap.servers` when a node goes silent, which takes their
+    /// wait from 30 s to 1.4 s. It is off because a producer that then selects the silent node stops for
+    /// all partitions. Turn it on if every producer bootstraps from a load balancer with health checks.
+    /// See "Rebootstrapping" in `journal/decisions/client-failover.md`.
+    pub rebootstrap_enabled: bool,
     /// The time over which a shard's append rate is averaged for balancing.
     pub load_window_ms: u64,
     pub memory_limit_mb: u64,
@@ -153,6 +158,7 @@ impl Default for NodeConfig {
             move_rate_mb: 64,
             max_fork_delay_us: 2000,
             balancing_enabled: true,
+            rebootstrap_enabled: false,
             load_window_ms: 600_000,
             memory_limit_mb: 1024,
             disk_limit_mb: None,

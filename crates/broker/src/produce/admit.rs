@@ -26,6 +26,7 @@ impl Admission {
         topics: &[ResolvedTopic],
         window: &mut WindowTracker,
     ) -> Self {
+        client.discovery.has_produced = true;
         let window_check =
             window.record_request(client, find_idempotent_partition(request, topics));
         let request_check = check_acks(request.acks);
