@@ -32,6 +32,26 @@ The error also costs no TLS handshake, login or fetch session, so there is no re
 
 Other producers keep a batch that is in flight until their request timeout, whatever the metadata says. No server can end that wait.
 
+### Rebootstrapping
+
+Java's `NetworkClient` fails a request in flight in three cases: its timeout, the end of its connection, and a rebootstrap, which closes the connections to all nodes of its
+metadata. Since Metadata 13 a server can demand that with REBOOTSTRAP_REQUIRED. The commit "Make Java rebootstrap after a silent loss, as an experiment" does so on each
+connection that is older than the loss.
+
+One of six nodes was paused for 40 s, with Java 4.3.1 producers on their defaults (one run):
+
+| `bootstrap.servers` | Slowest acknowledgement of each producer, s | Its records that took over 3 s |
+| --- | --- | --- |
+| Three live nodes | 1.3, 1.3 | None |
+| The paused node and two live ones | 1.3, 1.4, 1.4, 1.4, 1.5, and 32.5 | 73% for the last |
+| Only the paused node | 42, until it resumed | 96% |
+
+Without the error, only the paused node's partitions wait, for 30 s. With it, a producer that knows one address stops entirely, and for good if that machine is dead.
+So it is the setting `rebootstrap_enabled`, which is off. Two ways to make it safe were only reasoned about:
+
+- A node cannot learn a client's list. It could remember whether clients have bootstrapped from it, but would forget that in a restart.
+- A hint in a Produce response adds nodes to the client's metadata, but only for a partition that the metadata has, and the rebootstrap has removed all.
+
 ## A node that is cut off from its peers
 
 It answered Metadata with itself as the only broker, so a client forgot all others. Listing the absent nodes is not enough: such a

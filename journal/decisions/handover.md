@@ -26,4 +26,4 @@ A transfer of leadership takes a few milliseconds, but cost stock clients up to 
 
 [An earlier entry](failover.md#a-handover) rejected forwarding, because "the client must still be refused once to move". That was wrong: librdkafka reads the hint whatever the error code.
 
-The built-in client ignored hints, and now follows them. It also sent Fetch 12, while the node recognized it only from version 16.
+The built-in client ignored hints, and now follows them.

@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
+import re
 import signal
+import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,6 +19,7 @@ from kafka.protocol.metadata import ApiVersionsRequest
 
 from support.clients import ConfluentClient, KafkaPythonClient
 from support.cluster import Cluster, run_cluster
+from support.java import build_java_command
 from support.raw import ErrorCode, RawClient, build_batch, build_produce
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -182,3 +186,36 @@ def test_librdkafka_keeps_its_order_through_a_rolling_restart(
     assert producer.flush(TIMEOUT_S) == 0
     assert len(reports) == record_count
     assert [report for report in reports if report[0] or report[1] != report[2]] == []
+
+
+def test_java_producer_rebootstraps_from_a_silent_node(tmp_path: Path, name: str) -> None:
+    with run_cluster(tmp_path, ["rebootstrap_enabled=true"]) as cluster:
+        cluster.create_topic(name, PARTITION_COUNT)
+        # Longer than the test, so only the live nodes can end the producer's wait.
+        timeouts = ["request.timeout.ms=300000", "delivery.timeout.ms=400000"]
+        command = [*build_java_command("ProducerDriver"), *timeouts, cluster.nodes[1].kafka_address]
+        pipe = subprocess.PIPE
+        with subprocess.Popen([*command, name], stdin=pipe, stdout=pipe) as producer:
+            assert producer.stdin and producer.stdout
+            os.set_blocking(producer.stdout.fileno(), False)
+            output, round_numbers = bytearray(), itertools.count()
+
+            def is_acknowledged(prefix: str) -> bool:
+                """Sends a further record to each partition."""
+                assert producer.stdin and producer.stdout
+                key = f"{prefix}-{next(round_numbers)}"
+                producer.stdin.write(
+                    "".join(f"{index} {key} value\n" for index in range(PARTITION_COUNT)).encode()
+                )
+                producer.stdin.flush()
+                output.extend(producer.stdout.read() or b"")
+                partitions = re.findall(rf"acknowledged {prefix}-\d+ (\d+) ", output.decode())
+                return len(set(partitions)) == PARTITION_COUNT
+
+            try:
+                wait_until(lambda: is_acknowledged("before"), "the first records", interval_s=0.2)
+                cluster.nodes[2].pause()
+                wait_until(lambda: is_acknowledged("after"), "the later records", interval_s=0.2)
+            finally:
+                producer.kill()
+                cluster.nodes[2].resume()

@@ -10,7 +10,8 @@ impl<M: StateMachine> Replica<M> {
     /// Returns `message`, which starts the successor's election, if no proposal is pending. The
     /// outcome of such a proposal would be unknown.
     pub(super) fn defer_transfer(&mut self, message: Message) -> Option<Message> {
-        let Some(leadership) = self.leadership.as_mut().filter(|l| !l.proposals.is_empty()) else {
+        let is_committing = self.has_uncommitted_proposals();
+        let Some(leadership) = self.leadership.as_mut().filter(|_| is_committing) else {
             return Some(message);
         };
         leadership.deferred_transfer = Some(message);
@@ -19,7 +20,8 @@ impl<M: StateMachine> Replica<M> {
 
     /// Call it after entries have been applied.
     pub(super) fn advance_handover(&mut self, context: &mut Context) {
-        if let Some(leadership) = self.leadership.as_mut().filter(|l| l.proposals.is_empty())
+        if !self.has_uncommitted_proposals()
+            && let Some(leadership) = &mut self.leadership
             && let Some(message) = leadership.deferred_transfer.take()
             && self.raft.raft.lead_transferee == Some(message.to)
         {
