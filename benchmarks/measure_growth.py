@@ -12,7 +12,13 @@ import time
 from pathlib import Path
 
 from confluent_kafka.admin import AdminClient
-from measure_faults import BASELINE_INTERVAL_COUNT, INTERVAL_S, ZONE_COUNT, start_load
+from measure_faults import (
+    BASELINE_INTERVAL_COUNT,
+    INTERVAL_S,
+    ZONE_COUNT,
+    start_load,
+    wait_for_phase,
+)
 
 from support.cluster import Cluster
 
@@ -68,8 +74,9 @@ def main() -> None:
         for node_id, node in cluster.nodes.items():
             node.update_settings(rack=f"zone-{node_id % ZONE_COUNT}")
         cluster.initialize()
-        load = start_load(cluster, arguments)
+        load = start_load(cluster, arguments, "builtin", int(time.time() * 1000))
         cleanup.callback(load.terminate)
+        wait_for_phase(load)
         time.sleep(BASELINE_INTERVAL_COUNT * INTERVAL_S)
         start_time, seed = time.monotonic(), cluster.nodes[1].peer_address
         for node_id in range(ZONE_COUNT + 1, arguments.nodes + 1):
