@@ -1,6 +1,8 @@
 //! The layout of the preloaded history. It follows from the workload, so any reader knows the
 //! record and the timestamp at each offset.
 
+use rand::Rng;
+
 use crate::workload::{BYTES_PER_MB, Workload};
 
 const HISTORY_SPAN_MS: i64 = 24 * 3_600_000;
@@ -8,10 +10,13 @@ const HISTORY_SPAN_MS: i64 = 24 * 3_600_000;
 const DEPTH_IN_REPLAYS: f64 = 1.25;
 const SHALLOW_RECORD_COUNT: i64 = 64;
 
-/// The first partitions are deep enough for a whole replay; the others hold a few records.
+/// Some partitions are deep enough for a whole replay; the others hold a few records. The deep ones are
+/// spread over the topic, since consecutive partitions have the same leader. Partition 0 is deep.
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryLayout {
-    pub deep_partition_count: u32,
+    deep_partition_count: u32,
+    /// Each range of this many partitions has one deep partition at most.
+    stride: u32,
     pub deep_record_count: i64,
     /// At most `deep_record_count`.
     pub replay_record_count: i64,
@@ -28,14 +33,27 @@ impl HistoryLayout {
         let deep_record_count = count_records(history_mb) / i64::from(deep_partition_count);
         Self {
             deep_partition_count,
+            stride: workload.partitions / deep_partition_count,
             deep_record_count,
             replay_record_count: count_records(workload.replay_mb).max(1).min(deep_record_count),
             end_timestamp,
         }
     }
 
+    /// The position in the range varies, because codecs and workers go round the partitions.
+    fn get_deep_partition(&self, range_index: u32) -> u32 {
+        range_index * self.stride + range_index % self.stride
+    }
+
+    pub fn choose_deep_partition(&self, random: &mut impl Rng) -> u32 {
+        self.get_deep_partition(random.random_range(0..self.deep_partition_count))
+    }
+
     pub fn get_record_count(&self, partition: u32) -> i64 {
-        if partition < self.deep_partition_count {
+        let range_index = partition / self.stride;
+        if range_index < self.deep_partition_count
+            && partition == self.get_deep_partition(range_index)
+        {
             self.deep_record_count
         } else {
             self.deep_record_count.min(SHALLOW_RECORD_COUNT)
@@ -58,8 +76,11 @@ mod tests {
     fn freight_has_160_partitions_that_hold_a_whole_replay() {
         let layout = HistoryLayout::new(&Profile::Freight.get_workload(), 1000, 1 << 40);
         assert_eq!(layout.replay_record_count, 54_000);
-        assert_eq!(layout.get_record_count(159), 67_500);
-        assert_eq!(layout.get_record_count(160), SHALLOW_RECORD_COUNT);
+        let is_deep = |partition: &u32| layout.get_record_count(*partition) == 67_500;
+        let counts =
+            [0..500, 500..1000, 1000..1500, 1500..2000].map(|range| range.filter(is_deep).count());
+        assert_eq!(counts, [42, 41, 42, 35]);
+        assert_eq!(layout.get_record_count(1), SHALLOW_RECORD_COUNT);
         assert_eq!(layout.get_timestamp(0, 0), (1 << 40) - HISTORY_SPAN_MS);
         assert!(layout.get_timestamp(0, 67_499) < 1 << 40);
     }

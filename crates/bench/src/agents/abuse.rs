@@ -143,7 +143,7 @@ impl Agent {
     async fn stall_reader(&mut self, client: &Client, clock: RunClock) -> anyhow::Result<()> {
         let name = self.open_whole_topic(client).await?;
         let layout = self.shared.layout;
-        let partition = self.random.random_range(0..layout.deep_partition_count) as i32;
+        let partition = layout.choose_deep_partition(&mut self.random) as i32;
         let leader = client.get_topic_metadata(&name).await?.get_leader(partition)?;
         let mut stream =
             TcpStream::connect(client.get_connection(leader).await?.get_address()).await?;

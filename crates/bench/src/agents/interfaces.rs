@@ -103,7 +103,7 @@ impl Agent {
     pub(super) async fn query_history(&mut self, clock: RunClock) -> anyhow::Result<()> {
         let http = HttpClient::new(&self.select_http_address()?, &format!("agent-{}", self.index));
         let (topic, layout) = (&self.shared.plan.topic, self.shared.layout);
-        let partition = self.random.random_range(0..layout.deep_partition_count);
+        let partition = layout.choose_deep_partition(&mut self.random);
         let expected_count = layout.deep_record_count;
         let sql = format!(
             "SELECT count(*), avg(value ->> 'speed_kph') FROM \"{topic}\" \
@@ -122,7 +122,7 @@ impl Agent {
     pub(super) async fn use_interfaces(&mut self, clock: RunClock) -> anyhow::Result<()> {
         let (shared, fork) = (self.shared.clone(), self.allocate_fork_name().0);
         let (address, layout) = (&self.select_http_address()?, shared.layout);
-        let partition = self.random.random_range(0..layout.deep_partition_count);
+        let partition = layout.choose_deep_partition(&mut self.random);
         if self.index.is_multiple_of(CONSOLE_INTERVAL) {
             self.fork_names.pop();
             return load_console(

@@ -236,7 +236,7 @@ impl Agent {
         let (mut options, mut is_at_end) = (ForkOptions::new(&plan.topic), false);
         let partition = match plan.workload.behavior {
             Behavior::HotPartition => 0,
-            _ => random.random_range(0..layout.deep_partition_count),
+            _ => layout.choose_deep_partition(random),
         };
         let record_count = layout.deep_record_count;
         let mut offset = random.random_range(layout.replay_record_count..=record_count);
