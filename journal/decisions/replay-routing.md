@@ -45,7 +45,8 @@ The leaders of 2,000 partitions take 25 µs with 3 nodes, and 175 to 227 µs wit
 ## Leaving a silent node
 
 The same signal as for storage nodes (`journal/decisions/client-failover.md`): the live nodes give each connection one NOT_LEADER_OR_FOLLOWER. Here it follows each
-version of the set, so it also moves clients to a node that joined, and spreads a hot partition's running readers. Replay nodes send no leader hints, since a hint replaces the refresh.
+change of the serving nodes, so it also moves clients to a node that joined. A change of the hot partitions first gave it to every connection too, which was 300 to 480 errors a second
+in `freight` with five deep partitions. Now only a connection that fetches a moved fork gets it. Replay nodes send no leader hints, since a hint replaces the refresh.
 
 A replay node does not pass on the silent loss of a storage node, which changes nothing for its clients.
 

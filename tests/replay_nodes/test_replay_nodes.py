@@ -273,8 +273,29 @@ def test_forks_of_a_hot_partition_spread_over_the_nodes(
 
     wait_for_brokers(raw.cluster, {4, 5})
     assert count_leaders() == 1
-    connection = raw.connect_leader(topic)
+    connection, topic_reader = raw.connect_leader(topic), raw.connect_leader(topic)
+    fork_readers = {fork: raw.connect_leader(topic) for fork in forks}
+    for name, reader in [(topic, topic_reader), *fork_readers.items()]:
+        assert reader.fetch_partition(name, 0).error_code == 0
+    old_leader_id = raw.find_leader(topic, 0)
     wait_until(is_spread_after_reads, "the forks to spread", interval_s=0)
+
+    # Only the readers of the forks that have moved are told to refresh their metadata.
+    leader_ids: dict[str, int] = {}
+
+    def is_spread_on_old_leader() -> bool:
+        for fork in forks:
+            leader_ids[fork] = (
+                connection.call(build_metadata(fork)).topics[0].partitions[0].leader_id
+            )
+        return len(set(leader_ids.values())) == 2
+
+    wait_until(is_spread_on_old_leader, "the old leader to have the routes")
+    assert topic_reader.fetch_partition(topic, 0).error_code == 0
+    assert is_spread_on_old_leader()
+    for fork, reader in fork_readers.items():
+        expected = 0 if leader_ids[fork] == old_leader_id else ErrorCode.NOT_LEADER_OR_FOLLOWER
+        assert reader.fetch_partition(fork, 0).error_code == expected, fork
 
 
 def test_node_with_a_used_id_exits(cluster: Cluster) -> None:

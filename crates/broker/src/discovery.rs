@@ -2,10 +2,12 @@
 //! each client's behaviour.
 
 use std::io;
+use std::mem::replace;
 use std::time::Duration;
 
 use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_core::replay::ReplayNode;
+use forklog_core::{LogId, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{ApiKey, ListOffsetsResponse};
 use tokio::time::Instant;
@@ -27,18 +29,43 @@ pub(crate) struct DiscoveryState {
     reported_loss_time: Option<Instant>,
     /// Likewise, the last version of the set of replay nodes.
     reported_replay_version: u32,
+    /// A digest of the serving nodes of that version.
+    reported_replay_digest: u64,
     pub has_produced: bool,
 }
 
 impl DiscoveryState {
     pub fn new(cluster: &Cluster) -> Self {
+        let replay_set = &cluster.map.load().replay;
         Self {
             misrouted_lookup_time: None,
             reported_loss_time: cluster.gossip.get_view().silent_loss_time,
-            reported_replay_version: cluster.map.load().replay.version,
+            reported_replay_version: replay_set.version,
+            reported_replay_digest: replay_set.create_router().compute_node_digest(),
             has_produced: false,
         }
     }
+}
+
+/// Fails once after a change of the serving replay nodes. A change of the hot partitions concerns only
+/// the client that reads one of `logs` here, and should now read it elsewhere.
+fn check_replay_routes(
+    client: &mut Client,
+    mut logs: impl Iterator<Item = (TopicId, LogId)>,
+) -> Result<()> {
+    let (cluster, state) = (&client.access.cluster, &mut client.discovery);
+    let replay_set = &cluster.map.load().replay;
+    if replace(&mut state.reported_replay_version, replay_set.version) == replay_set.version {
+        return Ok(());
+    }
+    let (router, node_id) = (replay_set.create_router(), cluster.config.node_id);
+    let digest = router.compute_node_digest();
+    if replace(&mut state.reported_replay_digest, digest) == digest
+        && logs.all(|(root_id, log_id)| router.find_leader(root_id, log_id) == Some(node_id))
+    {
+        return Ok(());
+    }
+    Err(RequestError::not_leader("the replay nodes have changed; refresh the metadata, and retry"))
 }
 
 /// Fails while the client's routes do not lead to this node, or it has no lease on its map.
@@ -58,21 +85,17 @@ pub(crate) fn check_route(client: &Client) -> Result<()> {
 
 /// Fails once after each silent loss of a node. That node sends its clients no error, so only an
 /// error from a live one makes them refresh their metadata before a request times out. On a replay
-/// node, it fails once after each change of the routes.
-pub(crate) fn check_metadata_age(client: &mut Client) -> Result<()> {
+/// node, it fails once after each change of the client's routes. `read_logs` has the root topic and
+/// the ID of each log that the connection fetches.
+pub(crate) fn check_metadata_age(
+    client: &mut Client,
+    read_logs: impl Iterator<Item = (TopicId, LogId)>,
+) -> Result<()> {
     if client.access.cluster.config.is_replay_node() {
-        let version = client.access.cluster.map.load().replay.version;
-        return match std::mem::replace(&mut client.discovery.reported_replay_version, version)
-            == version
-        {
-            true => Ok(()),
-            false => Err(RequestError::not_leader(
-                "the replay nodes have changed; refresh the metadata, and retry",
-            )),
-        };
+        return check_replay_routes(client, read_logs);
     }
     let loss_time = client.access.cluster.gossip.get_view().silent_loss_time;
-    if std::mem::replace(&mut client.discovery.reported_loss_time, loss_time) >= loss_time
+    if replace(&mut client.discovery.reported_loss_time, loss_time) >= loss_time
         || client.profile.is_forklog_client()
     {
         return Ok(());

@@ -105,7 +105,10 @@ fn request_metadata_refresh(
     session: &FetchSession,
     contents: &mut Vec<(u32, Content)>,
 ) {
-    let (error, max_count) = match (check_route(client), check_metadata_age(client)) {
+    let sources =
+        session.slots.iter().filter_map(|slot| slot.source.as_ref().filter(|_| slot.is_member));
+    let read_logs = sources.map(|(_, source)| (source.root_id, source.log_id));
+    let (error, max_count) = match (check_route(client), check_metadata_age(client, read_logs)) {
         (Err(error), _) => (error, usize::MAX),
         (_, Err(error)) => (error, 1),
         _ => return,

@@ -36,7 +36,7 @@ impl Admission {
         }
         Self {
             request_check: request_check.and(check_route(client)),
-            refresh_error: check_metadata_age(client).and(window_check).err(),
+            refresh_error: check_metadata_age(client, std::iter::empty()).and(window_check).err(),
         }
     }
 

@@ -37,6 +37,11 @@ impl ReplayRouter {
         Self { nodes, hot_partitions }
     }
 
+    /// Differs between two sets of serving nodes.
+    pub fn compute_node_digest(&self) -> u64 {
+        self.nodes.iter().fold(0, |digest, (_, hash)| digest ^ hash)
+    }
+
     /// The node that caches a topic's partition, and serves it and its forks unless it is hot.
     pub fn find_primary_node(&self, root_id: TopicId, partition: u32) -> Option<NodeId> {
         select_node(&self.nodes, hash_log(root_id, partition))
