@@ -23,6 +23,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Changing a group's members](decisions/membership-change.md)
 - [Clients' problems in the status](decisions/client-problems.md)
 - [Compact history](decisions/compact-history.md)
+- [Misses of a small replay cache](decisions/cache-admission.md)
 - [Confirming reads](decisions/read-confirmation.md)
 - [Consumer groups: scopes and failover](decisions/consumer-groups.md)
 - [Continuous forks](decisions/continuous-forks.md)

@@ -221,4 +221,8 @@ impl ChunkSource for PeerChunk {
     fn may_need_store(&self) -> bool {
         self.reader.cluster.has_object_store()
     }
+
+    fn get_byte_count(&self) -> Option<u32> {
+        Some(self.address.chunk.byte_count)
+    }
 }

@@ -261,4 +261,8 @@ impl ChunkSource for RebuiltChunk {
     fn may_need_store(&self) -> bool {
         self.peer.may_need_store()
     }
+
+    fn get_byte_count(&self) -> Option<u32> {
+        self.peer.get_byte_count()
+    }
 }

@@ -39,6 +39,7 @@ pub(crate) fn register_cache_metrics(
         ("replay_cache_miss_bytes", "Records served after a fetch", served.miss_bytes),
         ("replay_cache_prefetched_bytes", "Chunks cached before any read", cache.prefetched_bytes),
         ("replay_cache_disk_read_bytes", "Reads of the cache's disk", cache.disk_read_bytes),
+        ("replay_cache_written_bytes", "Writes to the cache's disk", cache.written_bytes),
         ("replay_cache_disk_errors", "Failed or corrupt disk operations", cache.disk_error_count),
     ];
     for (name, help, value) in counters {

@@ -51,6 +51,10 @@ impl ChunkSource for ProvisionalChunk {
         get_provisional_key(self.history_id, self.peer.address)
     }
 
+    fn get_byte_count(&self) -> Option<u32> {
+        self.peer.get_byte_count()
+    }
+
     async fn read_index(&self) -> Result<SharedIndex, SegmentError> {
         Ok(self.fetch_content().await?.0.clone())
     }

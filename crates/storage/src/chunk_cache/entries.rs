@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_env::HashMap;
 
+use super::admission::{BypassedEntries, WriteBudget};
 use super::eviction::Usage;
 use super::format::TableRecord;
 
@@ -67,6 +68,8 @@ pub(super) struct Entries {
     pub unwritten_missed_bytes: [usize; 2],
     /// The keys of `unwritten` with their owner IDs, by [`Lifetime`].
     pub write_queues: [VecDeque<(u64, u64)>; 2],
+    pub write_budget: WriteBudget,
+    pub bypassed: BypassedEntries,
 }
 
 impl Entries {

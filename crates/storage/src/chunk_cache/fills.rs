@@ -26,6 +26,12 @@ use crate::{
 
 /// A miss beyond these fails as overloaded.
 const MAX_QUEUED_FILL_COUNT: usize = 16_384;
+/// A fill reserves its bytes, within these bounds. The tails of one wide fork are thousands of tiny fills,
+/// which wait for round trips, and must not hold up all other misses.
+const MIN_RESERVED_BYTES: usize = 16 << 10;
+const MAX_RESERVED_BYTES: usize = MAX_PART_LENGTH;
+/// At least this many of the largest fills run at once.
+const MIN_CONCURRENT_FILL_COUNT: usize = 16;
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +57,15 @@ pub(super) struct Fill {
 impl Fill {
     pub fn get_entry_key(&self) -> u64 {
         get_entry_key(self.chunk_key, self.part.as_ref().map(|(_, part)| part.start))
+    }
+
+    /// A head can need the whole chunk.
+    fn compute_reserved_bytes(&self) -> u32 {
+        let byte_count = match &self.part {
+            Some((index, part)) => index.count_bytes(part.clone()),
+            None => self.origin.get_byte_count().unwrap_or(u32::MAX) as usize,
+        };
+        byte_count.clamp(MIN_RESERVED_BYTES, MAX_RESERVED_BYTES) as u32
     }
 
     /// A prefetch adds the bytes that the origin has sent to `prefetched_bytes`.
@@ -105,7 +120,7 @@ pub(super) struct Fills {
     store: Arc<EntryStore>,
     /// By entry key. A fill outlives its readers, so that a retry finds the entry.
     active: Mutex<HashMap<u64, Shared<RemoteHandle<FillResult>>>>,
-    /// By [`Lifetime`], since the origin of a persistent chunk can wait for a temporary one.
+    /// In bytes. By [`Lifetime`], since the origin of a persistent chunk can wait for a temporary one.
     permits: [Semaphore; 2],
     permit_count: usize,
     pub missed_bytes: AtomicU64,
@@ -114,7 +129,7 @@ pub(super) struct Fills {
 
 impl Fills {
     pub fn new(store: Arc<EntryStore>, buffer_bytes: usize) -> Self {
-        let permit_count = (buffer_bytes / MAX_PART_LENGTH).max(16);
+        let permit_count = buffer_bytes.max(MIN_CONCURRENT_FILL_COUNT * MAX_RESERVED_BYTES);
         let (active, permits) = (Mutex::default(), [permit_count; 2].map(Semaphore::new));
         Self {
             store,
@@ -127,7 +142,7 @@ impl Fills {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.active.lock().len() >= self.permit_count / 2
+        self.permits.iter().any(|permits| permits.available_permits() <= self.permit_count / 2)
     }
 
     pub async fn wait_until_idle(&self) {
@@ -163,7 +178,8 @@ impl Fills {
     }
 
     async fn run_fill(self: Arc<Self>, fill: Fill) -> FillResult {
-        let permit = self.permits[fill.lifetime as usize].acquire().await;
+        let permit =
+            self.permits[fill.lifetime as usize].acquire_many(fill.compute_reserved_bytes()).await;
         let (key, may_need_store) = (fill.get_entry_key(), fill.origin.may_need_store());
         let (permit, result) = release_permit_if_delayed(
             may_need_store,
@@ -172,14 +188,21 @@ impl Fills {
         )
         .await;
         if let Ok(pieces) = &result {
-            // Without a permit nothing bounds the waiting entries, so a full queue drops this one.
-            if permit.is_some() {
-                self.store.wait_for_write_queue().await;
-            }
-            self.store.insert_entry(key, fill.owner_id, pieces.clone(), fill.lifetime);
-            if fill.cause != FillCause::Prefetch {
+            let is_miss = fill.cause != FillCause::Prefetch;
+            if is_miss {
                 self.missed_bytes.fetch_add(count_bytes(pieces) as u64, Relaxed);
-                self.store.record_miss(count_bytes(pieces), fill.lifetime);
+            }
+            // A temporary entry can have to be removed, and a bypassed one cannot be.
+            let may_bypass = is_miss && fill.lifetime == Lifetime::Persistent;
+            if !(may_bypass && self.store.try_bypass_disk(key, pieces)) {
+                // Without a permit nothing bounds the waiting entries, so a full queue drops this one.
+                if permit.is_some() {
+                    self.store.wait_for_write_queue().await;
+                }
+                self.store.insert_entry(key, fill.owner_id, pieces.clone(), fill.lifetime);
+                if is_miss {
+                    self.store.record_miss(count_bytes(pieces), fill.lifetime);
+                }
             }
         }
         self.active.lock().remove(&key);

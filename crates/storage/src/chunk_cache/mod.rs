@@ -2,6 +2,7 @@
 //! reads, so a damaged, erased or full disk only causes another fetch. See
 //! `journal/decisions/replay-cache.md`.
 
+mod admission;
 mod entries;
 mod erasure;
 mod eviction;
@@ -39,7 +40,7 @@ pub struct ChunkCacheOptions {
     pub directory: PathBuf,
     /// The cache also leaves a part of its file system free.
     pub max_disk_bytes: u64,
-    /// Bounds the table of entries, the write queue and the fetches in progress together.
+    /// Bounds the table of entries, the unwritten entries and the fetches in progress together.
     pub max_memory_bytes: u64,
 }
 
@@ -52,6 +53,7 @@ pub struct ChunkCacheStatistics {
     pub missed_bytes: u64,
     pub prefetched_bytes: u64,
     pub disk_read_bytes: u64,
+    pub written_bytes: u64,
     /// Failed or corrupt reads, and failed writes.
     pub disk_error_count: u64,
 }
@@ -156,6 +158,7 @@ impl ChunkCache {
             prefetched_bytes: self.fills.prefetched_bytes.load(Relaxed),
             missed_bytes: self.fills.missed_bytes.load(Relaxed),
             disk_read_bytes: counters.disk_read_bytes.load(Relaxed),
+            written_bytes: counters.written_bytes.load(Relaxed),
             disk_error_count: counters.disk_error_count.load(Relaxed),
         }
     }

@@ -35,6 +35,7 @@ pub(super) struct Counters {
     pub disk_limit_bytes: AtomicU64,
     pub memory_bytes: AtomicU64,
     pub disk_read_bytes: AtomicU64,
+    pub written_bytes: AtomicU64,
     pub disk_error_count: AtomicU64,
 }
 
@@ -128,7 +129,9 @@ impl EntryStore {
 
     pub fn has_entry(&self, key: u64) -> bool {
         let entries = self.entries.lock();
-        entries.locations.contains_key(&key) || entries.unwritten.contains_key(&key)
+        entries.locations.contains_key(&key)
+            || entries.unwritten.contains_key(&key)
+            || entries.bypassed.get_entry(key).is_some()
     }
 
     pub fn get_entry_length(&self, key: u64) -> Option<usize> {
@@ -151,6 +154,22 @@ impl EntryStore {
                 return;
             }
         }
+    }
+
+    /// Keeps a missed entry only in memory if the cache is full and its write budget is spent. Returns
+    /// whether it has.
+    pub fn try_bypass_disk(&self, key: u64, pieces: &Arc<[Bytes]>) -> bool {
+        if self.has_spare_capacity() {
+            return false;
+        }
+        let (entries, byte_count) = (&mut *self.entries.lock(), count_bytes(pieces));
+        entries.write_budget.record_read(byte_count);
+        let capacity_bytes = self.counters.disk_limit_bytes.load(Relaxed);
+        let is_bypassed = !entries.write_budget.try_spend(byte_count, capacity_bytes);
+        if is_bypassed {
+            entries.bypassed.insert_entry(key, pieces.clone(), self.max_unwritten_bytes);
+        }
+        is_bypassed
     }
 
     /// The entry is readable at once. It is dropped if the write queue is full.
@@ -191,12 +210,14 @@ impl EntryStore {
     /// `read_length` is `None` for the whole entry.
     fn find_entry(&self, key: u64, read_length: Option<usize>) -> Option<Found> {
         let entries = &mut *self.entries.lock();
-        if let Some(pieces) = entries.unwritten.get(&key) {
+        if let Some(pieces) = entries.unwritten.get(&key).or(entries.bypassed.get_entry(key)) {
             return Some(Found::Unwritten(pieces.clone()));
         }
         let location = *entries.locations.get(&key)?;
         let region = entries.regions.get_mut(&location.region_id)?;
-        region.usage.record_read(read_length.unwrap_or(location.length as usize));
+        let byte_count = read_length.unwrap_or(location.length as usize);
+        region.usage.record_read(byte_count);
+        entries.write_budget.record_read(byte_count);
         Some(Found::Written(location))
     }
 

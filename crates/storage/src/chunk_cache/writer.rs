@@ -181,7 +181,8 @@ impl Writer {
         let (entries, counters) = (&mut *self.store.entries.lock(), &self.store.counters);
         let table_bytes = entries.get_table_bytes();
         counters.disk_bytes.store(entries.disk_bytes, Relaxed);
-        counters.memory_bytes.store(table_bytes + entries.unwritten_bytes as u64, Relaxed);
+        let buffered_bytes = entries.unwritten_bytes + entries.bypassed.byte_count;
+        counters.memory_bytes.store(table_bytes + buffered_bytes as u64, Relaxed);
         let is_full = entries.disk_bytes + added_bytes > self.limit_bytes
             || table_bytes > self.store.get_max_table_bytes();
         let id = match entries.take_empty_region() {
@@ -242,6 +243,7 @@ impl Writer {
             None => self.create_region(lifetime).await?,
         };
         let (records, byte_count) = region.append_entries(batch).await?;
+        self.store.counters.written_bytes.fetch_add(byte_count, Relaxed);
         let entries = &mut *self.store.entries.lock();
         entries.add_records(region.id, &records, byte_count);
         for key in BTreeSet::from_iter(records.iter().map(|record| record.key)) {

@@ -96,6 +96,11 @@ pub trait ChunkSource: Send + Sync {
         false
     }
 
+    /// The length of all blocks, if that is known without the index.
+    fn get_byte_count(&self) -> Option<u32> {
+        None
+    }
+
     /// Reports a block that the reader found in memory.
     fn record_memory_hit(&self, _byte_count: usize) {}
 }

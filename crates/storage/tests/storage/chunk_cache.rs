@@ -26,6 +26,7 @@ struct Origin {
     blocks: Vec<VerifiedBlock>,
     sent_bytes: AtomicUsize,
     is_down: AtomicBool,
+    is_slow: AtomicBool,
 }
 
 #[async_trait]
@@ -35,7 +36,7 @@ impl ChunkSource for Origin {
     }
 
     async fn read_index(&self) -> Result<SharedIndex, SegmentError> {
-        sleep_ms(2).await;
+        sleep_ms(if self.is_slow.load(Relaxed) { 200 } else { 2 }).await;
         if self.is_down.load(Relaxed) { Err(SegmentError::Missing) } else { Ok(self.index.clone()) }
     }
 
@@ -49,14 +50,26 @@ impl ChunkSource for Origin {
         self.sent_bytes.fetch_add(index.count_bytes(block_range.clone()), Relaxed);
         Ok(self.blocks[block_range].to_vec())
     }
+
+    fn get_byte_count(&self) -> Option<u32> {
+        Some(self.index.count_bytes(0..self.blocks.len()) as u32)
+    }
 }
 
 fn create_origins(shapes: &[(i64, usize)]) -> Vec<Arc<Origin>> {
     let create_origin = |(seed, &(batch_count, batch_length))| {
         let batches = build_chunk(seed, batch_count, batch_length);
         let (index, blocks) = encode_chunk(&batches);
-        let (sent_bytes, is_down) = Default::default();
-        Arc::new(Origin { seed, batches, index: index.into(), blocks, sent_bytes, is_down })
+        let (sent_bytes, is_down, is_slow) = Default::default();
+        Arc::new(Origin {
+            seed,
+            batches,
+            index: index.into(),
+            blocks,
+            sent_bytes,
+            is_down,
+            is_slow,
+        })
     };
     (0..).zip(shapes).map(create_origin).collect()
 }
@@ -164,6 +177,43 @@ fn a_repeated_scan_of_four_capacities_keeps_a_part_within_the_limit() {
             assert!(pass == 0 || missed_percent <= 85, "{missed_percent}% missed in pass {pass}");
         }
         assert!(!cache.cache.has_spare_capacity());
+    });
+}
+
+#[test]
+fn a_scan_of_many_capacities_writes_an_eighth_and_fetches_each_byte_once() {
+    run_test(7, async |simulation| {
+        // Each chunk has three parts, and each part takes several reads.
+        let (host, origins) = (simulation.add_host("node"), create_origins(&[(25, 100_000); 48]));
+        let (warmup_origins, scanned_origins) = origins.split_at(8);
+        let cache = TestCache::open(&host.start_process(), 8 << 20).await;
+        cache.check_chunks(warmup_origins).await;
+        sleep_ms(500).await;
+        let earlier_bytes = cache.cache.get_statistics().written_bytes;
+        cache.check_chunks(scanned_origins).await;
+        sleep_ms(500).await;
+        let scanned_bytes = count_bytes(scanned_origins);
+        assert_eq!(take_sent_bytes(scanned_origins), scanned_bytes);
+        let written_bytes = (cache.cache.get_statistics().written_bytes - earlier_bytes) as usize;
+        let expected = scanned_bytes / 10..scanned_bytes / 6;
+        assert!(expected.contains(&written_bytes), "{written_bytes} of {scanned_bytes} bytes");
+    });
+}
+
+#[test]
+fn slow_misses_of_tiny_chunks_do_not_delay_a_large_one() {
+    run_test(8, async |simulation| {
+        let mut origins = create_origins(&[&[(1, 900); 400][..], &[(30, 100_000)]].concat());
+        let large_origin = origins.pop().unwrap();
+        origins.iter().for_each(|origin| origin.is_slow.store(true, Relaxed));
+        let cache = TestCache::open(&simulation.add_host("node").start_process(), 64 << 20).await;
+        let read_large_chunk = async {
+            sleep_ms(10).await;
+            cache.check_chunk(&large_origin, 500_000).await.unwrap();
+            assert_eq!(take_sent_bytes(&origins), 0, "it has waited for the tiny chunks");
+        };
+        let tiny_reads = try_join_all(origins.iter().map(|origin| cache.check_chunk(origin, 1)));
+        tokio::join!(tiny_reads, read_large_chunk).0.unwrap();
     });
 }
 

@@ -1,0 +1,35 @@
+# Misses of a small replay cache
+
+## Problem
+
+With a cache of a quarter of the history, `freight` finished 2 to 69% of its tasks. [The guess](compact-history.md#small-caches) was that every miss waits for the cache's one writer.
+Timers around each wait showed that this was wrong: on a quiet host a miss waited 0.44 ms for it. There were two other causes.
+
+**Tiny fills held all permits.** Each fill took one of 16 permits, whatever its size. Reading back a wide fork misses about 1,550 tails of 2 KB, and each takes three paced
+calls to a storage node. Replays and first records queued behind them.
+
+**Every missed byte was written, and soon removed.** 262 MB/s of misses raised the mean WAL sync on the shared disk from 0.5 to 1.2 ms. The storage nodes then slowed the agents' appends,
+whose backlog refused forks. On a disk of its own, those writes would only wear it out.
+
+## Decisions
+
+A fill reserves its bytes, from 16 KiB to 1 MiB, so a thousand tiny ones can wait at once.
+
+| What a full cache writes | Assessment |
+| --- | --- |
+| Every miss | Above. |
+| An entry at its second miss | Not measured. It needs a key for each entry of one capacity, and doubles the misses of new history, which every warm cache has. |
+| One miss in eight, at random | Not measured. New history would be fetched eight times. |
+| One byte for every eight that are read, with a burst of one capacity (chosen) | The designed load misses one byte in 30, so it writes them all. One counter. |
+
+A miss that is not written stays in a small FIFO in memory, because its reader can come back for the rest of its blocks, and read-ahead has no reader yet.
+
+## Results
+
+`freight --nodes 3 --replay-nodes 2 --history-mb 700 --idle-forks 0 --replay-cache quarter` with a `file://` store, on a host with a load of 60 to 100. One run each.
+
+| Build | Replay, MB/s | Written / missed, MB/s | First record p50, p99, ms |
+| --- | --- | --- | --- |
+| `a58cf198` | 199 | All of 146 | 136, 2,986 |
+| The write budget alone | 114 | 28 / 96 | 2,257, 10,895 |
+| Also fills by size | 221 | 49 / 221 | 38, 262 |
