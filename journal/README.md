@@ -23,6 +23,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Changing a group's members](decisions/membership-change.md)
 - [Clients' problems in the status](decisions/client-problems.md)
 - [Compact history](decisions/compact-history.md)
+- [Misses of a small replay cache](decisions/cache-admission.md)
 - [Confirming reads](decisions/read-confirmation.md)
 - [Consumer groups: scopes and failover](decisions/consumer-groups.md)
 - [Continuous forks](decisions/continuous-forks.md)
@@ -51,6 +52,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Generated names](decisions/generated-names.md)
 - [Group requests through replay nodes](decisions/group-proxy.md)
 - [Handover and failover](decisions/failover.md)
+- [Hiding a handover from clients](decisions/handover.md)
 - [Hard-linked copies of a data directory](decisions/hard-links.md)
 - [How a WAL commit reaches the disk](decisions/wal-io.md)
 - [How long faults may delay a fork's expiry](decisions/expiry-delay.md)
@@ -77,6 +79,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Only a command restores a cluster](decisions/restores.md)
 - [Ordering late requests without wall clocks](decisions/request-order.md)
 - [Few Raft peers](decisions/few-peers.md)
+- [The rate of a rebuild](decisions/rebuild-rate.md)
 - [Partition ranges on few leaders](decisions/partition-locality.md)
 - [Partitions that a fetch response leaves out](decisions/fetch-response-limits.md)
 - [Placing replicas and leaders](decisions/placement.md)

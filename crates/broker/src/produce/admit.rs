@@ -26,6 +26,7 @@ impl Admission {
         topics: &[ResolvedTopic],
         window: &mut WindowTracker,
     ) -> Self {
+        client.discovery.has_produced = true;
         let window_check =
             window.record_request(client, find_idempotent_partition(request, topics));
         let request_check = check_acks(request.acks);
@@ -35,7 +36,7 @@ impl Admission {
         }
         Self {
             request_check: request_check.and(check_route(client)),
-            refresh_error: check_metadata_age(client).and(window_check).err(),
+            refresh_error: check_metadata_age(client, std::iter::empty()).and(window_check).err(),
         }
     }
 
