@@ -17,6 +17,7 @@ import pytest
 
 from support.cluster import run_cluster
 from support.java import build_java_command
+from support.raw import RawClient, split_batches
 from support.waiting import TIMEOUT_S, wait_until
 
 PARTITION_COUNT = 6
@@ -92,3 +93,8 @@ def test_copy_is_exact_after_kills(library: str, tmp_path: Path) -> None:
         end_number = next(numbers)
         wait_for_copy(end_number)
         assert max(next_numbers) == end_number + PARTITION_COUNT - 1
+        with contextlib.closing(RawClient(cluster)) as raw:
+            fetched = raw.connect_leader("destination").fetch_partition("destination", 0)
+        # Each of the four copiers starts an epoch, and under KIP-890 each transaction does.
+        epochs = {batch.producer_epoch for batch in split_batches(fetched.records)}
+        assert (len(epochs) > 4) == (library == "java"), epochs

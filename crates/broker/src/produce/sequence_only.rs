@@ -7,7 +7,7 @@ use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{RequestError, Result, TrafficClass, convert_batch_error};
 use forklog_core::shard::Appended;
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::records::{BatchDigest, validate_produced_batch};
+use forklog_kafka::records::{BatchDigest, validate_and_visit_batch};
 use forklog_logs::{PartitionReader, Target};
 use tokio::time::Instant;
 
@@ -18,7 +18,8 @@ async fn read_digest(reader: PartitionReader<'_>, offset: i64) -> Result<Option<
     let Some(batch) = reader.read_original_batch(offset).await? else {
         return Ok(None);
     };
-    let (.., content) = validate_produced_batch(batch.bytes).map_err(convert_batch_error)?;
+    let (.., content) =
+        validate_and_visit_batch(batch.bytes, |_| ()).map_err(convert_batch_error)?;
     Ok(content.map(|content| content.digest))
 }
 

@@ -4,9 +4,11 @@ use std::cell::Cell;
 
 use forklog_api::AdminRequest;
 use futures::future::{try_join, try_join_all};
+use serde_json::json;
 use tokio::time::timeout;
 
 use super::*;
+use crate::branches::create_branch;
 
 const WIDE: &str = "wide";
 const PARTITION_COUNT: i32 = 6;
@@ -71,7 +73,6 @@ async fn run_transactions_during(
     scenario: &Scenario,
     cause_faults: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    scenario.client.create_topic(WIDE, PARTITION_COUNT as _, &[]).await?;
     let is_done = &Cell::new(false);
     let run_producer = async |index: i64| {
         let producer =
@@ -107,6 +108,7 @@ async fn run_transactions_during(
 fn transactions_stay_whole_while_nodes_are_killed_paused_and_cut_off() {
     run_scenario_with(&create_settings(3, 0, 6), async |scenario| {
         let cluster = &scenario.cluster;
+        scenario.client.create_topic(WIDE, PARTITION_COUNT as _, &[]).await?;
         let cause_faults = async {
             let pause = || sleep(Duration::from_secs(4));
             for node in &cluster.nodes {
@@ -130,8 +132,36 @@ fn transactions_stay_whole_while_nodes_are_killed_paused_and_cut_off() {
 }
 
 #[test]
+fn transactions_of_a_branch_stay_whole_while_replay_nodes_fail() {
+    let settings = ClusterSettings { replay_node_count: 2, ..create_settings(3, 0, 6) };
+    run_scenario_with(&settings, async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.client.create_topic(WIDE, PARTITION_COUNT as _, &[]).await?;
+        let branch =
+            create_branch(scenario, json!({"name": "storm", "topics": [TOPIC, WIDE]})).await?;
+        let cause_faults = async {
+            let pause = || sleep(Duration::from_secs(4));
+            for node in [4, 1, 5].map(|id| cluster.get_node(id)) {
+                pause().await;
+                node.host.set_paused(true);
+                pause().await;
+                node.host.set_paused(false);
+                pause().await;
+                node.host.cut_power();
+                pause().await;
+                node.start_server()?;
+            }
+            Ok(())
+        };
+        run_transactions_during(&branch, cause_faults).await?;
+        check_everywhere(scenario, &[]).await
+    });
+}
+
+#[test]
 fn open_transactions_follow_the_splits_of_all_their_shards() {
     run_scenario_with(&create_settings(3, 0, 2), async |scenario| {
+        scenario.client.create_topic(WIDE, PARTITION_COUNT as _, &[]).await?;
         let split_shards = async {
             // Its fork has no tail yet, and a higher ID than any log.
             scenario.create_fork(FORK, WIDE).await?;

@@ -1,6 +1,7 @@
 //! Delayed requests, fenced producers and timeouts.
 
 use forklog_client::OffsetQuery;
+use futures::future::try_join_all;
 use serde_json::json;
 
 use super::*;
@@ -207,6 +208,25 @@ fn transaction_ends_after_the_drop_of_a_participant() {
             scenario.check_committed(follower, 0..10).await?;
         }
         scenario.check_committed(TOPIC, (0..10).chain(0..10)).await
+    });
+}
+
+#[test]
+fn archived_producer_retries_a_batch_of_its_open_transaction() {
+    run_scenario_with(&create_settings(3, 0, 24), async |scenario| {
+        let partition = &get_partition(TOPIC);
+        let producer = Producer::start(scenario, "orders", Generation::EpochPerTransaction).await?;
+        let batch = producer.prepare_batch(partition, 0..2);
+        producer.send_batch(partition, batch.clone()).await?;
+        try_join_all((1000..1500).map(|id| scenario.append_records(TOPIC, id..id + 1))).await?;
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(producer.send_batch(partition, batch).await?, 0);
+        producer.write_records(partition, 2..4).await?;
+        producer.end_transaction(true).await?;
+        let mut record_ids = scenario.read_committed(partition).await?;
+        record_ids.retain(|&id| id < 1000);
+        assert_eq!(record_ids, [0, 1, 2, 3]);
+        Ok(())
     });
 }
 
