@@ -1,13 +1,19 @@
-"""Measures production's p99 in each 5 s around one fault or operation, on a new local cluster.
+"""Measures production's p99 in each 5 s around faults or operations, on a new local cluster.
 
-The load is the `freight` profile without agents. The fault starts with the third interval.
+The load is the `freight` profile without agents. The first fault starts with the third interval.
+`cut` and `silence` need root and an own network namespace, as from `unshare --net`.
 """
 
 import argparse
+import collections
 import contextlib
+import functools
+import itertools
 import json
 import mmap
+import os
 import shutil
+import signal
 import struct
 import subprocess
 import tempfile
@@ -16,6 +22,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from support.cluster import Cluster
+from support.network import create_bridged_nodes, cut_links, run_shell
 from support.node import get_binary
 from support.raw import (
     BATCH_HEADER_SIZE,
@@ -25,13 +32,22 @@ from support.raw import (
     encode_string,
     replace_payload,
 )
+from support.waiting import wait_until
 
 INTERVAL_S = 5
 BASELINE_INTERVAL_COUNT = 2
+LOAD_START_DELAY_S = 8
 ZONE_COUNT = 3
 # The time for a throttled node's pauses, and their period.
 PAUSE_S, THROTTLE_PERIOD_S = 0.03, 0.1
+COPY_TIMEOUT_S = 600
 CHURN_IDS_PER_S, CHURN_WINDOW = 20_000, 200
+
+
+def print_status(cluster: Cluster) -> None:
+    status = cluster.get_status([2])
+    leader_counts = [node["leader_count"] for node in status["nodes"]]
+    print("leaderships:", *leader_counts, *(text for text in status["problems"] if "slow" in text))
 
 
 def throttle_node(cluster: Cluster, duration_s: float) -> None:
@@ -40,6 +56,7 @@ def throttle_node(cluster: Cluster, duration_s: float) -> None:
         time.sleep(PAUSE_S)
         cluster.nodes[1].resume()
         time.sleep(THROTTLE_PERIOD_S - PAUSE_S)
+    print_status(cluster)
 
 
 def pause_node(cluster: Cluster, duration_s: float) -> None:
@@ -48,9 +65,19 @@ def pause_node(cluster: Cluster, duration_s: float) -> None:
     cluster.nodes[1].resume()
 
 
+def cut_off_node(cluster: Cluster, duration_s: float, is_cut_from_clients: bool = False) -> None:
+    cut_links(cluster, [1], list(cluster.nodes)[1:])
+    if is_cut_from_clients:
+        run_shell("nft add rule ip faults input drop", cluster.nodes[1].command_prefix)
+    time.sleep(duration_s)
+    for node in cluster.nodes.values():
+        run_shell("nft flush chain ip faults input", node.command_prefix)
+
+
 def kill_and_start(cluster: Cluster, node_ids: list[int], duration_s: float) -> None:
     cluster.kill_nodes(node_ids)
     time.sleep(duration_s)
+    print_status(cluster)
     cluster.start_nodes(node_ids)
 
 
@@ -58,6 +85,7 @@ def restart_each_node(cluster: Cluster, _: float) -> None:
     for node_id in cluster.nodes:
         cluster.stop_nodes([node_id])
         cluster.restart_nodes([node_id])
+        cluster.wait_until_healthy()
 
 
 def drain_node(cluster: Cluster, _: float) -> None:
@@ -67,22 +95,26 @@ def drain_node(cluster: Cluster, _: float) -> None:
 def rebuild_node(cluster: Cluster, _: float) -> None:
     cluster.stop_nodes([1])
     shutil.rmtree(cluster.nodes[1].data_dir)
-    cluster.restart_nodes([1])
+    cluster.start_nodes([1])
+    cluster.wait_until_healthy(COPY_TIMEOUT_S)
 
 
-def churn_producers(cluster: Cluster, duration_s: float) -> None:
-    """Each of very many producer IDs appends one record to the same partition."""
+def churn_producers(cluster: Cluster, duration_s: float, has_new_ids: bool = True) -> None:
+    """Each of very many producer IDs appends one record to the same partition, and then the topic
+    is forked. Without `has_new_ids`, one producer sends as many requests.
+    """
     cluster.create_topic("churn", 1)
     template, start_time = build_batch([b"value"], producer_id=0), time.monotonic()
     prefix = struct.pack(">hhii", -1, -1, 30_000, 1) + encode_string(b"churn")
     prefix += struct.pack(">iii", 1, 0, len(template))
 
-    def encode_request(producer_id: int) -> bytes:
-        batch = template[:43] + struct.pack(">q", producer_id) + template[51:]
+    def encode_request(index: int) -> bytes:
+        producer_id, sequence = (index, 0) if has_new_ids else (0, index)
+        batch = template[:43] + struct.pack(">qhi", producer_id, 0, sequence) + template[57:]
         batch = replace_payload(batch, "none", template[BATCH_HEADER_SIZE:])
         return encode_frame(0, 3, b"churn", prefix + batch)
 
-    id_count, refusal_count = int(duration_s * CHURN_IDS_PER_S), 0
+    id_count, error_counts = int(duration_s * CHURN_IDS_PER_S), collections.Counter[int]()
     with contextlib.closing(RawClient(cluster)) as client:
         connection = client.connect_node(client.find_leader("churn"))
         for first_id in range(0, id_count, CHURN_WINDOW):
@@ -90,10 +122,10 @@ def churn_producers(cluster: Cluster, duration_s: float) -> None:
             ids = range(first_id, first_id + CHURN_WINDOW)
             connection.socket.sendall(b"".join(map(encode_request, ids)))
             # The error code precedes two offsets and the throttle time.
-            refusal_count += sum(
-                (connection.receive_frame() or b"")[-22:-20] != bytes(2) for _ in ids
-            )
-    print(f"{refusal_count} of {id_count} producers were refused")
+            codes = ((connection.receive_frame() or b"")[-22:-20] for _ in ids)
+            error_counts.update(int.from_bytes(code, "big") for code in codes)
+    print("requests by error code:", dict(error_counts))
+    cluster.run_command("fork", "create", "churn-fork", "--parent", "churn")
     resident_pages = (
         Path(f"/proc/{node.pid}/statm").read_text().split()[1] for node in cluster.nodes.values()
     )
@@ -104,10 +136,18 @@ def remove_dead_node(cluster: Cluster, _: float) -> None:
     cluster.kill_nodes([1])
     cluster.run_text_command("cluster", "remove", "1", node_ids=[2])
 
+    def is_rebuilt() -> bool:
+        return cluster.attempt_command("cluster", "status", "--check", node_ids=[2]).returncode == 0
+
+    wait_until(is_rebuilt, "the rebuild", COPY_TIMEOUT_S, interval_s=0.5)
+
 
 FAULTS: dict[str, Callable[[Cluster, float], None]] = {
+    "none": lambda _, duration_s: time.sleep(duration_s),
     "throttle": throttle_node,
     "pause": pause_node,
+    "cut": cut_off_node,
+    "silence": lambda cluster, duration_s: cut_off_node(cluster, duration_s, True),
     "kill": lambda cluster, duration_s: kill_and_start(cluster, [1], duration_s),
     "zone": lambda cluster, duration_s: kill_and_start(
         cluster, list(cluster.nodes)[::ZONE_COUNT], duration_s
@@ -116,58 +156,101 @@ FAULTS: dict[str, Callable[[Cluster, float], None]] = {
     "drain": drain_node,
     "rebuild": rebuild_node,
     "producer-churn": churn_producers,
+    "producer-churn-control": functools.partial(churn_producers, has_new_ids=False),
     "remove-dead": remove_dead_node,
 }
 
 
-def start_load(cluster: Cluster, arguments: argparse.Namespace) -> subprocess.Popen[str]:
-    """Returns when the measured phase starts."""
+def start_load(
+    cluster: Cluster, arguments: argparse.Namespace, client: str, start_time_ms: int
+) -> subprocess.Popen[str]:
     command = [
         *(str(get_binary()), "bench", "--profile=freight", "--json"),
         *("--agents=0", "--idle-forks=0", "--warmup-s=5"),
         f"--bootstrap-server={cluster.bootstrap_servers}",
         f"--phase-s={arguments.phase_s}",
         f"--history-mb={arguments.history_mb}",
+        f"--client={client}",
+        f"--start-at={start_time_ms}",
         *arguments.bench_options,
     ]
-    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def wait_for_phase(load: subprocess.Popen[str]) -> None:
     output = ""
-    for line in process.stderr or ():
+    for line in load.stderr or ():
         if line.startswith("Measuring"):
-            return process
+            return
         output += line
     raise SystemExit(f"forklog bench ended before its measured phase:\n{output}")
+
+
+def apply_faults(cluster: Cluster, arguments: argparse.Namespace) -> dict[int, str]:
+    """Returns each fault by the index of its first interval. A whole interval follows each."""
+    phase_start_time, interval_index, faults = time.monotonic(), BASELINE_INTERVAL_COUNT, {}
+    for fault in arguments.faults:
+        time.sleep(max(0, phase_start_time + interval_index * INTERVAL_S - time.monotonic()))
+        faults[interval_index], start_time = fault, time.monotonic()
+        FAULTS[fault](cluster, arguments.fault_s)
+        print(f"{fault} took {time.monotonic() - start_time:.1f} s")
+        interval_index = int((time.monotonic() - phase_start_time) / INTERVAL_S) + 2
+    return faults
+
+
+def print_intervals(client: str, report: str, faults: dict[int, str]) -> None:
+    phase = json.loads(report)["control"]
+    print(f"{client}, p99/maximum in ms:", end="")
+    for index, pair in enumerate(
+        zip(phase["interval_p99_ms"], phase["interval_max_ms"], strict=True)
+    ):
+        print(
+            f"\n  {faults[index]}:" if index in faults else "",
+            "{:.1f}/{:.0f}".format(*pair),
+            end="",
+        )
+    print()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--history-mb", type=int, default=0)
-    parser.add_argument("--fault-s", type=float, default=15)
+    parser.add_argument("--fault-s", type=float, default=14)
     parser.add_argument("--phase-s", type=int, default=40)
-    parser.add_argument("fault", choices=FAULTS)
+    parser.add_argument("--set", action="append", default=[], help="KEY=VALUE for each node")
+    parser.add_argument("--clients", default="builtin", help="each has a load of its own")
+    parser.add_argument("faults", type=lambda text: text.split(","), help=", ".join(FAULTS))
     parser.add_argument("bench_options", nargs=argparse.REMAINDER, help="for `forklog bench`")
     arguments = parser.parse_args()
+    if unknown_faults := set(arguments.faults) - set(FAULTS):
+        parser.error(f"unknown faults: {', '.join(sorted(unknown_faults))}")
     with contextlib.ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         cluster = Cluster(directory, {"memory_limit_mb": 1024, "production_threads": 2})
         cleanup.callback(cluster.close)
-        cluster.create_nodes(arguments.nodes)
+        cluster.update_settings(**dict(setting.split("=", 1) for setting in arguments.set))
+        if {"cut", "silence"} & set(arguments.faults):
+            for pid in create_bridged_nodes(cluster, arguments.nodes):
+                cleanup.callback(os.kill, pid, signal.SIGKILL)
+        else:
+            cluster.create_nodes(arguments.nodes)
         for node_id, node in cluster.nodes.items():
             node.update_settings(rack=f"zone-{node_id % ZONE_COUNT}")
         cluster.initialize()
-        load = start_load(cluster, arguments)
-        cleanup.callback(load.terminate)
-        time.sleep(BASELINE_INTERVAL_COUNT * INTERVAL_S)
-        start_time = time.monotonic()
-        FAULTS[arguments.fault](cluster, arguments.fault_s)
-        print(f"{arguments.fault} took {time.monotonic() - start_time:.1f} s")
-        print("problems at its end:", cluster.get_status([2])["problems"])
-        report, log = load.communicate()
-        phase = json.loads(report)["control"]
-        for name in "interval_p99_ms", "interval_max_ms":
-            print(name, *(f"{latency_ms:.1f}" for latency_ms in phase[name]))
-        print(log.splitlines()[-1])
+        # The start time names a load's topic.
+        start_times_ms = itertools.count(int((time.time() + LOAD_START_DELAY_S) * 1000))
+        loads = {}
+        for client in arguments.clients.split(","):
+            loads[client] = start_load(cluster, arguments, client, next(start_times_ms))
+            cleanup.callback(loads[client].terminate)
+        for load in loads.values():
+            wait_for_phase(load)
+        faults = apply_faults(cluster, arguments)
+        for client, load in loads.items():
+            report, log = load.communicate()
+            print_intervals(client, report, faults)
+            print(log.splitlines()[-1])
 
 
 if __name__ == "__main__":

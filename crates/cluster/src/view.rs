@@ -23,9 +23,10 @@ pub struct DiskReport {
     pub fork_held_bytes: u64,
     pub is_over_fork_budget: bool,
     pub is_full: bool,
-    /// Appends at their recent peak rate would fill it within a few seconds. Peers are not told.
+    /// It is nearly full, or appends at their recent peak rate would fill it within a few seconds.
+    /// Peers are not told.
     #[serde(skip)]
-    pub is_about_to_fill: bool,
+    pub is_low: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,6 +69,8 @@ pub struct ShardView {
     /// Never falls, so that leader epochs only rise.
     pub term: u64,
     pub in_sync_replicas: Vec<NodeId>,
+    /// Without a `leader`, the last known one.
+    pub former_leader: Option<NodeId>,
     /// When the last known leader was lost.
     pub leaderless_since: Option<Instant>,
     /// When this node learned of `term`, and of the term before it.
@@ -132,6 +135,7 @@ impl ClusterView {
         let remove_leader = |shard: &ShardView| ShardView {
             term: shard.term,
             term_starts: shard.term_starts,
+            former_leader: shard.leader.or(shard.former_leader),
             leaderless_since: shard.leaderless_since.or(Some(now)),
             ..ShardView::default()
         };
@@ -153,6 +157,7 @@ impl ClusterView {
                         leader: Some(node_id),
                         term,
                         in_sync_replicas,
+                        former_leader: None,
                         leaderless_since: None,
                     };
                 }
@@ -186,10 +191,17 @@ impl ClusterView {
             leader: None,
             term: 0,
             in_sync_replicas: Vec::new(),
+            former_leader: None,
             leaderless_since: None,
             term_starts: [None; 2],
         };
         self.shards.get(shard_id as usize).unwrap_or(&UNKNOWN)
+    }
+
+    /// Of the shards that have had a leader, and have none now.
+    pub fn list_leader_loss_times(&self) -> Vec<Instant> {
+        let shards = self.shards.iter().filter(|shard| shard.former_leader.is_some());
+        shards.filter_map(|shard| shard.leaderless_since).collect()
     }
 
     /// Returns the leader of `shard_id`, or a retriable error that names `partition`.

@@ -10,6 +10,7 @@ mod disk_summary;
 pub mod fuzzing;
 mod host;
 mod identity;
+mod known_leaders;
 mod lease;
 mod machine;
 mod replica;
@@ -19,9 +20,10 @@ mod wal_record;
 pub use disk_summary::DiskSummary;
 pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replicas, StatusTable};
 pub use identity::mark_as_restored;
+pub use known_leaders::{KnownLeaders, LeaderTable};
 pub use lease::{GrantedLease, HeldLease, LeaseDuration};
 pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
-pub use replica::{Impairment, Lease, Replica, ReplicaSummary, SuffixReplacement};
+pub use replica::{DiskCredit, Impairment, Lease, Replica, ReplicaSummary, SuffixReplacement};
 pub use transport::{
     ANY_NODE, Channel, Dialer, HANDSHAKE_TIMEOUT, LocalProcess, PeerConnection, ProcessIdentity,
     RequestPermit, RpcClient, RpcError, RpcHandler, VersionRange, accept_peer, serve_rpc,

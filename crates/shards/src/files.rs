@@ -25,8 +25,9 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::mpsc;
 
+use crate::disk_account::{DiskAccount, compute_growth};
 use crate::machine::ShardMachine;
-use crate::moves::{Direction, MoveTransfers, choose_transfer_class};
+use crate::moves::{MoveTransfers, choose_transfer_class};
 use crate::segment_identity::check_segment_identity;
 use crate::space_recovery::{free_deleted_chunks, is_space_scarce};
 
@@ -49,6 +50,7 @@ pub(crate) struct ShardFiles {
     pub suspect_segments: mpsc::UnboundedSender<SegmentId>,
     pub new_segments: mpsc::Sender<NewSegment>,
     pub damaged_segments: Gauge,
+    pub disk_account: Arc<DiskAccount>,
     pub cluster: Arc<Cluster>,
     pub segments: Arc<SegmentStore>,
     pub moves: Arc<MoveTransfers>,
@@ -82,7 +84,7 @@ impl ShardFiles {
         is_paced: bool,
     ) -> io::Result<Bytes> {
         let paced_length = if is_paced { length } else { 0 };
-        self.moves.admit_transfer(Direction::Inbound, paced_length).await;
+        self.moves.admit_inbound(paced_length).await;
         self.call(source, ReadSegment { segment_id, position, length, paced_length, class }).await
     }
 
@@ -219,6 +221,7 @@ impl GroupFiles<ShardMachine> for ShardFiles {
 
     async fn fetch_files(
         &self,
+        host: &Host<ShardMachine>,
         source: NodeId,
         shard_id: GroupId,
         machine: &ShardMachine,
@@ -242,6 +245,9 @@ impl GroupFiles<ShardMachine> for ShardFiles {
                 missing.push(seal_index);
             }
         }
+        let missing_bytes = machine.shard.count_live_bytes(&missing);
+        let sizes = (missing_bytes, compute_growth(host, shard_id, machine).await);
+        let _admission = self.disk_account.admit_snapshot(&self.cluster, shard_id, sizes).await?;
         let end_index = machine.shard.iter_segments(0).last().map_or(0, |index| index + 1);
         let new_count = AtomicUsize::new(0);
         tokio::select! {

@@ -4,11 +4,13 @@ pub(crate) mod blobs;
 mod catch_up;
 mod commands;
 mod configurations;
+mod disk_credit;
 mod divergence;
 mod election;
 mod erasure;
 mod follower_reads;
 mod followers;
+mod handover;
 mod impairments;
 mod leadership;
 pub(crate) mod log;
@@ -35,6 +37,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use self::configurations::Membership;
+pub use self::disk_credit::DiskCredit;
 pub use self::impairments::Impairment;
 use self::leadership::Leadership;
 pub use self::leadership::Lease;
@@ -63,6 +66,7 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub catch_up_limits: catch_up::CatchUpLimits,
     pub peer_silences: peer_silences::PeerSilences,
+    pub known_leaders: std::sync::Arc<crate::KnownLeaders>,
     pub now: Instant,
     /// Ticks since the last round of heartbeats. All groups send theirs together, so that those for
     /// one peer share a frame.
@@ -75,6 +79,7 @@ pub(crate) struct Context {
     pub is_leadership_disabled: bool,
     /// A WAL write has been pending for too long.
     pub is_disk_stalled: bool,
+    pub disk_credit: DiskCredit,
     /// Those of the whole node.
     pub impairments: impairments::Impairments,
     pub cut_links: impairments::CutLinks,
@@ -100,6 +105,7 @@ impl Context {
             outbox,
             catch_up_limits: Default::default(),
             peer_silences: Default::default(),
+            known_leaders: Default::default(),
             now: Instant::now(),
             heartbeat_phase: 0,
             incarnation,
@@ -107,6 +113,7 @@ impl Context {
             last_appended_sequence: 0,
             is_leadership_disabled: false,
             is_disk_stalled: false,
+            disk_credit: DiskCredit::UNLIMITED,
             impairments: Default::default(),
             cut_links: Default::default(),
             round_trips: Default::default(),
@@ -160,6 +167,8 @@ pub struct Replica<M: StateMachine> {
     staged_proposals: Vec<(Entry, Option<ProposalReply<M>>)>,
     last_leader_contact: Instant,
     election_deadline: Instant,
+    /// The latest term whose leader is in [`Context::known_leaders`].
+    announced_term: u64,
     /// The terms in which this replica has voted since it last had a leader, up to a limit.
     election_count: u32,
     recovery: Option<Recovery>,
@@ -173,6 +182,8 @@ pub struct Replica<M: StateMachine> {
     jobs: mpsc::UnboundedSender<Job<M>>,
     installation: Installation<M>,
     is_checkpoint_damaged: bool,
+    /// The term of the last heartbeat response, if that has reported an exhausted [`DiskCredit`].
+    exhaustion_term: Option<u64>,
     follower_reads: follower_reads::FollowerReads,
     impairments: impairments::Impairments,
     divergence: divergence::DivergenceState,
@@ -263,6 +274,7 @@ impl<M: StateMachine> Replica<M> {
             staged_proposals: Vec::new(),
             last_leader_contact: if is_new_group { options.boot_time } else { context.now },
             election_deadline: options.boot_time,
+            announced_term: 0,
             election_count: 0,
             recovery: None,
             is_record_required: true,
@@ -273,6 +285,7 @@ impl<M: StateMachine> Replica<M> {
             jobs,
             installation: Installation::None,
             is_checkpoint_damaged: false,
+            exhaustion_term: None,
             impairments: Default::default(),
             follower_reads: Default::default(),
             divergence: divergence::DivergenceState::new(restored.term_starts),
@@ -396,6 +409,7 @@ impl<M: StateMachine> Replica<M> {
         self.run_confirmed_reads();
         self.handle_ready(context);
         self.apply_committed_entries(context);
+        self.advance_handover(context);
     }
 
     fn run_confirmed_reads(&mut self) {
