@@ -36,7 +36,15 @@ The rejected options were reasoned about, and not measured.
   | Close the connection if it is idle after AddOffsetsToTxn | It would disconnect every application that sends its offsets early. Not measured. |
   | **Close it if the group's shard has no offsets after 1 s** | Chosen. It costs one peer call for a transaction that stays open that long after its offsets. |
 
+- The retry of a batch whose producer had been archived never succeeded, since the comparison with the stored batch refused its transactional flag.
+  `scenarios::archived_producer_retries_a_batch_of_its_open_transaction` failed first.
 - librdkafka's test 0103 expects no leader epoch with a missing offset. forklog sends one for sarama, and now only if the request does not require stable offsets.
+
+## Latency
+
+The goal was a commit over 10 partitions in at most three times an append's latency. The first version met it, at 2.2 to 2.9 times the median
+([figures](../../docs/guide/transactions.md#latency)); two dependent Raft commits make 2 the floor. The start of a transaction costs more than its commit. Next to try: carry `Begin`
+in the entry of the first batch, which saves one of its three commits.
 
 ## Kafka Connect without idempotence
 
