@@ -68,3 +68,4 @@ SELECT count(*) FROM a WHERE key NOTNULL AND offset IN ()
 SELECT instr(value, 'L1'), instr(offset, 1), instr(x'0102', x'02'), replace(key, 'k', offset), replace(offset, '', 1), typeof(replace(1.5, '', 1)) FROM a
 SELECT ltrim(key, 'k1'), rtrim(value, ']}'), trim(offset, 1), unhex('41-42', '-'), instr(key, NULL) FROM a WHERE key LIKE 'K1%' OR value GLOB '*L2*'
 SELECT json_array(json_patch(value, '{"lane":null}')), json(jsonb_patch(value, '{"n":1}')) FROM a WHERE key NOT LIKE 'k!_%' ESCAPE '!'
+SELECT partition, sum(offset ORDER BY key), count(), max(key) FILTER (WHERE value ->> 'weight' > 3), sum(1) FROM a GROUP BY 1

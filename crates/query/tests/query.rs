@@ -152,6 +152,21 @@ fn memory_follows_the_groups_and_not_the_records() {
 }
 
 #[test]
+fn aggregate_of_a_full_page_fits_in_the_small_reservation() {
+    let limits = Limits { memory_bytes: 1 << 20, is_expired: Arc::new(|| false) };
+    let sql = "SELECT value ->> 'lane', avg(value ->> 'weight') FROM a GROUP BY 1";
+    let (_, scans) = Query::prepare(sql, limits.clone()).unwrap();
+    let mut buffer = RecordBuffer::new(0, &scans[0].sql);
+    for offset in 0.. {
+        let value = format!(r#"{{"lane":{},"weight":{offset},"note":"{:70}"}}"#, offset % 50, "");
+        if buffer.add_record((offset, 0), (None, Some(value.as_bytes())), std::iter::empty()) {
+            break;
+        }
+    }
+    evaluate_fragment(&scans[0].sql, buffer, limits).unwrap();
+}
+
+#[test]
 fn errors_name_their_cause() {
     for (sql, expected) in [
         ("SELECT key,\n  'é', vale FROM a", "line 2, column 8: no such column: vale"),

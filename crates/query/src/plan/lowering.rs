@@ -7,9 +7,9 @@
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{
-    BinaryOperator, Distinct, DuplicateTreatment, Expr, Function, FunctionArguments, GroupByExpr,
-    Ident, LimitClause, OrderBy, OrderByExpr, OrderByKind, Query, Select, SelectItem,
-    UnaryOperator, VisitMut, VisitorMut,
+    BinaryOperator, Distinct, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, GroupByExpr, Ident, LimitClause, OrderBy, OrderByExpr, OrderByKind, Query,
+    Select, SelectItem, UnaryOperator, VisitMut, VisitorMut,
 };
 
 use super::expressions::{
@@ -30,6 +30,13 @@ struct Lowering<'a> {
     log: &'a LogReference,
     is_grouped: bool,
     columns: Vec<Column>,
+    /// What a grouped fragment computes from each record. SQLite would otherwise sort whole values,
+    /// and parse each one again after the sort.
+    inputs: Vec<String>,
+}
+
+fn format_input_name(index: usize) -> String {
+    format!("input{index}")
 }
 
 fn is_generated(expression: &Expr) -> bool {
@@ -70,8 +77,22 @@ impl Lowering<'_> {
         }
     }
 
+    fn add_input(&mut self, expression: &Expr) -> Expr {
+        let sql = expression.to_string();
+        let index = self.inputs.iter().position(|input| *input == sql);
+        let index = index.filter(|_| !is_random(expression)).unwrap_or_else(|| {
+            self.inputs.push(sql);
+            self.inputs.len() - 1
+        });
+        Expr::Identifier(Ident::new(format_input_name(index)))
+    }
+
     fn add_column(&mut self, expression: &Expr, merge_function: Option<&'static str>) -> Expr {
-        let (sql, type_name) = (expression.to_string(), self.get_type_name(expression));
+        let sql = match self.is_grouped && merge_function.is_none() {
+            true => self.add_input(expression).to_string(),
+            false => expression.to_string(),
+        };
+        let type_name = self.get_type_name(expression);
         let index = self.columns.iter().position(|column| column.sql == sql);
         let index = index.filter(|_| !is_random(expression)).unwrap_or_else(|| {
             self.columns.push(Column { sql, type_name, merge_function });
@@ -84,12 +105,22 @@ impl Lowering<'_> {
         ["count", "sum", "total", "avg", "min", "max"]
             .contains(&get_function_name(function).as_str())
             && !is_distinct(function)
+            && matches!(&function.args, FunctionArguments::List(list) if list.clauses.is_empty())
             && self.log.can_evaluate(&function.args)
             && self.log.can_evaluate(&function.filter)
     }
 
     /// Returns the expression that combines the partial results of `function`.
     fn split_aggregate(&mut self, function: &Function) -> Expr {
+        let function = &mut function.clone();
+        if let FunctionArguments::List(list) = &mut function.args
+            && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))] = &mut list.args[..]
+        {
+            *argument = self.add_input(argument);
+        }
+        if let Some(filter) = &mut function.filter {
+            **filter = self.add_input(filter);
+        }
         let mut add_partial = |name: &str, merge_function| {
             let partial = Function { name: vec![Ident::new(name)].into(), ..function.clone() };
             self.add_column(&Expr::Function(partial), Some(merge_function))
@@ -247,7 +278,7 @@ pub(super) fn lower_select(
         split_conjuncts(select.selection.take()).into_iter().partition(|e| log.can_evaluate(e));
     select.selection = join_conjuncts(&remaining);
 
-    let mut lowering = Lowering { log, is_grouped: false, columns: Vec::new() };
+    let mut lowering = Lowering { log, is_grouped: false, columns: Vec::new(), inputs: Vec::new() };
     let has_part = |is_match: &dyn Fn(&Expr) -> bool| {
         has_expression(&select, is_match) || has_expression(&order, is_match)
     };
@@ -280,7 +311,16 @@ pub(super) fn lower_select(
     let columns = (0..).map(generate_name).zip(&lowering.columns);
     let expressions =
         Vec::from_iter(columns.clone().map(|(name, c)| format!("{} AS {name}", c.sql)));
-    let mut fragment = Fragment::new(log, table_name, &expressions, &pushed);
+    let mut fragment = if lowering.inputs.is_empty() {
+        Fragment::new(log, table_name, &expressions, &pushed)
+    } else {
+        let inputs = lowering.inputs.iter().enumerate();
+        let inputs = inputs.map(|(index, sql)| format!("{sql} AS {}", format_input_name(index)));
+        let fragment = Fragment::new(log, table_name, &Vec::from_iter(inputs), &pushed);
+        // The limit keeps SQLite from flattening the subquery.
+        let sql = format!("SELECT {} FROM ({} LIMIT -1)", expressions.join(", "), fragment.sql);
+        Fragment { sql, ..fragment }
+    };
     fragment.columns = columns.map(|(name, c)| format!("{name} {}", c.type_name)).collect();
 
     if lowering.is_grouped {
