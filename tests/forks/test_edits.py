@@ -120,5 +120,7 @@ def test_file_errors_name_the_line_and_create_nothing(
     ]:
         message = create_fork(line).stderr.decode()
         assert "edits.jsonl: line 3: " in message and expected_message in message, message
+    arguments = ["fork", "create", fork, "--parent", topic, "--edits=-"]
+    assert b"it has no edit" in run_command_with_input(cluster, arguments, b"\n").stderr
     assert create_fork(create_edit(3, "insert", value="é")).returncode == 0
     assert api.read_values(fork) == list("bcé")

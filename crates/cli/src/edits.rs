@@ -57,6 +57,7 @@ impl EditFile {
             })?);
             self.line_numbers.push(number);
         }
+        ensure!(!edits.is_empty(), "it has no edit; omit --edits for an unchanged fork");
         Ok(edits)
     }
 
