@@ -56,7 +56,7 @@ Single runs with one forklog node as the source, on a build shortly before that 
 | Latency, 12 partitions | p50 2.3 ms, p99 8.8 ms |
 | Latency, 2,000 partitions | p50 7.4 ms, p99 161 ms |
 
-The latency at 2,000 partitions is open. Later runs had a p99 of 3.6 s from forklog and 15.3 s from Kafka, but a consumer of the source itself
+On an idle machine, the p99 at 2,000 partitions was 10 to 11 ms from forklog, and 6.5 ms at the source itself, so the link was not the cause. Kafka was not run there. Busy runs had a p99 of 3.6 s from forklog and 15.3 s from Kafka, but a consumer of the source itself
 (`--read-source`) had 1.9 s and 14.5 s. One librdkafka producer and one broker do not carry that load on a busy machine.
 
 In the very first run a shard of the target lost its leader during the copy, and the script ended at that error. It did not recur in 12 later

@@ -43,9 +43,20 @@ Medians on three local nodes with the debug build, on a machine with a load of 5
 
 Over 5 million records in 12 partitions, HTTP took 4.4 s, and 5.8 s at most. A plain count took 0.39 s, so SQLite is the limit.
 
-The 400,000 records miss their goal of 1 s. Each page reserves 16 MiB for its worst case, and with `memory_limit_mb=1024` one principal's share of that budget is
-25 MiB, so each node evaluates one of its pages at a time. The next thing to try is to reserve about 3 MiB, and to repeat a page
-with the full amount only if it needs that.
+Each page reserved 16 MiB for its worst case, and with `memory_limit_mb=1024` one principal's share of that budget is 25 MiB, so each node evaluated
+one page at a time. A page now reserves 4 MiB, and is read again with 18 MiB if it needs that. On an idle machine with a release build, 400,000 records and
+that limit, the medians of the four interfaces were:
+
+| Partitions | 16 MiB | 4 MiB first |
+| --- | --- | --- |
+| 1 | 0.76 to 0.85 s | 0.88 to 0.95 s |
+| 2,000 | 2.3 to 2.7 s | 0.59 to 0.66 s |
+
+The guess that an aggregate fits in the small reservation was wrong for full pages, which all ran twice. SQLite sorts the *columns* that an aggregate names, so
+it sorted whole values, and parsed each again after the sort. A grouped fragment now computes its keys and arguments in a subquery first.
+[The manual's figures](../../docs/measurements/performance.md#reruns-keyed-appends-and-queries) precede that change.
+
+In each run the first queries after the load took two to three times as long as the later ones. The cause was not found.
 
 ## Limits that SQLite does not enforce
 
@@ -66,3 +77,9 @@ The timeout is now checked every 16 instructions instead of 1,000, since 250 row
 SQLite does not check an unused common table expression, but the planner expands it, outside the query's memory limit. With 8,001 wildcards that took
 54 MiB. A limit on wildcards was not enough: a counting allocator found 28 MB for 8,000 literals, and 61 MB for 2,285 extractions from JSON. With limits
 on expressions and commas, `planner_memory.rs` finds no shape above the least reservation of 12 MiB.
+
+## Beside production
+
+The p99 ratios of 1.4 to 2.1 each come from one bad phase of three, and the other phases are within 1.35 times their control. Without replay nodes
+the servers used only 0.3 cores more, and no query finished, so those runs say little. The benchmark had sized each node's memory by the history, at under 100 MB.
+There an HTTP query holds most of the budget for responses while it runs, and others get 429. Repeat it with `--set memory_limit_mb=4096` and longer phases.

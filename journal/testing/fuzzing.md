@@ -55,3 +55,19 @@ a blank line, and `--password-stdin` refused a trailing space; these are fixed. 
 
 `segment_index` also decodes the chunk cache's files. In 3 minutes each, from an empty corpus and without AddressSanitizer, it ran 5.4 million inputs and
 `peer_frame` 8.7 million, without a finding. Objects' headers and manifests have no target yet.
+
+## The parsers of release 0.4
+
+`fuzz/` is a workspace of its own, so no check had noticed that `subscription` no longer compiled. Each run took 90 s on a busy machine, at optimization
+level 1 and without AddressSanitizer. `http` now has seeds with edits, reruns, keyed appends and queries.
+
+| Target | Inputs |
+| --- | --- |
+| `admin_json`, `request`, `checkpoint`, `object` | 1.3 to 1.7 million each |
+| `peer_frame`, now also with catalog commands, link requests and branch points; `segment_index`; `subscription` | 0.7 million each |
+| `batch`; `source_fetch`, a link's source | 151,201; 101,779 |
+| `query`; `http`; `node` | 25,575; 13,051; 9,352 |
+
+The only finding was in a target: `admin_json` expected a request without a name to survive a round trip, but an explicit empty name is refused by design.
+
+Of 49 variants of an edits file, none was misread. An empty file created an unchanged fork, and is now refused.
