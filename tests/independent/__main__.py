@@ -19,6 +19,8 @@ from independent.lineage_checker import check_lineage_history, count_lineage_ope
 from independent.mutations import check_mutations
 from independent.processes import SPAWNER
 from independent.target import Target, retry_query
+from independent.transaction_checker import check_transaction_history, count_transactions
+from independent.transaction_workload import run_transaction_workload
 from independent.workload import run_workload
 
 DEFAULT_BINARY = Path(__file__).parents[2] / "target/release/forklog"
@@ -35,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--output-directory", type=Path, required=True)
     for command in (run, record):
         command.add_argument("--duration", type=float, default=240, help="seconds of load")
+        command.add_argument("--transactions", action="store_true", help="run only that workload")
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--records-per-second", type=int, default=2000)
         command.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
@@ -65,6 +68,10 @@ def parse_arguments() -> argparse.Namespace:
 @contextmanager
 def run_workloads(target: Target, arguments: argparse.Namespace, directory: Path) -> Iterator[None]:
     """Runs all clients during the `with` block, which must leave the cluster healthy."""
+    if arguments.transactions:
+        with run_transaction_workload(target, directory, arguments.seed):
+            yield
+        return
     stop_load = SPAWNER.Event()
     parameters = (target, directory, arguments.seed, stop_load)
     Recorder(directory, "clock").write_event("clock", unix_time=time.time())
@@ -114,9 +121,12 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCl
     return cluster
 
 
-def report_violations(directory: Path, no_quorum_intervals: list[list[float]]) -> bool:
-    """Prints the counts and the first violations of each promise. Returns True if none exist."""
+def find_violations(directory: Path, no_quorum_intervals: list[list[float]]) -> dict[str, list[str]]:
+    """Also prints the counts."""
     events = load_history(directory)
+    if any(event["kind"] == "transaction" for event in events):
+        print(json.dumps(count_transactions(events)))
+        return check_transaction_history(events)
     for start, end in no_quorum_intervals:
         [shift_s] = [e["end"] - e["unix_time"] for e in events if e["kind"] == "clock"]
         events.append({"kind": "no_quorum", "start": start + shift_s, "end": end + shift_s})
@@ -131,6 +141,12 @@ def report_violations(directory: Path, no_quorum_intervals: list[list[float]]) -
         print(name, json.dumps(count_events(events)))
         for promise, messages in check_events(events + faults).items():
             violations[f"{name}/{promise}"] = messages
+    return violations
+
+
+def report_violations(directory: Path, no_quorum_intervals: list[list[float]]) -> bool:
+    """Prints the counts and the first violations of each promise. Returns True if none exist."""
+    violations = find_violations(directory, no_quorum_intervals)
     for promise, messages in violations.items():
         print(f"VIOLATED {promise}: {len(messages)}", *messages[:5], sep="\n    ")
     print("FAIL" if violations else "PASS")
