@@ -48,6 +48,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Gap batches](decisions/gap-batches.md)
 - [Compaction](decisions/compaction.md)
 - [The coordinator of transactions](decisions/transaction-coordinator.md)
+- [Delayed messages of transactions, and waking librdkafka](decisions/transaction-delays.md)
 - [Committed reads, and transactions in forks](decisions/committed-reads.md)
 - [Generated names](decisions/generated-names.md)
 - [Group requests through replay nodes](decisions/group-proxy.md)

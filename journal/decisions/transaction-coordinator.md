@@ -15,7 +15,7 @@ The rejected options were reasoned about, and not measured.
 | How a partition knows that a batch belongs to an open transaction | A `Begin` entry in its shard, which apply checks | Kafka's verification call before the append. The transaction can end between the two, which is how Kafka's hang. `Begin` costs one more commit for each transaction and shard. |
 | When EndTxn is answered | After all markers | After the decision, as in Kafka. A fork that is created after the answer could lack the transaction, and the next one would meet `CONCURRENT_TRANSACTIONS` and its backoff. |
 | A delayed EndTxn of the older protocol | The connection remembers the transaction that it has seen, and another one needs a confirmation | Refusing a connection that a later one has superseded. A request that is the first on its connection has no order against those on another node without clocks. |
-| A delayed `Begin` | The participant asks the coordinator after 5 s | A table of ended transactions in each participant, which needs its own expiry by time. |
+| A delayed `Begin` | The participant asks the coordinator after 5 s, and [remembers each producer's last abort](transaction-delays.md) | A table of all ended transactions in each participant, which needs its own expiry by time. |
 | Staged offsets | In the shard, beside the group | In the group's state. Its expiry, deletion and quota would each need a rule for them. |
 | Idle transactional IDs | The least recently used one is replaced at a limit | Kafka's expiry after 7 days. It bounds no memory: Flink takes an ID for each checkpoint, and each branch has its own. |
 | Timeouts | The cluster's time or the leader's monotonic time, whichever passes first | The first alone waits for a clock that was set back, and the second restarts with each leader. |

@@ -106,7 +106,10 @@ impl From<AppendError> for RequestError {
             AppendError::Dropped => ResponseError::UnknownTopicOrPartition,
             AppendError::StaleCatalog
             | AppendError::UncomparedEpoch
+            | AppendError::UnconfirmedAfterAbort
             | AppendError::MissingDigest => ResponseError::NotEnoughReplicas,
+            // KIP-360: the client aborts, and starts a new epoch.
+            AppendError::SequenceOfAbortedBatch => ResponseError::UnknownProducerId,
             AppendError::StaleEpoch { .. } | AppendError::NoOpenTransaction => {
                 ResponseError::InvalidProducerEpoch
             }

@@ -121,7 +121,6 @@ impl Connection {
             ($handler:path) => {{
                 let request = decode!();
                 let Self { client, transaction_session, output, .. } = self;
-                transaction_session.expected_offsets = None;
                 let response =
                     Box::pin($handler(client, transaction_session, version, request)).await;
                 output.push_response(&header, &response)

@@ -89,8 +89,10 @@ impl ProduceSession {
             ProduceOutcome { header, is_response_expected, start_time, topics, partitions };
         let entries = self.build_entries(client, request, admission, &context, &mut outcome).await;
         let connection_id = reader.origin_tracker.get_connection_id();
-        let forwarding =
-            takes_leader_from_success(client, &outcome).then_some(&mut self.forwarding);
+        // After an abort, the shard would take a forwarded copy for the client's confirmation.
+        let may_forward =
+            context.transaction_key_digest.is_none() && takes_leader_from_success(client, &outcome);
+        let forwarding = may_forward.then_some(&mut self.forwarding);
         let proposals = entries.propose(client, connection_id, fork_deadline, forwarding).await;
         if start_time.elapsed() > MAX_VALIDATION_AGE {
             // Resolving is what renews a lease, and the buffered requests can each wait as long.

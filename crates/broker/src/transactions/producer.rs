@@ -238,6 +238,7 @@ pub(crate) async fn end_transaction(
     version: i16,
     request: EndTxnRequest,
 ) -> EndTxnResponse {
+    session.expected_offsets = None;
     let producer = create_producer(request.producer_id, request.producer_epoch);
     let outcome = if request.committed { Outcome::Committed } else { Outcome::Aborted };
     let target = match version {

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 /// TxnOffsetCommit usually follows within milliseconds.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The TxnOffsetCommit that follows a connection's last request, on another connection.
+/// The TxnOffsetCommit that follows a connection's last AddOffsetsToTxn, on another connection.
 pub(crate) struct ExpectedOffsets {
     pub access: Arc<LogAccess>,
     pub class: TrafficClass,

@@ -237,6 +237,9 @@ impl Shard {
             ProducedBatch { header: &header, first_sequence, evidence, keeps_first_record };
         if header.is_transactional {
             self.check_open_transaction(item, &header)?;
+            if let Some(evidence) = evidence {
+                self.confirm_session(item.log_id, &header, evidence.session_id)?;
+            }
         }
         if item.is_lookup() {
             let appended = self.look_up_batch(item.log_id, produced)?;
@@ -261,7 +264,9 @@ impl Shard {
         }
         let log = self.get_log_for_update(item.log_id).expect("the log exists");
         let own_end = log.end_offset;
-        let mut appended = log.append(batch.clone(), produced, append_time_ms)?;
+        let mut appended = log
+            .append(batch.clone(), produced, append_time_ms)
+            .map_err(|error| self.convert_sequence_error(item.log_id, &header, error))?;
         appended.is_first = is_new;
         if let Some(parent_end) = parent_end {
             // A retry has a lower offset, and keeps its position.

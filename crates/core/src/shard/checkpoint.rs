@@ -56,6 +56,8 @@ pub(super) enum Key<'a> {
     /// By producer ID.
     StagedOffsets(forklog_groups::GroupKey, i64) = 101,
     Coordinator(super::TransactionKey) = 102,
+    /// By producer ID.
+    LastAbort(LogId, i64) = 103,
     /// By first offset.
     TransactionSection(LogId, i64) = 105,
 }
@@ -202,6 +204,9 @@ impl Shard {
                 }
                 Key::Coordinator(key) => {
                     shard.transactions.coordinated.restore_entry(key, decode(&value)?)
+                }
+                Key::LastAbort(log_id, id) => {
+                    shard.transactions.aborts.restore_entry((log_id, id), decode(&value)?)
                 }
                 Key::OpenTransaction(log_id, id) => {
                     shard.transactions.open.restore_entry((log_id, id), decode(&value)?)

@@ -387,6 +387,10 @@ pub enum AppendError {
          the transaction has timed out"
     )]
     NoOpenTransaction = 100,
+    #[error("the batch may be of an aborted transaction; send it again to confirm")]
+    UnconfirmedAfterAbort = 101,
+    #[error("an aborted batch has this sequence; abort the transaction, and start a new epoch")]
+    SequenceOfAbortedBatch = 102,
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

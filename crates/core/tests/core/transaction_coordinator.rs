@@ -212,3 +212,27 @@ fn agent_with_many_ids_evicts_only_its_own_idle_ones() {
         Ok(0)
     );
 }
+
+/// Otherwise a delayed batch of the aborted one could enter it, and a delayed `End` would commit that.
+#[test]
+fn delayed_begin_reopens_no_transaction_after_an_abort() {
+    let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
+    let producer = cluster.initialize(key, None).unwrap();
+    let begin_transaction = |cluster: &mut Cluster, transaction| {
+        cluster.commit_step(TransactionCommand::Begin { transaction, participants: list_logs(1) });
+    };
+    let transactions = [Outcome::Committed, Outcome::Aborted].map(|outcome| {
+        let transaction = get_transaction(&cluster.add_logs(key, producer, 1).unwrap());
+        let (id, target) = (transaction.id, EndTarget::Number(Some(transaction.id.number)));
+        begin_transaction(&mut cluster, transaction.clone());
+        cluster.coordinate(key, CoordinatorCommand::Decide { producer, outcome, target }).unwrap();
+        cluster.commit_step(TransactionCommand::End { id, outcome, participants: list_logs(1) });
+        cluster.coordinate(key, CoordinatorCommand::Complete { id }).unwrap();
+        transaction
+    });
+    cluster.restart();
+    for transaction in transactions {
+        begin_transaction(&mut cluster, transaction);
+        assert_eq!(cluster.shards[0][1].shard.iter_open_transaction_ids().count(), 0);
+    }
+}

@@ -66,7 +66,7 @@ pub(crate) async fn has_staged_offsets(
     let read = move |machine: &mut ShardMachine| {
         let mut staged = machine.shard.iter_staged_offsets(&key);
         staged
-            .any(|open| open.transaction.id.producer_id == producer_id && !open.offsets.is_empty())
+            .any(|open| open.transaction.id.producer_id == producer_id && !open.is_awaiting_offsets)
     };
     service.access_shard(class.get_priority(), shard_id, read).await
 }

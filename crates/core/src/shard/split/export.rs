@@ -34,6 +34,7 @@ fn get_scope<'a>(key: &Key<'a>) -> Scope<'a> {
         | Key::Promotions(log_id)
         | Key::Compaction(log_id)
         | Key::OpenTransaction(log_id, _)
+        | Key::LastAbort(log_id, _)
         | Key::TransactionSection(log_id, _)
         | Key::PromotionFence(log_id) => Scope::Log(log_id),
         Key::DroppedOwner(owner_id) => Scope::Owner(owner_id),

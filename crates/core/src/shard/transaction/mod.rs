@@ -3,6 +3,7 @@
 //! A shard coordinates the transactional IDs that hash to it, and is a participant of each transaction
 //! that writes to one of its logs or commits offsets of one of its groups.
 
+mod aborts;
 mod coordinator;
 mod error;
 mod history;
@@ -146,6 +147,8 @@ pub enum TransactionCommand {
 pub(super) struct Transactions {
     /// By log and producer ID.
     pub open: TrackedMap<(LogId, i64), OpenTransaction>,
+    /// By log and producer ID.
+    pub aborts: TrackedMap<(LogId, i64), aborts::LastAbort>,
     pub index: TransactionIndex,
     history: history::CommitHistory,
     /// By group and producer ID.
@@ -156,6 +159,7 @@ pub(super) struct Transactions {
 impl Transactions {
     pub fn write_changes(&mut self, changes: &mut ChangeList) {
         self.open.write_changes(changes, |&(log_id, id)| Key::OpenTransaction(log_id, id));
+        self.aborts.write_changes(changes, |&(log_id, id)| Key::LastAbort(log_id, id));
         self.index.write_changes(changes);
         self.staged.write_changes(changes, |(key, id)| Key::StagedOffsets(key.clone(), *id));
         self.coordinated.write_changes(changes, |key| Key::Coordinator(key.clone()));
@@ -163,7 +167,10 @@ impl Transactions {
 
     /// The checkpoint entries that coordinators and participants have changed.
     pub fn count_changes(&self) -> usize {
-        self.open.count_changes() + self.staged.count_changes() + self.coordinated.count_changes()
+        self.open.count_changes()
+            + self.aborts.count_changes()
+            + self.staged.count_changes()
+            + self.coordinated.count_changes()
     }
 
     /// The highest ID among the topics and forks with an open transaction, which need not have a log.
@@ -173,6 +180,7 @@ impl Transactions {
 
     pub fn remove_moved_state(&mut self, split: &ShardSplit) {
         self.open.remove_entries(|(log_id, _)| split.has_log(*log_id));
+        self.aborts.remove_entries(|(log_id, _)| split.has_log(*log_id));
         self.staged.remove_entries(|(key, _)| split.has_key(key.compute_hash()));
         self.coordinated.remove_entries(|key| split.has_key(key.compute_hash()));
     }

@@ -22,6 +22,8 @@ const OFFSET_BYTES: usize = 64;
 pub struct StagedOffsets {
     pub transaction: Arc<Transaction>,
     pub offsets: BTreeMap<PartitionId, CommittedOffset>,
+    /// No offsets have followed the latest `Begin`.
+    pub is_awaiting_offsets: bool,
     byte_count: usize,
 }
 
@@ -45,9 +47,12 @@ impl Shard {
             .is_none_or(|open| open.transaction.id < transaction.id)
         {
             let (transaction, offsets) = (transaction.clone(), BTreeMap::new());
-            self.transactions
-                .staged
-                .insert(key, StagedOffsets { transaction, offsets, byte_count: 0 });
+            self.transactions.staged.insert(
+                key,
+                StagedOffsets { transaction, offsets, is_awaiting_offsets: true, byte_count: 0 },
+            );
+        } else if let Some(open) = self.transactions.staged.get_mut(&key) {
+            open.is_awaiting_offsets |= open.transaction.id == transaction.id;
         }
     }
 
@@ -76,7 +81,7 @@ impl Shard {
         }
         let open = self.transactions.staged.get_mut(&key).expect("the transaction is open");
         open.offsets.extend(offsets);
-        open.byte_count = byte_count;
+        (open.byte_count, open.is_awaiting_offsets) = (byte_count, false);
         Ok(())
     }
 

@@ -59,6 +59,7 @@ impl Shard {
             };
             let key = (log.log_id, transaction.id.producer_id);
             if self.is_closed(log.log_id.owner_id)
+                || self.has_abort_since(log.log_id, transaction.id)
                 || self
                     .transactions
                     .open
@@ -116,6 +117,9 @@ impl Shard {
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) {
         let Some(open) = self.transactions.open.remove(&key) else { return };
+        if outcome == Outcome::Aborted {
+            self.record_abort(log_id, &open);
+        }
         let Some((first_offset, log)) = open.first_offset.zip(self.get_log(log_id)) else { return };
         let (own_offset, is_commit) = (log.end_offset, outcome == Outcome::Committed);
         let marker = create_marker((producer_id, open.transaction.epoch), is_commit, GAP_TIMESTAMP);
@@ -179,7 +183,11 @@ impl Shard {
             Some(first) if self.get_visible_offset(item.log_id, first) <= appended.base_offset => {
                 Ok(())
             }
-            _ => Err(AppendError::DuplicateSequence),
+            _ => Err(self.convert_sequence_error(
+                item.log_id,
+                header,
+                AppendError::DuplicateSequence,
+            )),
         }
     }
 

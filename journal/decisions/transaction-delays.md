@@ -1,0 +1,41 @@
+# Delayed messages of transactions, and waking librdkafka
+
+An independent test of [the first version](transaction-coordinator.md) found these. `tests/transactions/test_delayed_requests.py` shows all but the delayed `Begin`
+with librdkafka 2.16 on its defaults.
+
+## A delayed batch joined the next transaction
+
+librdkafka has no KIP-890, so an abort keeps its epoch. It also purges the batches that wait for a retry, and gives their sequences to the next records
+(`rd_kafka_toppar_purge_queues`). With two batches delayed on a failed connection, the first collided with the next transaction's batch, and the second continued it.
+A committed reader then got an aborted record. Forwarding by a former leader would have delivered such batches after a pause.
+
+The messages are the same as those of a client that has reconnected within the next transaction, so no passive rule tells them apart. A client that still waits can, by answering.
+
+| Option | Assessment |
+| --- | --- |
+| Force a new epoch after each abort | The only signal is an error that fails the next transaction. Not measured. |
+| Refuse only a change of connection within a transaction | It misses delayed batches that arrive first, if the client then repeats only a prefix of them. Not measured. |
+| Keep the confirmation in the connection | It needs a field in every append, and a bounded set of refused batches. Not measured. |
+| **The log refuses a session's batches until it repeats the first** | Chosen. It costs one `retry.backoff.ms` after each abort, and after each later reconnection in that epoch. |
+
+The same record of the last abort stops a delayed `Begin`. That could reopen a committed transaction for the batch of a later, aborted one, which a delayed `End` would commit.
+The records are bounded by count, and not by time.
+
+If the unanswered batches were stored, the reused sequence got `OUT_OF_ORDER_SEQUENCE_NUMBER`, which is fatal for librdkafka. It now gets `UNKNOWN_PRODUCER_ID`, after which the client aborts and
+starts an epoch. Accepting the batch would spare that abort, but the log cannot tell whether it is the transaction's first.
+
+## Waking librdkafka
+
+The wake-up for a discarded group coordinator missed the most common order of calls. Without a flush before `send_offsets_to_transaction`, AddPartitionsToTxn follows AddOffsetsToTxn,
+and cancelled the check. One of four producers hung for good in the first run of the fault test, after six faults. Earlier offsets of the same transaction satisfied the check too.
+
+The timeout of 1 s stays, since `rdkafka_coord.c` leaves no cheap deterministic way:
+
+| Fact | Consequence |
+| --- | --- |
+| A request that waits for a cached coordinator has no timer, and runs again only when a connection opens or closes. | No response wakes it. |
+| Only a failed TxnOffsetCommit evicts the entry, and its retry adds one again. Each use renews it. | No server can keep the cache empty. |
+| The client discards brokers after a Metadata response of any node, and on its own when it bootstraps again. | The coordinator cannot know whether it has. |
+
+So the only deterministic way is to close the connection after every AddOffsetsToTxn, which costs each transaction a reconnection and a confirmation of EndTxn (not measured).
+The timeout decides no outcome. A healthy producer whose offsets take longer reconnects, and commits.

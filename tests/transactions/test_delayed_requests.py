@@ -1,0 +1,177 @@
+"""librdkafka's transactions, while a proxy delays its requests or drops their responses."""
+
+import contextlib
+import queue
+import socket
+import threading
+from collections.abc import Callable, Iterator
+
+import confluent_kafka
+import pytest
+from confluent_kafka import KafkaException, TopicPartition
+
+from support.cluster import Cluster
+from support.ports import parse_address
+from support.proxy import KafkaProxy, add_length
+from support.tcp_proxy import Link
+from support.transactions import open_consumer, read_committed, write_value
+from support.waiting import TIMEOUT_S, wait_until
+
+PRODUCE, ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT = 0, 25, 28
+
+
+class HookProxy(KafkaProxy):
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__(cluster)
+        # By API key. Each returns the request to forward, if any.
+        self.hooks: dict[int, Callable[[Link, bytes], bytes | None]] = {}
+        self.is_accepting, self.has_refused = True, threading.Event()
+
+    def serve_link(self, link: Link) -> None:
+        def run_hook(request: bytes) -> bytes | None:
+            hook = self.hooks.get(int.from_bytes(request[:2], "big"))
+            return hook(link, request) if hook else request
+
+        if self.is_accepting:
+            self.forward_messages(link, run_hook)
+        else:
+            self.has_refused.set()
+
+
+@pytest.fixture
+def proxy(cluster: Cluster) -> Iterator[HookProxy]:
+    with contextlib.closing(HookProxy(cluster)) as proxy:
+        yield proxy
+
+
+@pytest.fixture
+def producer(proxy: HookProxy, topic: str) -> confluent_kafka.Producer:
+    config = {"bootstrap.servers": proxy.bootstrap_servers, "transactional.id": topic}
+    producer = confluent_kafka.Producer(config)
+    producer.init_transactions(TIMEOUT_S)
+    write_value(producer, topic, b"first")
+    producer.commit_transaction(TIMEOUT_S)
+    return producer
+
+
+def send_requests(address: str, requests: list[bytes]) -> None:
+    with socket.create_connection(parse_address(address), TIMEOUT_S) as connection:
+        reader = connection.makefile("rb")
+        for request in requests:
+            connection.sendall(add_length(request))
+            reader.read(int.from_bytes(reader.read(4), "big"))
+
+
+def send_offset(
+    producer: confluent_kafka.Producer, consumer: confluent_kafka.Consumer, topic: str, offset: int
+) -> None:
+    offsets = [TopicPartition(topic, 0, offset)]
+    producer.send_offsets_to_transaction(offsets, consumer.consumer_group_metadata())
+
+
+def abort_unanswered_batches(
+    proxy: HookProxy, producer: confluent_kafka.Producer, topic: str, is_stored: bool
+) -> tuple[str, list[bytes]]:
+    """Aborts two batches whose connection has failed. Returns their leader and their requests."""
+    held: queue.SimpleQueue[tuple[Link, bytes]] = queue.SimpleQueue()
+    proxy.hooks[PRODUCE] = lambda link, request: held.put((link, request))
+    producer.begin_transaction()
+    requests = []
+    for value in [b"aborted-0", b"aborted-1"]:
+        producer.produce(topic, value)
+        link, request = held.get(timeout=TIMEOUT_S)
+        requests.append(request)
+    if is_stored:
+        send_requests(link.target_address, requests)
+    proxy.is_accepting = False
+    link.close()
+    assert proxy.has_refused.wait(TIMEOUT_S)
+    producer.abort_transaction(TIMEOUT_S)
+    proxy.hooks, proxy.is_accepting = {}, True
+    return link.target_address, requests
+
+
+@pytest.mark.parametrize("next_value", [b"next", b"aborted-0"])
+def test_delayed_batch_does_not_join_the_next_transaction(
+    cluster: Cluster,
+    proxy: HookProxy,
+    producer: confluent_kafka.Producer,
+    topic: str,
+    next_value: bytes,
+) -> None:
+    delayed = abort_unanswered_batches(proxy, producer, topic, is_stored=False)
+    write_value(producer, topic, next_value)
+    send_requests(*delayed)
+    producer.commit_transaction(TIMEOUT_S)
+    assert read_committed(cluster, topic) == [b"first", next_value]
+
+
+@pytest.mark.parametrize("next_value", [b"next", b"aborted-0"])
+def test_producer_continues_after_aborting_unanswered_batches(
+    cluster: Cluster,
+    proxy: HookProxy,
+    producer: confluent_kafka.Producer,
+    topic: str,
+    next_value: bytes,
+) -> None:
+    abort_unanswered_batches(proxy, producer, topic, is_stored=True)
+    write_value(producer, topic, next_value)
+    with pytest.raises(KafkaException) as failure:
+        producer.commit_transaction(TIMEOUT_S)
+    assert failure.value.args[0].txn_requires_abort()
+    producer.abort_transaction(TIMEOUT_S)
+    write_value(producer, topic, next_value)
+    producer.commit_transaction(TIMEOUT_S)
+    assert read_committed(cluster, topic) == [b"first", next_value]
+
+
+@pytest.mark.parametrize("case", ["only_request", "partition_follows", "second_offsets"])
+def test_late_offsets_close_a_connection_and_commit(
+    cluster: Cluster, proxy: HookProxy, producer: confluent_kafka.Producer, topic: str, case: str
+) -> None:
+    """The closure wakes a producer that waits for a discarded group coordinator."""
+    consumer, links, closures = open_consumer(cluster, topic), [], []
+
+    def record_link(link: Link, request: bytes) -> bytes:
+        links.append(link)
+        return request
+
+    def wait_for_closure(_: Link, request: bytes) -> bytes:
+        if case == "partition_follows":
+            producer.produce(topic, b"next")
+        with contextlib.suppress(TimeoutError):
+            closures.append(wait_until(lambda: links[-1] not in proxy.links, "the closure", 15))
+        return request
+
+    producer.begin_transaction()
+    if case == "second_offsets":
+        send_offset(producer, consumer, topic, 1)
+    proxy.hooks = {ADD_OFFSETS_TO_TXN: record_link, TXN_OFFSET_COMMIT: wait_for_closure}
+    send_offset(producer, consumer, topic, 2)
+    producer.commit_transaction(TIMEOUT_S)
+    assert closures
+    assert consumer.committed([TopicPartition(topic, 0)], TIMEOUT_S)[0].offset == 2
+
+
+def test_delayed_offsets_do_not_join_the_next_transaction(
+    cluster: Cluster, proxy: HookProxy, producer: confluent_kafka.Producer, topic: str
+) -> None:
+    consumer, links, is_released = open_consumer(cluster, topic), [], threading.Event()
+
+    def delay_request(link: Link, request: bytes) -> bytes:
+        proxy.hooks = {}
+        links.append(link)
+        link.client.shutdown(socket.SHUT_RDWR)
+        is_released.wait(TIMEOUT_S)
+        return request
+
+    proxy.hooks[TXN_OFFSET_COMMIT] = delay_request
+    producer.begin_transaction()
+    send_offset(producer, consumer, topic, 2)
+    producer.abort_transaction(TIMEOUT_S)
+    producer.begin_transaction()
+    send_offset(producer, consumer, topic, 1)
+    is_released.set()
+    wait_until(lambda: links[0] not in proxy.links, "the delayed request's response")
+    producer.commit_transaction(TIMEOUT_S)
+    assert consumer.committed([TopicPartition(topic, 0)], TIMEOUT_S)[0].offset == 1
