@@ -121,7 +121,9 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCl
     return cluster
 
 
-def find_violations(directory: Path, no_quorum_intervals: list[list[float]]) -> dict[str, list[str]]:
+def find_violations(
+    directory: Path, no_quorum_intervals: list[list[float]]
+) -> dict[str, list[str]]:
     """Also prints the counts."""
     events = load_history(directory)
     if any(event["kind"] == "transaction" for event in events):

@@ -34,7 +34,8 @@ class Model:
         self.committed_ids = {
             key
             for key, event in self.transactions.items()
-            if event["outcome"] == "committed" or (event["outcome"] == "unknown" and key in read_ids)
+            if event["outcome"] == "committed"
+            or (event["outcome"] == "unknown" and key in read_ids)
         }
 
 
@@ -78,9 +79,9 @@ def check_tail(model: Model) -> Violations:
             actual[topic, partition].append(rest)
     for (name, partition), records in actual.items():
         topic = "ledger" if name == "follower" else name
-        if model.final and topic in COMPLETE_TOPICS:
-            if records != expected[topic, partition][: len(records)]:
-                yield "no_loss", f"the reader of {name}/{partition} has no prefix of the final log"
+        is_prefix = records == expected[topic, partition][: len(records)]
+        if model.final and topic in COMPLETE_TOPICS and not is_prefix:
+            yield "no_loss", f"the reader of {name}/{partition} has no prefix of the final log"
 
 
 def check_view(model: Model, view: Event) -> Violations:

@@ -49,6 +49,9 @@ class LibrdkafkaDriver:
         try:
             calls[name](*arguments)
         except KafkaException as error:
+            if name == "send" and error.args[0].code() == KafkaError._STATE:
+                # This call reports why the transaction has failed.
+                self.run_call("begin")
             raise CallError(f"{name}: {error}") from error
 
 

@@ -148,10 +148,9 @@ def fetch_offsets(config: Config, names: list[str]) -> dict[str, int]:
         return None
 
     with contextlib.ExitStack() as stack:
-        open_group = lambda name: stack.enter_context(  # noqa: E731
-            contextlib.closing(open_consumer(config, name))
-        )
-        consumers = {name: open_group(name) for name in names}
+        consumers = {name: open_consumer(config, name) for name in names}
+        for consumer in consumers.values():
+            stack.callback(consumer.close)
         return {name: retry_query(partial(fetch_offset, item)) for name, item in consumers.items()}
 
 
@@ -261,12 +260,13 @@ def record_final_state(session: Session, _: random.Random) -> None:
     retry_query(partial(promote_fork, session))
     committed = open_consumer(config, "reader")
     uncommitted = open_consumer(config | {"isolation.level": "read_uncommitted"}, "reader")
+
+    def is_stable(*partition: Any) -> bool | None:
+        ends = {list_offsets(consumer, *partition)[1] for consumer in (committed, uncommitted)}
+        return len(ends) == 1 or None
+
     for item in list_partitions(*PARTITION_COUNTS):
-        retry_query(
-            lambda item=item: (  # type: ignore[misc]
-                list_offsets(committed, *item)[1] == list_offsets(uncommitted, *item)[1] or None
-            )
-        )
+        retry_query(partial(is_stable, *item))
     topics, offsets = {name: name for name in PARTITION_COUNTS}, fetch_offsets(config, WRITERS)
     record_view(session.recorder, config, topics, None, source="final", offsets=offsets)
     for name, root in [("follower", "ledger"), ("draft", "promoted")]:
@@ -294,7 +294,9 @@ def run_transaction_workload(target: Target, directory: Path, seed: int) -> Iter
         for index, worker in enumerate([create_forks, create_branches, write_fork] * 2):
             if index < 5:
                 worker_target = replay_target if index < 3 else target
-                group.start_worker(f"{worker.__name__}-{index}", worker_target, partial(worker, stop))
+                group.start_worker(
+                    f"{worker.__name__}-{index}", worker_target, partial(worker, stop)
+                )
         yield
         stop.set()
         group.join_workers()
