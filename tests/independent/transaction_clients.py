@@ -1,5 +1,6 @@
 """Transactional producers of librdkafka and Java behind one interface, and a committed reader."""
 
+import contextlib
 import subprocess
 import time
 from collections.abc import Callable
@@ -80,16 +81,20 @@ Driver = LibrdkafkaDriver | JavaDriver
 
 def list_offsets(consumer: confluent_kafka.Consumer, topic: str, partition: int) -> tuple[int, int]:
     """Returns the start offset, and the end offset at the consumer's isolation level."""
-    deadline = time.monotonic() + RETRY_TIMEOUT_S
+    deadline, last_error = time.monotonic() + RETRY_TIMEOUT_S, ""
     while True:
         try:
             offsets = consumer.get_watermark_offsets(TopicPartition(topic, partition), 2)
             if offsets and min(offsets) >= 0:
                 return offsets[0], offsets[1]
-        except KafkaException:
+        except KafkaException as error:
+            last_error = str(error)
+            # That call does not replace a cached leader.
+            with contextlib.suppress(KafkaException):
+                consumer.list_topics(topic, 2)
             time.sleep(0.1)
         if time.monotonic() > deadline:
-            raise TimeoutError(f"{topic}/{partition} has no offsets after {RETRY_TIMEOUT_S} s")
+            raise TimeoutError(f"{topic}/{partition} has no offsets: {last_error}")
 
 
 def read_partitions(
