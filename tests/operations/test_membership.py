@@ -87,7 +87,7 @@ def wait_until_balanced(cluster: Cluster, node_count: int) -> None:
 def check_shard_count(cluster: Cluster, expected_count: int) -> None:
     """Only a split may add a further shard: `forklog verify` keeps creating topics."""
     shard_count = len(get_status(cluster)["shards"])
-    logs = "".join(cluster.get_log_path(node_id).read_text() for node_id in cluster.nodes)
+    logs = "".join(path.read_text() for path in cluster.directory.parent.rglob("*.log"))
     child_ids = {int(text) for text in re.findall(r"ShardSplit \{ child_id: (\d+)", logs)}
     assert expected_count <= shard_count <= 2 * expected_count
     assert set(range(expected_count, shard_count)) <= child_ids
