@@ -41,6 +41,7 @@ ZONE_COUNT = 3
 # The time for a throttled node's pauses, and their period.
 PAUSE_S, THROTTLE_PERIOD_S = 0.03, 0.1
 COPY_TIMEOUT_S = 600
+NOT_LEADER_OR_FOLLOWER = 6
 CHURN_IDS_PER_S, CHURN_WINDOW = 20_000, 200
 
 
@@ -119,11 +120,16 @@ def churn_producers(cluster: Cluster, duration_s: float, has_new_ids: bool = Tru
         connection = client.connect_node(client.find_leader("churn"))
         for first_id in range(0, id_count, CHURN_WINDOW):
             time.sleep(max(0, start_time + first_id / CHURN_IDS_PER_S - time.monotonic()))
-            ids = range(first_id, first_id + CHURN_WINDOW)
-            connection.socket.sendall(b"".join(map(encode_request, ids)))
-            # The error code precedes two offsets and the throttle time.
-            codes = ((connection.receive_frame() or b"")[-22:-20] for _ in ids)
-            error_counts.update(int.from_bytes(code, "big") for code in codes)
+            requests = b"".join(map(encode_request, range(first_id, first_id + CHURN_WINDOW)))
+            while True:
+                connection.socket.sendall(requests)
+                # The error code precedes two offsets and the throttle time.
+                frames = (connection.receive_frame() or b"" for _ in range(CHURN_WINDOW))
+                codes = [int.from_bytes(frame[-22:-20], "big") for frame in frames]
+                error_counts.update(codes)
+                if NOT_LEADER_OR_FOLLOWER not in codes:
+                    break
+                connection = client.connect_leader("churn")
     print("requests by error code:", dict(error_counts))
     cluster.run_command("fork", "create", "churn-fork", "--parent", "churn")
     resident_pages = (

@@ -26,6 +26,13 @@ Four bytes would have acknowledged other records once in 2^32 reuses of a sequen
 
 A new producer's ID is usually above all archived ones, which one comparison shows. An old unknown ID costs one range check for each page.
 
+## What the first run showed
+
+- Producers were archived after 10 s. At 20,000 new ones a second, the table held 200,000, and each entry that archived 1,024 went over it five times on the
+  replication thread. Archiving and its `memmove` took about 9% of the samples of all six nodes. The idle time is now 1 s, a busy pass repeats after 200 ms, and an entry ranks the table once.
+- By reading: a producer that sends less often than the idle time was archived again after each batch, so the archive grew with its batches, and each lookup decoded
+  ever more pages. One that has returned must now be idle for an hour.
+
 ## What remains
 
 The archive still grows with the producers of one day. Forks' tails are not archived: their quotas and leases bound them.

@@ -12,8 +12,10 @@ use tokio::time::sleep;
 use crate::service::ShardService;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
-/// An active producer would return from the archive at once, and leave a useless entry there.
-const MIN_IDLE_TIME_MS: i64 = 10_000;
+/// After a pass that has archived. Each of its entries visits all unarchived producers of a log, so a
+/// flood of new ones must not accumulate.
+const BUSY_PASS_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_IDLE_TIME_MS: i64 = 1000;
 /// Unarchived producers take about a sixteenth of a node's memory.
 const PRODUCERS_PER_MEMORY_MB: usize = 200;
 const MIN_KEPT_COUNT: usize = 256;
@@ -41,8 +43,9 @@ fn plan_archivals(
 
 pub(crate) async fn archive_producers(service: Arc<ShardService>) {
     let cluster = &service.cluster;
+    let mut interval = PASS_INTERVAL;
     loop {
-        sleep(PASS_INTERVAL).await;
+        sleep(std::mem::replace(&mut interval, PASS_INTERVAL)).await;
         if !cluster.supports(Feature::ProducerArchive) {
             continue;
         }
@@ -55,6 +58,7 @@ pub(crate) async fn archive_producers(service: Arc<ShardService>) {
                 plan_archivals((&machine.shard, &map), shard_budget, before_ms)
             });
             for command in plan.await.unwrap_or_default() {
+                interval = BUSY_PASS_INTERVAL;
                 while let Ok(ShardOutput::DeletionIncomplete) =
                     service.commit_to_shard(Priority::Low, shard_id, &command).await
                 {

@@ -258,9 +258,14 @@ impl Shard {
     ) -> ShardOutput {
         let Some(log) = find_log_mut(&mut self.owners, log_id) else { return ShardOutput::None };
         let (producers, Budget(max_count)) = (&mut log.get_state_mut().producers, Budget::new());
-        let count = producers.count_archivable(kept_count, before_ms);
-        producers.archive_producers(count.min(max_count), before_ms, (log_id, &mut self.changes));
-        if count > max_count { ShardOutput::DeletionIncomplete } else { ShardOutput::None }
+        match producers.archive_producers(
+            (kept_count, max_count),
+            before_ms,
+            (log_id, &mut self.changes),
+        ) {
+            true => ShardOutput::DeletionIncomplete,
+            false => ShardOutput::None,
+        }
     }
 
     pub(super) fn reduce_producers(

@@ -85,7 +85,7 @@ impl Log {
     }
 
     pub fn can_archive_producers(&self, kept_count: usize, before_ms: i64) -> bool {
-        self.get_state().producers.count_archivable(kept_count, before_ms) > 0
+        self.get_state().producers.has_archivable_page(kept_count, before_ms)
     }
 
     /// The first chunks that end within `offsets`, whose start it moves past them. Iterate on another

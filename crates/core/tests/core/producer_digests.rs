@@ -80,6 +80,10 @@ impl Producer {
 
     /// Fills a page with other producers, which each append `-`, and archives it.
     fn archive(&mut self) -> usize {
+        self.archive_idle_since(i64::MAX)
+    }
+
+    fn archive_idle_since(&mut self, before_ms: i64) -> usize {
         let (own_id, first_id) = (self.producer_id, i64::from(self.session_count) * 1000);
         for producer_id in first_id..first_id + 128 {
             self.producer_id = producer_id;
@@ -88,7 +92,7 @@ impl Producer {
         self.producer_id = own_id;
         self.start_session();
         let log_id = LogId { owner_id: self.topic_id, partition: 0 };
-        let command = ShardCommand::ArchiveProducers { log_id, kept_count: 0, before_ms: i64::MAX };
+        let command = ShardCommand::ArchiveProducers { log_id, kept_count: 0, before_ms };
         self.cluster.commit_to_shard(0, &command);
         128
     }
@@ -541,6 +545,26 @@ fn other_records_with_the_sequence_of_an_archived_batch_are_unverified() {
     producer.archive();
     assert!(producer.append_text(0, 0, "b").unwrap().is_unverified);
     assert!(!producer.append_text(0, 0, "a").unwrap().is_unverified);
+}
+
+#[test]
+fn producer_that_has_returned_is_archived_again_only_after_an_hour() {
+    let mut producer = Producer::with_batches(Command::Current, &["a"]);
+    producer.archive_idle_since(1_000_000);
+    for sequence in 1..8 {
+        // The last append expires the batch that was restored.
+        producer.cluster.time_ms = if sequence == 7 { 700_000 } else { 0 };
+        producer.send_text(0, sequence, "b").unwrap();
+    }
+    // Only of an archived batch does the shard leave the comparison with other records to the leader.
+    producer.archive_idle_since(1_000_000);
+    assert!(!producer.append_text(0, 7, "c").unwrap().is_unverified);
+
+    let mut producer = Producer::with_batches(Command::Current, &["a"]);
+    producer.archive_idle_since(1_000_000);
+    producer.send_text(0, 1, "b").unwrap();
+    producer.archive_idle_since(4_600_000);
+    assert!(producer.append_text(0, 1, "c").unwrap().is_unverified);
 }
 
 #[test]

@@ -17,6 +17,9 @@ use crate::shard::checkpoint::Key;
 
 /// A lookup decodes a whole page.
 pub const PRODUCERS_PER_PAGE: usize = 128;
+/// A producer that has returned from the archive must be idle for this much longer. Each return leaves
+/// a useless entry there, so a slow producer would otherwise add one with each batch.
+const RETURNED_IDLE_TIME_MS: i64 = 3_600_000;
 
 /// Its batches have consecutive sequences. IDs and offsets are relative to the previous ones.
 #[derive(Serialize, Deserialize)]
@@ -59,12 +62,17 @@ impl RecentBatch {
 }
 
 impl Producer {
+    pub(super) fn has_returned(&self) -> bool {
+        self.batches.last().is_some_and(|batch| batch.has_returned)
+    }
+
     /// Whether it has been idle since `before_ms`, and its sequences alone identify its batches.
     pub(super) fn can_be_archived(&self, before_ms: i64) -> bool {
         let is_successor = |pair: &[RecentBatch]| {
             (pair[0].epoch, pair[0].get_end_sequence()) == (pair[1].epoch, pair[1].base_sequence)
         };
-        self.last_append_time_ms < before_ms
+        let delay_ms = if self.has_returned() { RETURNED_IDLE_TIME_MS } else { 0 };
+        self.last_append_time_ms < before_ms - delay_ms
             && self.batches.windows(2).all(is_successor)
             && !self.can_be_forgotten(&self.batches[0])
             && self.refused_batch.is_none()
@@ -137,6 +145,7 @@ impl ProducerPage {
                 session_id: SessionId::default(),
                 timestamp_bounds: Some(self.timestamp_bounds),
                 archived_digest: NonZeroU64::new(u64::from_le_bytes(digest)),
+                has_returned: true,
             }
         };
         Some(Producer {

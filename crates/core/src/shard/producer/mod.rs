@@ -86,6 +86,9 @@ pub(super) struct RecentBatch {
     /// What the archive has kept of `digest`: its field `records`.
     #[tag(47)]
     archived_digest: Option<NonZeroU64>,
+    /// Its producer has returned from the archive, at this batch or an earlier one.
+    #[tag(48)]
+    has_returned: bool,
 }
 
 impl RecentBatch {
@@ -100,6 +103,7 @@ impl RecentBatch {
             timestamp_bounds: evidence
                 .and_then(|evidence| Some((evidence.content.min_timestamp?, header.max_timestamp))),
             archived_digest: None,
+            has_returned: false,
         }
     }
 
@@ -365,7 +369,8 @@ impl Producer {
         Err(AppendError::ResentInNewEpoch { epoch: batch.epoch })
     }
 
-    fn record_batch(&mut self, batch: RecentBatch, append_time_ms: i64) {
+    fn record_batch(&mut self, mut batch: RecentBatch, append_time_ms: i64) {
+        batch.has_returned = self.has_returned();
         if append_time_ms > self.older_batch_expiry_ms {
             self.forget_batches(0..self.get_window_start());
         }

@@ -35,6 +35,7 @@ impl From<SequenceOnlyProducer> for Producer {
                 session_id,
                 timestamp_bounds: None,
                 archived_digest: None,
+                has_returned: false,
             }
         };
         let batches = value.batches.into_iter().map(create_batch).collect();

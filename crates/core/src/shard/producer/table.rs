@@ -314,34 +314,36 @@ impl ProducerTable {
         self.min_append_time_ms.min(archived_time_ms.unwrap_or(i64::MAX)) < time_ms
     }
 
-    /// Counts the producers that can be archived in whole pages, so that `kept_count` remain.
-    pub fn count_archivable(&self, kept_count: usize, before_ms: i64) -> usize {
-        let idle = self.producers.iter().filter(|producer| producer.can_be_archived(before_ms));
-        let count = idle.take(self.producers.len().saturating_sub(kept_count)).count();
-        count - count % PRODUCERS_PER_PAGE
+    /// Whether a whole page of producers can be archived, so that `kept_count` remain.
+    pub fn has_archivable_page(&self, kept_count: usize, before_ms: i64) -> bool {
+        let mut idle = self.producers.iter().filter(|producer| producer.can_be_archived(before_ms));
+        self.producers.len() >= kept_count + PRODUCERS_PER_PAGE
+            && idle.nth(PRODUCERS_PER_PAGE - 1).is_some()
     }
 
-    /// Archives the `count` least recently used producers that [`Self::count_archivable`] has counted.
+    /// Archives up to `max_count` of the least recently used producers, in whole pages, so that
+    /// `kept_count` remain. Returns whether more can be archived.
     pub fn archive_producers(
         &mut self,
-        count: usize,
+        (kept_count, max_count): (usize, usize),
         before_ms: i64,
         (log_id, changes): (LogId, &mut ChangeList),
-    ) {
-        let Some(last_index) = count.checked_sub(1) else { return };
-        let get_rank = |producer: &Producer| {
-            producer
-                .can_be_archived(before_ms)
-                .then_some((producer.last_append_time_ms, producer.id))
-        };
-        let mut ranks = Vec::from_iter(self.producers.iter().filter_map(get_rank));
+    ) -> bool {
+        let get_rank = |producer: &Producer| (producer.last_append_time_ms, producer.id);
+        let idle = self.producers.iter().filter(|producer| producer.can_be_archived(before_ms));
+        let mut ranks = Vec::from_iter(idle.map(get_rank));
+        let idle_count = ranks.len().min(self.producers.len().saturating_sub(kept_count));
+        let count = idle_count.min(max_count) / PRODUCERS_PER_PAGE * PRODUCERS_PER_PAGE;
+        let Some(last_index) = count.checked_sub(1) else { return false };
         let max_rank = *ranks.select_nth_unstable(last_index).1;
-        let is_selected =
-            |producer: &mut Producer| get_rank(producer).is_some_and(|r| r <= max_rank);
+        let is_selected = |producer: &mut Producer| {
+            get_rank(producer) <= max_rank && producer.can_be_archived(before_ms)
+        };
         let producers = self.take_producers(is_selected, count, (log_id, changes));
         for page in producers.chunks(PRODUCERS_PER_PAGE) {
             self.archive.add_page(page, (log_id, changes));
         }
+        idle_count >= count + PRODUCERS_PER_PAGE
     }
 
     /// Removes up to `max_count` producers whose last append was before `before_ms`, and returns
