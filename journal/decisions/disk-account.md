@@ -29,6 +29,7 @@ so a burst between two measurements cannot pass the reserve.
 - **A leader with little space suspends nobody.** It refuses appends instead. Equal disks fill at about the same time, and a follower that kept in sync
   receives the deletions at once. Otherwise it learns of them from a checkpoint, up to 15 s later.
 - **Snapshots** are admitted before their copy, by what they add to the replica. One that adds nothing may use the reserve, which is how uploads get recorded.
+  A replica whose snapshot does not fit reports low space, so that its leader takes the checkpoints that show a deletion.
   An interrupted copy's chunks that have since been uploaded are freed, since they would use up that reserve.
 - **The WAL** follows the present limit, and not the volume's size at the start.
 

@@ -214,7 +214,10 @@ impl<M: StateMachine> Checkpointer<M> {
 
     async fn install(&mut self, source: NodeId, min_index: u64, last_index: u64) {
         let group_id = self.group_id;
-        let restored = match self.fetch_and_replace(source, min_index, last_index).await {
+        let result = self.fetch_and_replace(source, min_index, last_index).await;
+        let lacks_space = result.as_ref().is_err_and(|e| e.kind() == io::ErrorKind::StorageFull);
+        self.update_replica(move |replica| replica.set_snapshot_too_large(lacks_space));
+        let restored = match result {
             Ok(restored) => {
                 tracing::info!(
                     group_id,

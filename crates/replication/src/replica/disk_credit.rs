@@ -33,6 +33,7 @@ impl<M: StateMachine> Replica<M> {
     /// Returns whether Raft may see the append `message`. Without credit it is dropped, unless its
     /// leader has been told: Raft then rejects those in flight, and the leader decides on the next.
     pub(super) fn charge_entries(&mut self, context: &mut Context, message: &Message) -> bool {
+        self.set_snapshot_too_large(false);
         let credit = &mut context.disk_credit;
         if credit.is_exhausted() {
             return message.entries.is_empty() || self.exhaustion_term == Some(message.term);

@@ -84,6 +84,11 @@ impl<M: StateMachine> Replica<M> {
         self.impairments.update(Impairment::WriteFailure, is_failing);
     }
 
+    /// The leader then takes checkpoints, which show this replica when its group has become smaller.
+    pub(crate) fn set_snapshot_too_large(&mut self, is_too_large: bool) {
+        self.impairments.update(Impairment::LowSpace, is_too_large);
+    }
+
     /// Whether this replica's entries cannot leave memory.
     pub(crate) fn is_flush_blocked(&self) -> bool {
         self.is_checkpoint_damaged || self.impairments.0.contains_key(&Impairment::WriteFailure)
@@ -94,7 +99,8 @@ impl<M: StateMachine> Replica<M> {
             context.is_disk_stalled && context.impairments.0.contains_key(&Impairment::FullDisk);
         let write_failure =
             (is_wal_full || self.is_flush_blocked()).then_some(&Impairment::WriteFailure);
-        let impairments = context.impairments.0.keys().chain(write_failure);
+        let impairments =
+            context.impairments.0.keys().chain(self.impairments.0.keys()).chain(write_failure);
         let cut_link_mask = self.get_cut_link_mask(context, Duration::ZERO);
         impairments.fold(cut_link_mask, |mask, impairment| mask | impairment.get_mask())
     }

@@ -44,6 +44,21 @@ fn follower_stays_within_its_limit_and_catches_up_after_a_deletion() {
 }
 
 #[test]
+fn returning_follower_copies_its_shard_only_once_that_fits() {
+    run_scenario_with(&create_settings(1), async |scenario| {
+        let (follower, _) = limit_follower(scenario).await?;
+        follower.shut_down().await;
+        append_paced_records(scenario, 0..45_000).await?;
+        follower.start_server()?;
+        sleep(Duration::from_secs(10)).await;
+        check_limit(&follower)?;
+        scenario.client.delete_records(&get_partition(TOPIC), 40_000).await?;
+        scenario.cluster.wait_until_healthy().await?;
+        check_limit(&follower)
+    });
+}
+
+#[test]
 fn follower_passes_its_limit_if_the_quorum_needs_it() {
     run_scenario_with(&create_settings(1), async |scenario| {
         let (follower, other) = limit_follower(scenario).await?;
