@@ -116,9 +116,16 @@ fn wait_for_initialization(
     topic: &str,
     partitions: Range<u32>,
 ) -> Result<(), KafkaError> {
-    consumer.fetch_metadata(Some(topic), METADATA_TIMEOUT)?;
-    for partition in partitions {
-        consumer.fetch_watermarks(topic, partition as i32, METADATA_TIMEOUT)?;
+    let metadata = consumer.fetch_metadata(Some(topic), METADATA_TIMEOUT)?;
+    // Each query can wait for a long poll, so each leader gets only one.
+    let partitions_by_leader: BTreeMap<_, _> = (metadata.topics().iter())
+        .flat_map(|topic| topic.partitions())
+        .filter(|partition| partitions.contains(&(partition.id() as u32)))
+        .map(|partition| (partition.leader(), partition.id()))
+        .collect();
+    for partition in partitions_by_leader.into_values() {
+        // The error of a former leader has passed through its thread too.
+        let _ = consumer.fetch_watermarks(topic, partition, METADATA_TIMEOUT);
     }
     Ok(())
 }
