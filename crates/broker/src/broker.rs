@@ -38,7 +38,7 @@ impl Broker {
             coordinators: Coordinators::new(&operations.access, &storage),
             listing_disconnects: Default::default(),
             redirect_count: AtomicUsize::new(0),
-            coalescer: FetchCoalescer::new(),
+            coalescer: FetchCoalescer::new(operations.access.cluster.config.production_threads),
             alias_clients: AliasClients::default(),
             read_load: Default::default(),
             operations,

@@ -7,10 +7,11 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
-/// Up to this rate of delivered batches, no response waits.
-const MAX_LIGHT_BATCHES_PER_S: f64 = 15_000.0;
+/// Up to this rate of delivered batches for each production thread, no response waits. Such a thread is
+/// half idle, so a wait would only add latency.
+const MAX_LIGHT_BATCHES_PER_S: f64 = 30_000.0;
 /// From this rate, the interval can reach [`MAX_INTERVAL`].
-const MIN_HEAVY_BATCHES_PER_S: f64 = 60_000.0;
+const MIN_HEAVY_BATCHES_PER_S: f64 = 70_000.0;
 /// A node with few consumers needs only a short interval to reach it.
 const TARGET_RESPONSES_PER_S: f64 = 8_000.0;
 const MIN_INTERVAL: Duration = Duration::from_micros(250);
@@ -29,9 +30,10 @@ impl Sample {
         Self { start_time, response_count: 0, batch_count: 0, interval }
     }
 
-    fn compute_next_interval(&self, now: Instant) -> Duration {
+    fn compute_next_interval(&self, now: Instant, thread_count: usize) -> Duration {
         let duration_s = (now - self.start_time).as_secs_f64();
-        let load = (self.batch_count as f64 / duration_s - MAX_LIGHT_BATCHES_PER_S)
+        let thread_rate = self.batch_count as f64 / duration_s / thread_count as f64;
+        let load = (thread_rate - MAX_LIGHT_BATCHES_PER_S)
             / (MIN_HEAVY_BATCHES_PER_S - MAX_LIGHT_BATCHES_PER_S);
         let excess = self.response_count as f64 / duration_s / TARGET_RESPONSES_PER_S;
         let interval = self.interval.max(MIN_INTERVAL).mul_f64(excess);
@@ -41,19 +43,22 @@ impl Sample {
 }
 
 /// Only production's threads take its lock.
-pub(crate) struct FetchCoalescer(Mutex<Sample>);
+pub(crate) struct FetchCoalescer {
+    sample: Mutex<Sample>,
+    thread_count: usize,
+}
 
 impl FetchCoalescer {
-    pub fn new() -> Self {
-        Self(Mutex::new(Sample::new(Instant::now(), Duration::ZERO)))
+    pub fn new(thread_count: usize) -> Self {
+        Self { sample: Mutex::new(Sample::new(Instant::now(), Duration::ZERO)), thread_count }
     }
 
     /// Call it for a response that leaves its consumer at the end of its logs. Returns the time before
     /// which that consumer gets no other, if there is one.
     pub fn record_response(&self, batch_count: usize, now: Instant) -> Option<Instant> {
-        let mut sample = self.0.lock();
+        let mut sample = self.sample.lock();
         if now >= sample.start_time + SAMPLE_INTERVAL {
-            *sample = Sample::new(now, sample.compute_next_interval(now));
+            *sample = Sample::new(now, sample.compute_next_interval(now, self.thread_count));
         }
         sample.response_count += 1;
         sample.batch_count += batch_count;
@@ -67,10 +72,14 @@ mod tests {
 
     #[test]
     fn only_many_responses_of_a_loaded_node_wait() {
-        let (coalescer, mut now) = (FetchCoalescer::new(), Instant::now());
-        for (responses_per_s, batch_count, expected) in
-            [(12_000, 1, None), (2_000, 200, None), (25_000, 4, Some(MAX_INTERVAL)), (2, 1, None)]
-        {
+        let (coalescer, mut now) = (FetchCoalescer::new(4), Instant::now());
+        for (responses_per_s, batch_count, expected) in [
+            (12_000, 1, None),
+            (2_000, 200, None),
+            (25_000, 4, None),
+            (25_000, 12, Some(MAX_INTERVAL)),
+            (2, 1, None),
+        ] {
             let mut interval = None;
             for _ in 0..responses_per_s {
                 now += Duration::from_secs(1) / responses_per_s;
