@@ -33,3 +33,8 @@ The worst server lost 1.0 to 3.3 cores to other tenants, and a different one in 
 | | 1 | 66 | 1,007 | 691 | 4.1 |
 
 In the last two rows one thread sent for 16 producers, and fell behind. [That was traced on one host](librdkafka-latency.md#one-sender-for-many-producers).
+
+## The second set of machines
+
+**Question.** What are the figures after merged entries, four aliases and a sender thread for each producer, and does a power loss of all servers lose anything?
+The librdkafka clients of 25 MB/s a node need about 85 cores, so there are 20 generators.
