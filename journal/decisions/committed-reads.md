@@ -25,6 +25,11 @@ The rejected options were reasoned about, and not measured.
 - The first version refused a promotion only while a transaction was open. With `record_limits` from a description in mid-transaction, it then promoted the first
   records of one that had since committed. A second query now confirms that no log with transactions has grown.
 
+## Cost without transactions
+
+`forklog bench --profile cpu --warmup-s 3 --phase-s 8` ran alternately on `a58cf198` and on `7361495d`, which adds only transactions, at load averages of 38 to 279.
+The servers used 1.34, 1.22 and 1.47 cores before, and 1.19, 1.29 and 1.24 after. That shows no cost, but cannot exclude one below about 15%.
+
 ## Planted bugs
 
 Each bug was put into the server in turn, for `forklog-simulator 0..4 --generators transactions`. Those that few seeds found ran on `0..20`, and in the

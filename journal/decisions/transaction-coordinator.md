@@ -46,6 +46,9 @@ The goal was a commit over 10 partitions in at most three times an append's late
 ([figures](../../docs/guide/transactions.md#latency)); two dependent Raft commits make 2 the floor. The start of a transaction costs more than its commit. Next to try: carry `Begin`
 in the entry of the first batch, which saves one of its three commits.
 
+A release build on an overloaded machine missed the goal in three of six runs. The ratios were 2.6, 3.2 and 2.9 with the pause, and 2.3, 3.1 and 3.5 without, at
+commit medians of 2.5 to 11.8 ms. No run was on an idle machine.
+
 ## Kafka Connect without idempotence
 
 Connect sets `enable.idempotence=false` for its three internal topics after it has read the worker's settings, so no setting changes that
