@@ -23,11 +23,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let _ = (parse_plain_message(input), str::from_utf8(input).map(str::parse::<PasswordHash>));
     if let Ok(request) = ScramRequest::parse(first) {
         for function in [HashFunction::Sha256, HashFunction::Sha512] {
-            let (message, challenge) = request.create_challenge(function, HASH.clone());
+            let (message, challenge) = request.create_challenge(function, HASH.clone(), "server");
             assert!(challenge.verify_proof(&insert_nonce(second, &message)).is_err());
         }
     }
-    let (message, client) = LOGIN.start_exchange();
+    let (message, client) = LOGIN.start_exchange("client".into());
     if let Ok((_, signature)) = client.unwrap().create_proof(&insert_nonce(first, &message)) {
         assert!(signature.verify_message(second).is_err());
     }

@@ -271,7 +271,9 @@ impl Handshake<'_> {
             (Mechanism::Scram(function), None) => {
                 let request = ScramRequest::parse(message)?;
                 let login = access.security.start_login(request.user_name).await?;
-                let (answer, challenge) = request.create_challenge(function, login.hash.clone());
+                let nonce = access.cluster.environment.generate_nonce();
+                let (answer, challenge) =
+                    request.create_challenge(function, login.hash.clone(), &nonce);
                 (answer, SaslStep::Challenge(Box::new((login, challenge))))
             }
             (Mechanism::Scram(_), Some(state)) => {

@@ -80,6 +80,7 @@ pub trait Runtime: Send + Sync {
     /// A monotonic clock that, unlike `Instant`, also counts the time for which the machine was
     /// suspended. A lease must expire by it.
     fn get_time_since_boot(&self) -> Duration;
+    /// Outside a simulation, it comes from a cryptographically secure generator.
     fn generate_random_u64(&self) -> u64;
     /// Stops the node after an error that it must not survive, such as a failed sync. In the
     /// simulator the call returns, and no task of the node is polled again.
@@ -128,6 +129,11 @@ impl Environment {
 
     pub fn get_time_since_boot(&self) -> Duration {
         self.runtime.get_time_since_boot()
+    }
+
+    /// Returns 192 random bits in hexadecimal.
+    pub fn generate_nonce(&self) -> String {
+        (0..3).map(|_| format!("{:016x}", self.generate_random_u64())).collect()
     }
 
     pub fn generate_random_u64(&self) -> u64 {

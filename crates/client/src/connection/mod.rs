@@ -52,7 +52,7 @@ impl Connection {
             let connection =
                 Self { request_id: None, transport, config, broker_versions: Arc::default() };
             let connection = connection.negotiate_versions().await?;
-            connection.authenticate().await.map(|()| connection)
+            connection.authenticate(environment).await.map(|()| connection)
         };
         let reason = match tokio::time::timeout(timeout, connect).await {
             Ok(Err(

@@ -30,12 +30,12 @@ impl From<SaslError> for ClientError {
 }
 
 impl Connection {
-    pub(super) async fn authenticate(&self) -> Result<()> {
+    pub(super) async fn authenticate(&self, environment: &Environment) -> Result<()> {
         let Some(login) = &self.config.login else { return Ok(()) };
         let handshake =
             SaslHandshakeRequest::default().with_mechanism(login.get_mechanism().get_name().into());
         check_error_code(self.send(&handshake).await?.error_code, None)?;
-        let (first_message, exchange) = login.start_exchange();
+        let (first_message, exchange) = login.start_exchange(environment.generate_nonce());
         let challenge = self.send_sasl_message(first_message).await?;
         let Some(exchange) = exchange else { return Ok(()) };
         let (proof, signature) = exchange.create_proof(&challenge)?;

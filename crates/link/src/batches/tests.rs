@@ -1,5 +1,7 @@
 use forklog_kafka::protocol::messages::fetch_response::AbortedTransaction;
-use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, restamp_batch};
+use forklog_kafka::records::{
+    BatchBuilder, Compression, ProducerStamp, mark_transactional, restamp_batch,
+};
 
 use super::*;
 
@@ -27,11 +29,12 @@ pub(crate) fn create_batch(
     let mut bytes = builder.finish(codec, stamp).to_vec();
     bytes[22] |= attributes;
     bytes[23..27].copy_from_slice(&((offsets.end - offsets.start - 1) as i32).to_be_bytes());
-    StoredBatch {
-        base_offset: offsets.start,
-        leader_epoch: 3,
-        bytes: restamp_batch(bytes.into(), stamp),
+    let mut bytes = restamp_batch(bytes.into(), stamp);
+    // Restamping without a producer clears the flag.
+    if attributes & TRANSACTIONAL != 0 {
+        bytes = mark_transactional(&bytes);
     }
+    StoredBatch { base_offset: offsets.start, leader_epoch: 3, bytes }
 }
 
 pub(crate) fn create_response(batches: &[StoredBatch]) -> PartitionData {

@@ -12,7 +12,7 @@ use subtle::ConstantTimeEq;
 use super::{
     HashFunction, Mechanism, SaslError, decode_base64, decode_text, take_attribute, xor_bytes,
 };
-use crate::password::{ITERATION_COUNT, generate_password};
+use crate::password::ITERATION_COUNT;
 
 /// Kafka's limit.
 const MAX_ITERATION_COUNT: u32 = 16_384;
@@ -55,14 +55,8 @@ impl ClientLogin {
     }
 
     /// Returns the client's first message, and the state that answers a challenge, if one follows.
-    pub fn start_exchange(&self) -> (String, Option<ScramClient<'_>>) {
-        self.start_exchange_with_nonce(generate_password())
-    }
-
-    pub(super) fn start_exchange_with_nonce(
-        &self,
-        nonce: String,
-    ) -> (String, Option<ScramClient<'_>>) {
+    /// `nonce` must be unpredictable.
+    pub fn start_exchange(&self, nonce: String) -> (String, Option<ScramClient<'_>>) {
         let Mechanism::Scram(function) = self.mechanism else {
             return (format!("\0{}\0{}", self.user_name, self.password), None);
         };

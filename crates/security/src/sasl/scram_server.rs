@@ -7,7 +7,7 @@ use super::{
     HashFunction, SaslError, check_authorization_identity, decode_base64, decode_text,
     take_attribute, xor_bytes,
 };
-use crate::password::{ITERATION_COUNT, PasswordHash, generate_password};
+use crate::password::{ITERATION_COUNT, PasswordHash};
 
 /// The client's first message.
 pub struct ScramRequest<'a> {
@@ -35,15 +35,8 @@ impl<'a> ScramRequest<'a> {
     }
 
     /// Returns the server's first message, and the state that verifies the answer.
+    /// `server_nonce` must be unpredictable.
     pub fn create_challenge(
-        &self,
-        function: HashFunction,
-        hash: PasswordHash,
-    ) -> (String, ScramChallenge) {
-        self.create_challenge_with_nonce(function, hash, &generate_password())
-    }
-
-    pub(super) fn create_challenge_with_nonce(
         &self,
         function: HashFunction,
         hash: PasswordHash,

@@ -8,12 +8,11 @@ const SERVER_NONCE: &str = "%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0";
 fn run_exchange(password: &str, server_nonce: &str) -> (String, ScramChallenge, ServerSignature) {
     let salt = decode_base64("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap().try_into().unwrap();
     let login = ClientLogin::new("user", password);
-    let (first_message, client) = login.start_exchange_with_nonce(CLIENT_NONCE.into());
+    let (first_message, client) = login.start_exchange(CLIENT_NONCE.into());
     let client = client.unwrap();
     let request = ScramRequest::parse(first_message.as_bytes()).unwrap();
     let hash = PasswordHash::with_salt("pencil", salt);
-    let (message, challenge) =
-        request.create_challenge_with_nonce(HashFunction::Sha256, hash, server_nonce);
+    let (message, challenge) = request.create_challenge(HashFunction::Sha256, hash, server_nonce);
     let (proof, signature) = client.create_proof(message.as_bytes()).unwrap();
     (proof, challenge, signature)
 }

@@ -145,12 +145,18 @@ fn every_advertised_api_is_read_only_fenced_or_has_a_case() {
         DescribeCluster,
         DescribeLogDirs,
         ConsumerGroupDescribe,
+        DescribeProducers,
+        DescribeTransactions,
+        ListTransactions,
     ];
     // These allocate an ID, or carry a member's ID and epoch.
     let fenced =
         [InitProducerId, JoinGroup, SyncGroup, Heartbeat, LeaveGroup, ConsumerGroupHeartbeat];
+    // These carry a producer's ID and epoch. `transactions::protocol` tests their fencing.
+    let transactional = [AddPartitionsToTxn, AddOffsetsToTxn, TxnOffsetCommit, EndTxn];
     let classified =
-        [&read_only[..], &fenced, &LOG_CHANGES, &GROUP_CHANGES, &[CreateTopics]].concat();
+        [&read_only[..], &fenced, &transactional, &LOG_CHANGES, &GROUP_CHANGES, &[CreateTopics]]
+            .concat();
     run_scenario(async |scenario| {
         let connection = scenario.connect(&scenario.cluster.nodes[0]).await?;
         let advertised = connection.send(&ApiVersionsRequest::default()).await?.api_keys;
