@@ -14,9 +14,11 @@ The messages are the same as those of a client that has reconnected within the n
 | Option | Assessment |
 | --- | --- |
 | Force a new epoch after each abort | The only signal is an error that fails the next transaction. Not measured. |
-| Refuse only a change of connection within a transaction | It misses delayed batches that arrive first, if the client then repeats only a prefix of them. Not measured. |
 | Keep the confirmation in the connection | It needs a field in every append, and a bounded set of refused batches. Not measured. |
-| **The log refuses a session's batches until it repeats the first** | Chosen. It costs one `retry.backoff.ms` after each abort, and after each later reconnection in that epoch. |
+| After an abort, refuse each session's batches until it repeats the first | It is complete, and was built first. But librdkafka never repeats a batch that fails during `abort_transaction`, and waits for it. In the fault test, 4 of 2,811 transactions hung for 60 s, against none of 9,726 without it. |
+| **Refuse only a session that joins a transaction** | Chosen. It costs nothing without a reconnection. It misses delayed batches that arrive first, if the client then repeats exactly a prefix of them. |
+
+To close that gap, a log would have to veto the commit while it has batches that the confirmed session has not repeated. Participants do not vote today.
 
 The same record of the last abort stops a delayed `Begin`. That could reopen a committed transaction for the batch of a later, aborted one, which a delayed `End` would commit.
 The records are bounded by count, and not by time.

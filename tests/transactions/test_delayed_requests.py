@@ -18,6 +18,7 @@ from support.transactions import open_consumer, read_committed, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
 PRODUCE, ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT = 0, 25, 28
+KNOWN_ISSUE = "see docs/known-issues.md"
 
 
 class HookProxy(KafkaProxy):
@@ -123,6 +124,48 @@ def test_producer_continues_after_aborting_unanswered_batches(
     write_value(producer, topic, next_value)
     producer.commit_transaction(TIMEOUT_S)
     assert read_committed(cluster, topic) == [b"first", next_value]
+
+
+@pytest.mark.parametrize(
+    "next_value",
+    [b"next", pytest.param(b"aborted-0", marks=pytest.mark.xfail(strict=True, reason=KNOWN_ISSUE))],
+)
+def test_delayed_batches_that_arrive_first_are_not_committed(
+    cluster: Cluster,
+    proxy: HookProxy,
+    producer: confluent_kafka.Producer,
+    topic: str,
+    next_value: bytes,
+) -> None:
+    delayed = abort_unanswered_batches(proxy, producer, topic, is_stored=False)
+
+    def send_delayed_first(_: Link, request: bytes) -> bytes:
+        proxy.hooks = {}
+        send_requests(*delayed)
+        return request
+
+    proxy.hooks[PRODUCE] = send_delayed_first
+    write_value(producer, topic, next_value)
+    try:
+        producer.commit_transaction(TIMEOUT_S)
+    except KafkaException:
+        producer.abort_transaction(TIMEOUT_S)
+        write_value(producer, topic, next_value)
+        producer.commit_transaction(TIMEOUT_S)
+    assert read_committed(cluster, topic) == [b"first", next_value]
+
+
+@pytest.mark.xfail(strict=True, raises=KafkaException, reason=KNOWN_ISSUE)
+def test_abort_returns_after_the_failure_of_a_batch_in_flight(
+    proxy: HookProxy, producer: confluent_kafka.Producer, topic: str
+) -> None:
+    links: queue.SimpleQueue[Link] = queue.SimpleQueue()
+    proxy.hooks[PRODUCE] = lambda link, _: links.put(link)
+    producer.begin_transaction()
+    producer.produce(topic, b"aborted")
+    link, proxy.hooks = links.get(timeout=TIMEOUT_S), {}
+    threading.Timer(1, link.close).start()
+    producer.abort_transaction(4)
 
 
 @pytest.mark.parametrize("case", ["only_request", "partition_follows", "second_offsets"])
