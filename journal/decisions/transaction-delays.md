@@ -16,7 +16,7 @@ The messages are the same as those of a client that has reconnected within the n
 | Force a new epoch after each abort | The only signal is an error that fails the next transaction. Not measured. |
 | Keep the confirmation in the connection | It needs a field in every append, and a bounded set of refused batches. Not measured. |
 | After an abort, refuse each session's batches until it repeats the first | It is complete, and was built first. But librdkafka never repeats a batch that fails during `abort_transaction`, and waits for it. In the fault test, 4 of 2,811 transactions hung for 60 s, against none of 9,726 without it. |
-| **Refuse only a session that joins a transaction** | Chosen. It costs nothing without a reconnection. It misses delayed batches that arrive first, if the client then repeats exactly a prefix of them. |
+| **Refuse only a session that joins a transaction** | Chosen. It costs nothing without a reconnection. It misses delayed batches that arrive first, if the client then repeats exactly a prefix of them, with their timestamps. |
 
 To close that gap, a log would have to veto the commit while it has batches that the confirmed session has not repeated. Participants do not vote today.
 

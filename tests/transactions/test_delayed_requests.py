@@ -4,6 +4,7 @@ import contextlib
 import queue
 import socket
 import threading
+import time
 from collections.abc import Callable, Iterator
 
 import confluent_kafka
@@ -18,6 +19,7 @@ from support.transactions import open_consumer, read_committed, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
 PRODUCE, ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT = 0, 25, 28
+ABORTED_TIME_MS = int(time.time() * 1000)
 KNOWN_ISSUE = "see docs/known-issues.md"
 
 
@@ -79,7 +81,7 @@ def abort_unanswered_batches(
     producer.begin_transaction()
     requests = []
     for value in [b"aborted-0", b"aborted-1"]:
-        producer.produce(topic, value)
+        producer.produce(topic, value, timestamp=ABORTED_TIME_MS)
         link, request = held.get(timeout=TIMEOUT_S)
         requests.append(request)
     if is_stored:
@@ -127,8 +129,14 @@ def test_producer_continues_after_aborting_unanswered_batches(
 
 
 @pytest.mark.parametrize(
-    "next_value",
-    [b"next", pytest.param(b"aborted-0", marks=pytest.mark.xfail(strict=True, reason=KNOWN_ISSUE))],
+    ("next_value", "timestamp_ms"),
+    [
+        (b"next", 0),
+        (b"aborted-0", 0),
+        pytest.param(
+            b"aborted-0", ABORTED_TIME_MS, marks=pytest.mark.xfail(strict=True, reason=KNOWN_ISSUE)
+        ),
+    ],
 )
 def test_delayed_batches_that_arrive_first_are_not_committed(
     cluster: Cluster,
@@ -136,7 +144,9 @@ def test_delayed_batches_that_arrive_first_are_not_committed(
     producer: confluent_kafka.Producer,
     topic: str,
     next_value: bytes,
+    timestamp_ms: int,
 ) -> None:
+    """With a `timestamp_ms` of 0, the client takes the current time."""
     delayed = abort_unanswered_batches(proxy, producer, topic, is_stored=False)
 
     def send_delayed_first(_: Link, request: bytes) -> bytes:
@@ -145,7 +155,8 @@ def test_delayed_batches_that_arrive_first_are_not_committed(
         return request
 
     proxy.hooks[PRODUCE] = send_delayed_first
-    write_value(producer, topic, next_value)
+    producer.begin_transaction()
+    producer.produce(topic, next_value, timestamp=timestamp_ms)
     try:
         producer.commit_transaction(TIMEOUT_S)
     except KafkaException:

@@ -237,9 +237,7 @@ impl Shard {
             ProducedBatch { header: &header, first_sequence, evidence, keeps_first_record };
         if header.is_transactional {
             self.check_open_transaction(item, &header)?;
-            if let Some(evidence) = evidence {
-                self.confirm_session(item.log_id, &header, evidence.session_id)?;
-            }
+            self.confirm_session(item.log_id, produced)?;
         }
         if item.is_lookup() {
             let appended = self.look_up_batch(item.log_id, produced)?;

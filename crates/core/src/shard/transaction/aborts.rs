@@ -8,6 +8,7 @@ use forklog_kafka::records::BatchHeader;
 
 use super::{OpenTransaction, TransactionId};
 use crate::LogId;
+use crate::shard::producer::ProducedBatch;
 use crate::shard::{AppendError, SessionId, Shard, is_sequence_after};
 
 /// In one shard: for topics, and again for forks.
@@ -59,10 +60,17 @@ impl Shard {
     pub(in crate::shard) fn confirm_session(
         &mut self,
         log_id: LogId,
-        header: &BatchHeader,
-        session_id: SessionId,
+        produced @ ProducedBatch { header, evidence, .. }: ProducedBatch,
     ) -> Result<(), AppendError> {
-        let Some(abort) = self.find_abort_in_epoch(log_id, header) else { return Ok(()) };
+        let Some((abort, evidence)) = self.find_abort_in_epoch(log_id, header).zip(evidence) else {
+            return Ok(());
+        };
+        // The stored batch was a delayed one, and so was its successor.
+        if self.get_log(log_id).is_some_and(|log| log.get_state().producers.is_reproduced(produced))
+        {
+            return Err(AppendError::SequenceOfAbortedBatch);
+        }
+        let session_id = evidence.session_id;
         let sequence = header.base_sequence;
         let is_first = self.transactions.open[&(log_id, header.producer_id)].first_offset.is_none();
         let refused_sequence = match abort.refused_sequence {

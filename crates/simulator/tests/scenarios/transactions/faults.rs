@@ -43,7 +43,9 @@ fn decided_transaction_completes_without_its_producer_or_its_coordinator() {
             let producer =
                 Producer::start_with_timeout(scenario, "orders", generation, 15_000).await?;
             write_everywhere(&producer, delay_ms).await?;
-            let coordinator = scenario.cluster.get_node(producer.find_coordinator().await?.0);
+            // The client can still have a connection from before a node's power loss.
+            let found = wait_until(TIMEOUT, async || Ok(producer.find_coordinator().await?));
+            let coordinator = scenario.cluster.get_node(found.await?.0);
             let result =
                 timeout(Duration::from_millis(2 * delay_ms as u64), producer.end_transaction(true))
                     .await;
