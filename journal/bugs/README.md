@@ -191,6 +191,7 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [The check `unchanged` passed after a dry run with `keys`](promotion/unchanged-check-skips-searched-records.md)
 - [The check for librdkafka's partitioner skips an append's later keys](promotion/key-check-skips-later-keys.md)
 - [The key check missed conflicts, and `refused` could follow a promotion](promotion/promotion-misses-key-conflicts.md)
+- [A limit inside a batch promoted later records](promotion/limit-inside-batch.md)
 - [The retry of a promotion hid a conflict](promotion/resumed-promotion-hides-conflict.md)
 
 ## Python

@@ -119,6 +119,10 @@ impl OwnRecords {
         self.parent_offset.get_or_insert(parent_offset);
         for record in decoded.iter() {
             let record = record.map_err(convert_batch_error)?;
+            // A request's `record_limits` can be inside a batch.
+            if !self.uncovered_offsets.contains(&record.offset) {
+                continue;
+            }
             if record.key.zip(checked).is_some_and(|(key, finder)| !finder.writes.contains_key(key))
             {
                 self.skipped_count += 1;
