@@ -59,6 +59,8 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     run.add_argument("--faults", nargs="+", default=[], help="default: all in faults.py")
     run.add_argument("--tmpfs", action="store_true", help="adds ENOSPC faults; requires root")
+    run.add_argument("--previous-binary", type=Path, help="start with it, and upgrade under load")
+    run.add_argument("--shift-clocks", action="store_true", help="adds a fault; requires cc")
     return parser.parse_args()
 
 
@@ -104,6 +106,12 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCl
             cluster.enable_security()
         if arguments.object_store:
             cluster.enable_object_store()
+        if arguments.shift_clocks:
+            cluster.enable_clock_shifts()
+        if arguments.previous_binary:
+            cluster.previous_binaries = dict.fromkeys(
+                cluster.all_node_ids, arguments.previous_binary
+            )
         try:
             cluster.initialize()
             with run_workloads(cluster.target, arguments, directory):

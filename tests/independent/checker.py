@@ -160,7 +160,11 @@ def check_existence(model: Model) -> Violations:
 
 
 def check_recreations(model: Model) -> Violations:
+    """Release 0.3 retires no name."""
+    upgrade_time = max((event["end"] for event in model.events["upgrade"]), default=-math.inf)
     for event in model.events["recreation"]:
+        if event["end"] < upgrade_time:
+            continue
         if event["is_fork"]:
             yield "unique_offsets", f"a fork took a used name: {describe_event(event)}"
         for partition, start in enumerate(event["starts"]):

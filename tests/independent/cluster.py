@@ -10,6 +10,7 @@ from pathlib import Path
 from independent.history import Recorder
 from independent.proxy import PeerProxy
 from independent.target import Target
+from support.clocks import ShiftedClocks
 from support.cluster import Cluster
 
 NODE_IDS = [1, 2, 3]
@@ -45,6 +46,9 @@ class LocalCluster:
         self.replay_node_ids = REPLAY_NODE_IDS[:replay_node_count]
         self.all_node_ids = NODE_IDS + self.replay_node_ids
         self.object_directory: Path | None = None
+        # The nodes that start with another release than `binary`.
+        self.previous_binaries: dict[int, Path] = {}
+        self.wall_clocks: dict[int, ShiftedClocks] = {}
         servers, replay_servers = (
             ",".join(self.get_address(KAFKA_PORT, node_id) for node_id in node_ids)
             for node_ids in (NODE_IDS, self.replay_node_ids)
@@ -83,6 +87,12 @@ class LocalCluster:
             *self.settings,
         ]
 
+    def enable_clock_shifts(self) -> None:
+        for node_id in self.all_node_ids:
+            directory = self.directory / f"clock-{node_id}"
+            directory.mkdir()
+            self.wall_clocks[node_id] = ShiftedClocks(directory, ["REALTIME"])
+
     def mount_tmpfs(self) -> None:
         for node_id in NODE_IDS:
             path = self.get_data_directory(node_id).parent
@@ -111,6 +121,9 @@ class LocalCluster:
             *extra_settings,
         ]
         node = self.cluster.create_node(node_id, **dict(item.split("=", 1) for item in settings))
+        node.command[0] = str(self.previous_binaries.get(node_id, self.binary))
+        if node_id in self.wall_clocks:
+            self.wall_clocks[node_id].preload_library(node)
         self.cluster.start_nodes([node_id])
         self.processes[node_id] = node.process
 

@@ -15,6 +15,7 @@ from pathlib import Path
 from independent.cluster import NODE_IDS, TMPFS_SIZE, LocalCluster
 from independent.membership import move_replicas
 from independent.splits import split_shards
+from independent.target import retry_query
 
 FILE_MAGIC = {
     "wal": b"FLOG_WAL",
@@ -25,6 +26,7 @@ FILE_MAGIC = {
 SECTOR_SIZE = 512
 # These can exhaust the pin budget, which stops the continuous forks.
 DISK_FAULTS = ("disk_limit", "fill_one_disk", "fill_all_disks")
+CLOCK_LAGS_S = [-7200, -40, -3, 3, 40, 7200]
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 
 
@@ -40,6 +42,7 @@ class FaultInjector:
             "kill_two": partial(self.stop_nodes, 2, signal.SIGKILL),
             "kill_all": partial(self.stop_nodes, 3, signal.SIGKILL),
             "terminate_one": partial(self.stop_nodes, 1, signal.SIGTERM),
+            "rolling_restart": self.restart_in_turn,
             "pause_one": partial(self.pause_nodes, 1),
             "pause_two": partial(self.pause_nodes, 2),
             "isolate_one": lambda n: self.block_links(get_links(n[0])),
@@ -59,6 +62,8 @@ class FaultInjector:
         if cluster.mount_points:
             self.faults["fill_one_disk"] = partial(self.fill_disks, 1)
             self.faults["fill_all_disks"] = partial(self.fill_disks, 3)
+        if cluster.wall_clocks:
+            self.faults["shift_clock"] = self.shift_clock
         if cluster.object_directory:
             self.faults["hide_store"] = lambda _: self.hide_store([])
             self.faults["hide_store_and_erase"] = lambda n: self.hide_store(n[:1])
@@ -107,10 +112,37 @@ class FaultInjector:
             print(f"{time.strftime('%T')} {start:.1f} {name} {node_ids}", flush=True)
             self.cluster.recorder.write_event("fault", name=name, node_ids=node_ids)
             self.faults[name](node_ids)
+            self.upgrade_due_nodes((time.monotonic() - deadline) / duration_s + 1)
             self.cluster.wait_until_ready()
             if name in DISK_FAULTS:
                 self.cluster.recorder.write_event("full_disk", start=start)
             time.sleep(self.generator.uniform(1, 3))
+
+    def upgrade_due_nodes(self, elapsed_fraction: float) -> None:
+        """Spreads the upgrades over the first 70% of the run, in a random order of the nodes."""
+        binaries, node_count = self.cluster.previous_binaries, len(self.cluster.all_node_ids)
+        while binaries and len(binaries) - 1 >= node_count * (1 - elapsed_fraction / 0.7):
+            self.cluster.wait_until_ready()
+            node_id = self.generator.choice(list(binaries))
+            print(f"{time.strftime('%T')} {time.monotonic():.1f} upgrade {node_id}", flush=True)
+            del binaries[node_id]
+            self.restart_in_turn([node_id])
+            if not binaries:
+                retry_query(lambda: self.cluster.target.is_upgraded() or None)
+                self.cluster.recorder.write_event("upgrade")
+
+    def restart_in_turn(self, node_ids: list[int]) -> None:
+        for node_id in node_ids:
+            self.cluster.stop_nodes([node_id], signal.SIGTERM)
+            self.cluster.wait_until_ready()
+
+    def shift_clock(self, node_ids: list[int]) -> None:
+        """One node's wall clock is wrong while all nodes restart in turn."""
+        clock = self.cluster.wall_clocks[node_ids[0]]
+        clock.set_lag_ns(self.generator.choice(CLOCK_LAGS_S) * 10**9)
+        self.hold_fault(has_quorum=True)
+        self.restart_in_turn(self.generator.sample(node_ids, len(node_ids)))
+        clock.set_lag_ns(0)
 
     def hold_fault(self, has_quorum: bool) -> None:
         start = time.monotonic()

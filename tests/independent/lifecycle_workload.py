@@ -194,6 +194,9 @@ class Scenarios:
 
     def grow_topic(self) -> None:
         """Keyed appends that name no partition are repeated while the partition count changes."""
+        if not self.admin.is_upgraded():
+            time.sleep(1)
+            return
         topic, keys = self.create_topic(), []
 
         def append_record(key: str) -> None:

@@ -17,6 +17,7 @@ from typing import Any
 
 HTTP_TIMEOUT_S = 8
 RETRY_TIMEOUT_S = 120
+PREVIOUS_PROTOCOL_VERSION = 5
 RETRIABLE_STATUSES = (None, 429, 503)
 STATUSES_BY_ERROR_CODE = {
     "not_found": 404,
@@ -175,6 +176,11 @@ class Target:
             on_error(error)
             time.sleep(0.3)
         raise TimeoutError(f"{arguments} did not succeed in {RETRY_TIMEOUT_S} s: {error}")
+
+    def is_upgraded(self) -> bool:
+        """Whether the cluster has the features that release 0.3 lacks."""
+        status = json.loads(self.run_command("cluster", "status", "--json"))
+        return bool(status["protocol_version"] > PREVIOUS_PROTOCOL_VERSION)
 
     def create_user(self, name: str, role: str, **grants: str) -> "Target":
         password = uuid.uuid4().hex
