@@ -41,6 +41,8 @@ Only the last was built. The others were reasoned about, and not measured.
 - A child whose survivor lacked the import coordinated no group, for ever. Only pending splits had been reconciled.
 - A silent node prolonged a freeze by 2 to 3 s. Copies and the last catalog entry waited for their calls' timeouts, and a new leader of the child
   waited 1 s after it had found the parent without a leader. Those calls now end when the node is reported down.
+- On an overloaded host, freezes took up to 5 s, and a synchronous commit of librdkafka failed with `NOT_COORDINATOR`. The parent refused it at once, while
+  FindCoordinator still named the parent. The refusal now waits for the release.
 - Ranges of the groups' FNV-1a hash put `group-0` to `group-39` on 6 of 9 nodes: its high bits hardly depend on the last bytes. The hash is now mixed first.
 - After growth to 9 nodes, one led 6 partitions and two led 3. Its followers were all at the mean, so no single transfer helped. Leaderships now pass along chains.
 - With `segment_size_kb`, the write cache is sized for the initial replicas. Fourteen shards that were each below their checkpoint interval filled it

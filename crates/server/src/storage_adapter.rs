@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_admission::{CacheUsage, ElasticCaches};
@@ -14,8 +15,9 @@ use forklog_groups::BackendError;
 use forklog_membership::{confirm_disks, explain_missing_map, initialize_cluster, recover_groups};
 use forklog_operations::ClusterControl;
 use forklog_replication::ReplicaError;
-use forklog_shards::{ShardMachine, measure_logs};
+use forklog_shards::{ShardMachine, ShardService, measure_logs};
 use futures::future::BoxFuture;
+use tokio::time::{Instant, sleep};
 
 use crate::services::StorageServices;
 
@@ -73,9 +75,45 @@ impl LocalReplicas for StorageServices {
 /// A coordinator's term is the Raft term, with the number of splits in which the shard has taken part
 /// above these bits. So it loads its groups again after a split, as after an election.
 const RAFT_TERM_BITS: u32 = 40;
+/// It is below the shortest session timeout, since a heartbeat can wait behind the request.
+const MAX_RELEASE_DELAY: Duration = Duration::from_secs(5);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 fn create_coordinator_term(raft_term: u64, is_child: bool, split_count: usize) -> u64 {
     (u64::from(is_child) + split_count as u64) << RAFT_TERM_BITS | raft_term
+}
+
+/// Runs `read` if the coordinator's `term` is current. During a freeze, `on_freeze` gets it instead.
+fn read_groups(
+    shards: &ShardService,
+    (class, shard_id, term): (TrafficClass, ShardId, u64),
+    read: GroupRead,
+    on_freeze: impl FnOnce(GroupRead) + Send + 'static,
+) {
+    shards.router.host_for(shard_id).run(class.get_priority(), move |replicas| {
+        if let Ok(replica) = replicas.get_mut(shard_id) {
+            replica.read_confirmed(move |ShardMachine { shard, .. }, raft_term| {
+                let (is_child, split_count) =
+                    (shard.get_origin().is_some(), shard.get_splits().len());
+                if shard.is_frozen() {
+                    on_freeze(read);
+                } else if create_coordinator_term(raft_term, is_child, split_count) == term {
+                    read(shard);
+                }
+            });
+        }
+    });
+}
+
+/// Delays a refusal until a split has its new coordinator. librdkafka repeats a commit only twice.
+async fn wait_for_release(shards: &ShardService, class: TrafficClass, shard_id: ShardId) {
+    let deadline = Instant::now() + MAX_RELEASE_DELAY;
+    let is_frozen = |machine: &mut ShardMachine| machine.shard.is_frozen();
+    while Instant::now() < deadline
+        && shards.access_shard(class.get_priority(), shard_id, is_frozen).await.unwrap_or(false)
+    {
+        sleep(RELEASE_POLL_INTERVAL).await;
+    }
 }
 
 impl GroupStorage for StorageServices {
@@ -94,19 +132,14 @@ impl GroupStorage for StorageServices {
     }
 
     fn read_confirmed(&self, class: TrafficClass, shard_id: ShardId, term: u64, read: GroupRead) {
-        self.shards.router.host_for(shard_id).run(class.get_priority(), move |replicas| {
-            if let Ok(replica) = replicas.get_mut(shard_id) {
-                replica.read_confirmed(move |ShardMachine { shard, .. }, raft_term| {
-                    let (is_child, split_count) =
-                        (shard.get_origin().is_some(), shard.get_splits().len());
-                    if !shard.is_frozen()
-                        && create_coordinator_term(raft_term, is_child, split_count) == term
-                    {
-                        read(shard);
-                    }
-                });
-            }
-        });
+        let (shards, cluster) = (self.shards.clone(), self.cluster.clone());
+        let defer_read = move |read| {
+            cluster.environment.spawn(class.get_worker_pool(), async move {
+                wait_for_release(&shards, class, shard_id).await;
+                read_groups(&shards, (class, shard_id, term), read, drop);
+            });
+        };
+        read_groups(&self.shards, (class, shard_id, term), read, defer_read);
     }
 
     fn read_local(&self, class: TrafficClass, shard_id: ShardId, read: GroupRead) {
@@ -134,11 +167,14 @@ impl GroupStorage for StorageServices {
             Some(term % (1 << RAFT_TERM_BITS)),
             encode(command),
         );
+        let shards = self.shards.clone();
         Box::pin(async move {
             match result.await {
-                Ok(ShardOutput::Moved) | Err(ReplicaError::NotLeader) => {
+                Ok(ShardOutput::Moved) => {
+                    wait_for_release(&shards, class, shard_id).await;
                     Err(BackendError::NotCoordinator)
                 }
+                Err(ReplicaError::NotLeader) => Err(BackendError::NotCoordinator),
                 Err(ReplicaError::OutcomeUnknown | ReplicaError::Backlogged) => {
                     Err(BackendError::Unavailable)
                 }

@@ -4,6 +4,12 @@ use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
 use forklog_client::{Connection, OffsetQuery, ResponseError};
+use forklog_kafka::protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use forklog_kafka::protocol::messages::{GroupId, OffsetCommitRequest, OffsetFetchRequest};
+use forklog_simenv::Latency;
+use futures::future::try_join_all;
 
 use super::lost_majority::recover_cluster;
 use super::*;
@@ -85,6 +91,45 @@ fn silent_node_prolongs_a_freeze_only_until_it_is_noticed() {
             scenario.cluster.wait_until_healthy().await?;
         }
         scenario.check_records(TOPIC, 0..2400).await
+    });
+}
+
+#[test]
+fn group_requests_are_refused_only_once_the_split_has_finished() {
+    run_scenario(async |scenario| {
+        scenario.check_groups_work(0).await?;
+        for node in &scenario.cluster.nodes {
+            let latency =
+                Latency { delay_probability: 1.0, max_delay_ms: 30, ..Latency::default() };
+            node.host.get_disk().set_latency(latency);
+        }
+        let leader = scenario.start_freeze(0).await?;
+        let count_refusals = async |index: usize| {
+            let group_id = GroupId(format!("group-{}", index / 2).into());
+            let connection = scenario.connect(leader).await?;
+            let error_code = if index.is_multiple_of(2) {
+                let request = OffsetFetchRequest::default().with_group_id(group_id);
+                connection.send(&request).await?.error_code
+            } else {
+                let topic = OffsetCommitRequestTopic::default()
+                    .with_name(create_topic_name(TOPIC))
+                    .with_partitions(vec![OffsetCommitRequestPartition::default()]);
+                let request = OffsetCommitRequest::default().with_group_id(group_id);
+                connection.send(&request.with_topics(vec![topic])).await?.topics[0].partitions[0]
+                    .error_code
+            };
+            if error_code != 0 {
+                let moves = leader.get_cluster_status().await?.moves;
+                ensure!(
+                    moves.is_empty(),
+                    "request {index} got error {error_code} during {moves:?}"
+                );
+            }
+            Ok(usize::from(error_code != 0))
+        };
+        let counts = try_join_all((0..2 * GROUP_COUNT).map(count_refusals)).await?;
+        ensure!(counts.iter().sum::<usize>() > GROUP_COUNT, "{counts:?}");
+        scenario.check_groups_work(7).await
     });
 }
 
