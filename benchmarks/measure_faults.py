@@ -104,9 +104,10 @@ def churn_producers(cluster: Cluster, duration_s: float, has_new_ids: bool = Tru
     """Each of very many producer IDs appends one record to the same partition, and then the topic
     is forked. Without `has_new_ids`, one producer sends as many requests.
     """
-    cluster.create_topic("churn", 1)
+    topic = f"churn-{time.monotonic_ns()}"
+    cluster.create_topic(topic, 1)
     template, start_time = build_batch([b"value"], producer_id=0), time.monotonic()
-    prefix = struct.pack(">hhii", -1, -1, 30_000, 1) + encode_string(b"churn")
+    prefix = struct.pack(">hhii", -1, -1, 30_000, 1) + encode_string(topic.encode())
     prefix += struct.pack(">iii", 1, 0, len(template))
 
     def encode_request(index: int) -> bytes:
@@ -117,7 +118,7 @@ def churn_producers(cluster: Cluster, duration_s: float, has_new_ids: bool = Tru
 
     id_count, error_counts = int(duration_s * CHURN_IDS_PER_S), collections.Counter[int]()
     with contextlib.closing(RawClient(cluster)) as client:
-        connection = client.connect_node(client.find_leader("churn"))
+        connection = client.connect_leader(topic)
         for first_id in range(0, id_count, CHURN_WINDOW):
             time.sleep(max(0, start_time + first_id / CHURN_IDS_PER_S - time.monotonic()))
             requests = b"".join(map(encode_request, range(first_id, first_id + CHURN_WINDOW)))
@@ -129,9 +130,9 @@ def churn_producers(cluster: Cluster, duration_s: float, has_new_ids: bool = Tru
                 error_counts.update(codes)
                 if NOT_LEADER_OR_FOLLOWER not in codes:
                     break
-                connection = client.connect_leader("churn")
+                connection = client.connect_leader(topic)
     print("requests by error code:", dict(error_counts))
-    cluster.run_command("fork", "create", "churn-fork", "--parent", "churn")
+    cluster.run_command("fork", "create", f"{topic}-fork", "--parent", topic)
     resident_pages = (
         Path(f"/proc/{node.pid}/statm").read_text().split()[1] for node in cluster.nodes.values()
     )

@@ -32,7 +32,8 @@ def wait_until_settled(cluster: Cluster) -> float:
     while time.monotonic() < change_time + QUIET_S:
         status = cluster.get_status([1])
         current = [(shard["leader"], sorted(shard["replicas"])) for shard in status["shards"]]
-        if status["moves"] or current != previous:
+        has_idle_node = len({leader for leader, _ in current} - {None}) < len(cluster.nodes)
+        if status["moves"] or current != previous or has_idle_node:
             previous, change_time = current, time.monotonic()
         time.sleep(1)
     return change_time

@@ -15,3 +15,8 @@ The causes below are read from the histories, and are not confirmed in the code 
 | --- | --- | --- |
 | 900474 | The node had no map, so it took the name for a fork's, whose resolution needs no confirmation. Its first map then came from a node that had been cut off, and had the dropped topic of that name. The controller did not know that ID. The result of the resolution now decides. | `change_that_precedes_an_old_first_map_finds_the_recreated_topic` |
 | 910158, 911487, 912032, 912184 | [An error replaced the only records of a response.](../../decisions/fetch-response-limits.md) | `scenarios::fetch_limits` |
+
+## Seed 2001 on `a3f62f4f`
+
+The cluster did not become healthy within 120 s. Two splits never finished: retention deleted a chunk during each of their paced rounds, and the error started
+the rounds again, so they never became urgent. `0fc223c7` leaves such a segment to the next round. The trace has no other repeated error.
