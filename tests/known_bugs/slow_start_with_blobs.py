@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A node that writes small batches as blobs is killed. Its start reads each batch on its own, so it
 takes over 15 s for 1 MB of records on a disk that needs 5 ms for a read. strace adds that delay.
+It also disables io_uring, whose reads it cannot delay.
 
 --control: the blob settings have their defaults.
 """
@@ -29,7 +30,8 @@ def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     cluster.kill_nodes([1])
     cluster.get_node().command_prefix = [
         *("strace", "--daemonize", "--follow-forks", "--seccomp-bpf", "--output=/dev/null"),
-        *("--trace=pread64", "--inject=pread64:delay_enter=5ms"),
+        "--trace=io_uring_setup,pread64,preadv",
+        *("--inject=io_uring_setup:error=ENOSYS", "--inject=pread64,preadv:delay_enter=5ms"),
     ]
     start_time = time.monotonic()
     cluster.start_nodes([1])
