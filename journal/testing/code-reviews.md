@@ -14,7 +14,7 @@ faults that need an odd request, and it measures no memory.
 | A leader's memory grew without bound while its followers answered heartbeats but synced nothing. | Backpressure counted applied entries only. | The simulator checks no memory bound. |
 | Metadata for a topic took 3 s without a controller. | The request also named a missing topic, which might have been a fork. | Tests asked for one name at a time. |
 | A stalled consumer could keep gigabytes of entries alive. | See `journal/measurements/tail-latency.md`. | As above. |
-| A fork that a client was writing could go without renewal past its lease (found later, by its author). | Buffered Produce requests reused one resolution while each waited up to 8 s for admission. | It takes overloaded admission and a lease of seconds. |
+| A fork that a client was writing could go without renewal past its lease (found after the review). | Buffered Produce requests reused one resolution while each waited up to 8 s for admission. | It takes overloaded admission and a lease of seconds. |
 
 All are fixed. Each has a test, except the last two.
 

@@ -306,7 +306,7 @@ All runs used `dev` builds on a loaded machine, with `segment_size_kb=64`, `memo
 
 | Finding | Reproduction | Fix |
 | --- | --- | --- |
-| 7: a replay node outlived a restore | The storage nodes were restored from a backup. The replay node kept its newer stored map, so a user who no longer existed read a new topic through a reused ID. | `66719b6`, [by its author](../decisions/replay-routing.md#the-stored-map) |
+| 7: a replay node outlived a restore | The storage nodes were restored from a backup. The replay node kept its newer stored map, so a user who no longer existed read a new topic through a reused ID. | `66719b6`, [found separately](../decisions/replay-routing.md#the-stored-map) |
 | 8: anonymous administration | A replay node without `admin_password_hash` joined an authenticated cluster. A caller without a credential read a topic and created an administrator. | The same |
 | 9: a lost mount lost records | One node's `file://` directory was empty for about 10 s. It took the objects for lost, uploaded its copies below the mount point, and committed those after the other replicas had evicted. Three objects were missing, the first among them, so a consumer got none of 4,000 records. | `16c2203`: an upload reads `owner` between its write and its read-back |
 | 10: no forced recovery | Once the last node of three had noticed its isolation, it closed the connection at the DescribeCluster with which each command starts. `cluster recover` and `cluster status` failed. The test had run the command before that moment. | `38f7859` |
@@ -330,7 +330,7 @@ has no local copy from which to replace it; that was not measured. The first tes
 | 18,000 forks created, written, read and dropped through one replay node | Its mirrors returned to 1 KB. Its resident memory went from 55 to 62 MB. |
 | kafka-python, aiokafka, kafkajs, sarama, franz-go and librdkafka, while one of two replay nodes is killed, stopped or paused for 20 s | Each acknowledged record was delivered once. The first four wait out the pause. |
 
-The attempt at a manifest that overlaps a mirror's chunks passed, on a build that had that defect. Its author found it, and `b159c72` fixes it.
+The attempt at a manifest that overlaps a mirror's chunks passed, on a build that had that defect. Reading the code found it, and `b159c72` fixes it.
 
 ### Found and left
 

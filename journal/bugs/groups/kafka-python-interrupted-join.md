@@ -1,6 +1,6 @@
 # kafka-python never applied its assignment
 
-**Found by** a developer who repeated `test_consumer_skips_no_record_of_the_next_log` under load.
+**Found by** repeating `test_consumer_skips_no_record_of_the_next_log` under load.
 
 **Symptom.** A new member of a classic group returned no record for 60 s, before any name was reused.
 

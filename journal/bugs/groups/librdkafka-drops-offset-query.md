@@ -11,5 +11,5 @@ It does not repeat a failed query of an earlier assignment. No node has sent an 
 
 **Test.** That test is an expected failure only if it times out and the client has logged the local failure. Any other stall, and a wrong offset, still fail it.
 
-A review by another developer found that this exemption can hide a regression: release 0.2, which lacks [the fix for OffsetFetch's errors](offset-fetch-errors.md), had one pass and one expected failure.
+An independent review found that this exemption can hide a regression: release 0.2, which lacks [the fix for OffsetFetch's errors](offset-fetch-errors.md), had one pass and one expected failure.
 `test_librdkafka_resumes_after_deposed_coordinator_that_metadata_never_omits` therefore delays Metadata until all nodes are listed again, and has no exemption. Both its cases time out on release 0.2.

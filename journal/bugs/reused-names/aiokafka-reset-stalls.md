@@ -1,6 +1,6 @@
 # aiokafka stalled if a leader changed before its reset
 
-**Found by** a developer who repeated `test_consumer_skips_no_record_of_the_next_log` under load: 2 of about 85 runs.
+**Found by** repeating `test_consumer_skips_no_record_of_the_next_log` under load: 2 of about 85 runs.
 
 **Symptom.** A member joined again after the reuse of a name, and then read nothing from two of its three partitions.
 

@@ -1,6 +1,6 @@
 # kafkajs's old position was served after one refusal
 
-**Found by** a developer who repeated `test_consumer_skips_no_record_of_the_next_log` under load.
+**Found by** repeating `test_consumer_skips_no_record_of_the_next_log` under load.
 
 **Symptom.** Under a reused name, kafkajs once got offset 5 of the new log, and never offsets 0 to 4. That run left no client log, and the permanent skip did not recur.
 The logs of runs that passed showed the same wrong answer: offset 5 was served, and the earlier records followed only because the member was evicted afterwards.
