@@ -4,7 +4,6 @@ import contextlib
 import queue
 import socket
 import threading
-import time
 from collections.abc import Callable, Iterator
 
 import confluent_kafka
@@ -19,7 +18,7 @@ from support.transactions import open_consumer, read_committed, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
 PRODUCE, ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT = 0, 25, 28
-ABORTED_TIME_MS = int(time.time() * 1000)
+ABORTED_TIME_MS = 1_700_000_000_000
 KNOWN_ISSUE = "see docs/known-issues.md"
 
 
