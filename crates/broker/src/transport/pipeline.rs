@@ -67,7 +67,12 @@ impl<T> Pipeline<T> {
     ) {
         self.api_key = Some(key as i16);
         self.byte_count += size;
-        if self.is_empty() {
+        let is_off = {
+            static ON: std::sync::LazyLock<bool> =
+                std::sync::LazyLock::new(|| std::env::var("EXP_NO_SOLE").is_ok());
+            *ON
+        };
+        if self.is_empty() && !is_off {
             self.sole_outcome = Some(outcome);
         } else {
             self.outcomes.extend(self.sole_outcome.take().into_iter().chain([outcome]));
