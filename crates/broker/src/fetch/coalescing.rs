@@ -37,14 +37,7 @@ impl Sample {
             / (MIN_HEAVY_BATCHES_PER_S - MAX_LIGHT_BATCHES_PER_S);
         let excess = self.response_count as f64 / duration_s / TARGET_RESPONSES_PER_S;
         let interval = self.interval.max(MIN_INTERVAL).mul_f64(excess);
-        let max_interval = {
-            static VALUE: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-                std::env::var("EXP_FETCH_US")
-                    .map_or(MAX_INTERVAL, |text| Duration::from_micros(text.parse().unwrap()))
-            });
-            *VALUE
-        };
-        let interval = interval.min(max_interval.mul_f64(load.clamp(0.0, 1.0)));
+        let interval = interval.min(MAX_INTERVAL.mul_f64(load.clamp(0.0, 1.0)));
         if interval < MIN_INTERVAL { Duration::ZERO } else { interval }
     }
 }

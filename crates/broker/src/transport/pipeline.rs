@@ -67,12 +67,7 @@ impl<T> Pipeline<T> {
     ) {
         self.api_key = Some(key as i16);
         self.byte_count += size;
-        let is_off = {
-            static ON: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var("EXP_NO_SOLE").is_ok());
-            *ON
-        };
-        if self.is_empty() && !is_off {
+        if self.is_empty() {
             self.sole_outcome = Some(outcome);
         } else {
             self.outcomes.extend(self.sole_outcome.take().into_iter().chain([outcome]));

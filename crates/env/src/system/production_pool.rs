@@ -44,16 +44,9 @@ pub(super) struct ProductionPool(Arc<[Worker]>);
 
 impl ProductionPool {
     pub fn start(thread_count: usize) -> io::Result<Self> {
-        let is_shared = {
-            static ON: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var("EXP_SHARED_RUNTIME").is_ok());
-            *ON
-        };
-        let (runtime_size, thread_count) =
-            if is_shared { (thread_count, 1) } else { (1, thread_count) };
         let start_worker = |_| {
             let (poll_count, cpu_percent, is_move_due) = Default::default();
-            let runtime = start_pool("production", runtime_size, || ())?;
+            let runtime = start_pool("production", 1, || ())?;
             Ok(Worker { runtime, poll_count, cpu_percent, is_move_due })
         };
         let pool = Self((0..thread_count).map(start_worker).collect::<io::Result<_>>()?);
@@ -108,7 +101,7 @@ impl ProductionPool {
             let duration = start_time.elapsed();
             let poll_rate = f64::from(worker.poll_count.swap(0, Relaxed)) / duration.as_secs_f64();
             wake_interval = compute_wake_interval(poll_rate);
-            let cpu_time = read_cpu_time().saturating_sub(start_cpu_time);
+            let cpu_time = read_cpu_time() - start_cpu_time;
             let cpu_percent = (100.0 * cpu_time.div_duration_f64(duration)) as u32;
             worker.cpu_percent.store(cpu_percent, Relaxed);
             let min_cpu_percent = self.0[self.find_idlest_worker()].cpu_percent.load(Relaxed);
@@ -122,14 +115,7 @@ impl ProductionPool {
 fn compute_wake_interval(polls_per_s: f64) -> Duration {
     let load =
         (polls_per_s - MAX_LIGHT_POLLS_PER_S) / (MIN_HEAVY_POLLS_PER_S - MAX_LIGHT_POLLS_PER_S);
-    let max_interval = {
-        static VALUE: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-            std::env::var("EXP_WAKE_US")
-                .map_or(MAX_WAKE_INTERVAL, |text| Duration::from_micros(text.parse().unwrap()))
-        });
-        *VALUE
-    };
-    max_interval.mul_f64(load.clamp(0.0, 1.0))
+    MAX_WAKE_INTERVAL.mul_f64(load.clamp(0.0, 1.0))
 }
 
 /// Blocks the thread for what remains of `interval`. The runtime takes it for busy, so an event that

@@ -32,11 +32,7 @@ impl<M: StateMachine> Host<M> {
         let wal_options = WalOptions {
             directory: options.directory.join("wal"),
             file_size: options.wal_file_size,
-            pool: if std::env::var("EXP_WAL_ON_LINKS").is_ok() {
-                options.get_link_pool()
-            } else {
-                options.pool
-            },
+            pool: options.pool,
             retained_file_count: options.get_retained_wal_file_count(DiskCredit::UNLIMITED),
             sync_monitor: options.sync_monitor.clone(),
         };

@@ -64,14 +64,8 @@ impl<M: StateMachine> Replica<M> {
         let Some(leadership) = leadership else { return self.refuse_staged_proposals() };
         self.is_poll_required = true;
         let (mut entries, mut staged) = (Vec::new(), self.staged_proposals.drain(..));
-        let is_off = {
-            static ON: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var("EXP_NO_MERGE").is_ok());
-            *ON
-        };
         for entry_index in raft.raft_log.last_index() + 1.. {
-            let proposals =
-                staged.as_slice().iter().take_while(|(_, reply)| reply.is_some() && !is_off);
+            let proposals = staged.as_slice().iter().take_while(|(_, reply)| reply.is_some());
             let mut add_proposal = |reply, output_range| {
                 leadership.proposals.0.push_back(SubmittedProposal {
                     entry_index,

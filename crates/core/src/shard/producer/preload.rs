@@ -15,14 +15,6 @@ const GROUP_SIZE: usize = 16;
 impl Shard {
     /// `batches` has the batch of each item. It changes no state.
     pub(in crate::shard) fn preload_producers(&self, items: &[AppendItem], mut batches: &[u8]) {
-        let is_off = {
-            static ON: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var("EXP_NO_PRELOAD").is_ok());
-            *ON
-        };
-        if is_off {
-            return;
-        }
         for items in items.chunks(GROUP_SIZE).filter(|items| items.len() > 1) {
             let keys = items.iter().filter_map(|item| {
                 let batch = batches.split_off(..item.batch_size as usize)?;
