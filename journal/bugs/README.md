@@ -183,6 +183,7 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [A promotion committed a batch that forklog could not decode](promotion/promotion-malformed-batch.md)
 - [A promotion stayed partial at a limit](promotion/promotion-limit-not-checked.md)
 - [A promotion with a long check never finishes while its fork is written](promotion/written-fork-restarts-key-check.md)
+- [A promotion's check spins until the next round](promotion/scan-spins-on-staged-commands.md)
 - [A promotion with millions of keys never made progress](promotion/promotion-never-finishes.md)
 - [An agent's forbidden promotion stopped an administrator's](promotion/forbidden-promotion-aborts-another.md)
 - [One fast clock made the check `keys` miss a conflict](promotion/fast-clock-hides-key-conflict.md)

@@ -55,7 +55,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Appends the staged proposals to the log. The host calls it in each round.
-    pub(crate) fn submit_proposals(&mut self) {
+    pub fn submit_proposals(&mut self) {
         if self.staged_proposals.is_empty() {
             return;
         }

@@ -199,6 +199,8 @@ impl ParentScan<'_> {
                     });
                 }
             }
+            // Staged commands have no index. Until their round, each step would list them again.
+            replica.submit_proposals();
             Ok(Step::Commands(page.commands, LogPosition { index: page.last_index, ..position }))
         };
         // The finder comes back, so that the replication thread does not free it.
