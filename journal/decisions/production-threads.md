@@ -21,6 +21,7 @@ at 14 µs each instead of 17. The profile is flat, and consists of cache misses:
 | Two production threads | 49.7 | 89 | 12.1 |
 | One, which is 97% busy | 39.0 | 79 | 13.5, and 33 in another run |
 
+On an [idle host](replication-rounds.md#on-an-idle-host), separate runtimes alone saved only 1 to 2 µs, and the interval that they allow saved 13.
 Transparent huge pages for the heap changed nothing: 56.2 µs against 57.0.
 
 - A thread polls at intervals only above 8,000 task polls a second, so a synchronous client never waits for it.

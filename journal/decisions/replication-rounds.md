@@ -61,10 +61,54 @@ At 25 MB/s, one generator machine caused forklog's seconds; the others had 0.2 t
 
 All twelve servers then lost power at 8 MB/s a node. `forklog verify` found no violation in 268,911 records, and the benchmark no failed check in 14.6 million. The longest append gap was 4.8 s.
 
+## Pacing by load
+
+A fast commit left nothing uncommitted, so rounds stayed unpaced under load, and each had about one append for each shard. A round's cost is for each shard and peer,
+so the threads were as busy at 25,000 a second as at 50,000. Now every round is paced above 5,000 proposals a second, by up to 2 ms from 15,000.
+The rate decides, and not a round's size: a pause in proportion to the size would also slow a few synchronous producers. Closed loops above 5,000 a second were not measured.
+
+## On an idle host
+
+`forklog bench node-load --nodes 60 --warmup-s 2 --phase-s 3 --set memory_limit_mb=512`, with `--generator-threads 8` from 50,000, in tmpfs, on 32 AMD EPYC vCPUs. All builds have LTO and four production threads, and took turns.
+"New" adds pacing by load, [merged entries](merged-entries.md) and [production's runtimes](production-threads.md) to `a58cf198`.
+The commit "Put the alternatives for production's CPU time behind variables" has every variant, and the next one removes them.
+
+| Build | 25,000: µs a record | p99, ms | 50,000: µs | p99, ms | 75,000: µs | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `3f24e86` | 144, 143, 137 | 22, 23, 38 | | 2,609 | | |
+| `a58cf198` | 154, 156, 156 | 8.9, 9.2, 8.9 | 100, 101, 101 | 13, 13, 14 | 66 | 393 |
+| New | 113, 109, 118 | 10, 11, 11 | 85, 85, 87 | 14, 13, 14 | 68, 69, 70 | 21, 47, 36 |
+| New, and WAL commits on the links thread | 122, 122 | 11, 11 | | | 71, 71, 71 | **22, 20, 24** |
+
+Each variant alone, at 25,000 for 2 s. The second turn was noisier, so compare the pool that a change affects.
+
+| Variant of "New" | Production, µs | Replication, µs | Links, µs | p99, ms |
+| --- | --- | --- | --- | --- |
+| None, from above | 66, 63, 68 | 21, 19, 22 | 12, 12, 13 | 10, 11, 11 |
+| No pacing by load | 68, 71 | 29, 29 | 18, 18 | 9.2, 9.5 |
+| Rounds of up to 4 ms | 61, 74 | 16, 20 | 8.6, 9.6 | 13, 13 |
+| No merged entries | 65, 77 | 23, 27 | 13, 14 | 10, 11 |
+| Production wakes for each event | 77, 81 | 21, 23 | 12, 13 | 10, 11 |
+| That, and one shared runtime | 79, 82 | 21, 21 | 12, 12 | 10, 10 |
+| A connection's only request passes `FuturesOrdered`; both runs lost CPU time to the hypervisor | 75, 73 | 23, 24 | 13, 13 | 11, 12 |
+| Fetch responses every 10 ms | 59, 60 | 21, 21 | 12, 13 | 15, 15 |
+| Two production threads | 56, 55 | 22, 22 | 13, 13 | 11, 11 |
+| WAL commits on the links thread | 66, 66 | 20, 20 | 19, 19 | 11, 11 |
+
+- **75,000 a second stay under 30 ms only with the WAL on the links thread,** which takes the replication thread from 91% to 80%. It costs 8 µs at 25,000, so only nodes with three or more production threads do that.
+  A thread of its own did the same in one run on another host.
+- **60 µs a record is not reached.** These idle cores take longer for a record than the busy ones above, on which queues did the batching. Production alone takes 65 µs, for about two exchanges on sockets.
+- **Pacing by load costs 1.3 ms of each acknowledgement.** Rounds of 4 ms would cost 1.5 ms more, which a client with five requests in flight pays several times.
+- On the one disk, p99 at 25,000 was 41 and 17 ms, against 21 and 85 for `a58cf198`; the generator's own delay was 7 to 53 ms. At 50,000 it was 32 ms, and 75,000 fell behind by 2.6 s. That load writes 1.4 GB/s.
+- At 500 a second on three nodes and the disk, p99 was 2.1, 2.0 and 2.0 ms, against 1.8, 2.1 and 1.9 for `3f24e86`.
+- `node-load` has no TLS. `forklog bench --profile cpu --secure` with its shape on three nodes gave a p99 of 12.7 ms on 10.2 cores, against 12.4 ms on 12.0 for `a58cf198`, in one run each.
+- Under `perf record`, "New" fell behind at 75,000 by 0.4 s.
+
 ## Not built
 
 | Design | Reasoning, not measured |
 | --- | --- |
-| [Several hosts for each node](shard-router.md) | The next step. In overload with links and WAL on other threads, the profile is cache misses for each record: producer state 19%, reference counts 12%, and a flat rest. Only more cores divide that. |
-| One entry for each shard and round | A round has three records for each shard at 25,000 a second. It needs a new command, and changes to blobs and promotions. |
-| Acknowledgements that wait for the follower's own round | It saves up to half of the frames, and adds up to 1 ms to each commit. |
+| [Several hosts for each node](shard-router.md) | At 75,000 a second, four production threads are as busy as the one host. It would also make more and smaller WAL commits and frames, which are the cost at 25,000. |
+| One message to a fetch session for all batches of an entry | Pushing batches takes 11% of the replication thread at 75,000. |
+| Merging entries without decoding them | About 6% of that thread. It needs the positions of the items in each encoded command. |
+| Acknowledgements that wait for the follower's own round | It saves up to half of the frames, and adds up to 2 ms to each commit. |

@@ -35,6 +35,8 @@ pub struct HostOptions {
     pub dialer: Dialer,
     pub channel: Channel,
     pub pool: Pool,
+    /// It encodes and submits the WAL's commits.
+    pub wal_pool: Pool,
     /// Until [`Host::set_peer_addresses`].
     pub peer_addresses: BTreeMap<NodeId, String>,
     /// The cluster has no other node, so lost entries cannot be recovered.

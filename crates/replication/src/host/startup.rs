@@ -32,7 +32,7 @@ impl<M: StateMachine> Host<M> {
         let wal_options = WalOptions {
             directory: options.directory.join("wal"),
             file_size: options.wal_file_size,
-            pool: options.pool,
+            pool: options.wal_pool,
             retained_file_count: options.get_retained_wal_file_count(DiskCredit::UNLIMITED),
             sync_monitor: options.sync_monitor.clone(),
         };

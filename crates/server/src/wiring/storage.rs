@@ -19,6 +19,11 @@ use super::shared::LowerLayers;
 use crate::services::{RoleServices, Services, StorageServices};
 use crate::tasks::{measure_lag, measure_metadata, report_cut_links, scrub_replicas};
 
+/// From this many production threads, the links thread commits the shards' WAL. That takes 12% off the
+/// replication thread at its limit, and costs 7% more CPU time at a third of that load. Fewer production
+/// threads saturate first. See `journal/decisions/replication-rounds.md`.
+const MIN_PRODUCTION_THREADS_FOR_WAL_ON_LINKS: usize = 3;
+
 fn create_host_options(
     cluster: &Cluster,
     directory: &str,
@@ -31,6 +36,7 @@ fn create_host_options(
         dialer: cluster.peers.dialer.clone(),
         channel,
         pool,
+        wal_pool: pool,
         peer_addresses: list_peer_addresses(config, topology),
         is_only_node: is_only_node(config, topology),
         directory: config.data_dir.join(directory),
@@ -68,7 +74,9 @@ async fn open_shards(
     };
     let segments = Arc::new(SegmentStore::open(&cluster.environment, segment_options).await?);
     let (channel, pool) = (Channel::ShardRaft, Pool::Replication);
+    let is_wal_on_links = config.production_threads >= MIN_PRODUCTION_THREADS_FOR_WAL_ON_LINKS;
     let options = HostOptions {
+        wal_pool: if is_wal_on_links { Pool::Links } else { pool },
         known_leaders: cluster.gossip.known_leaders.clone(),
         checkpoint_bytes: config.segment_size_kb.map(|size_kb| size_kb << 10),
         blob_store: Some(segments.get_blob_store()),
