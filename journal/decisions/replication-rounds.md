@@ -96,7 +96,8 @@ Each variant alone, at 25,000 for 2 s. The second turn was noisier, so compare t
 | WAL commits on the links thread | 66, 66 | 20, 20 | 19, 19 | 11, 11 |
 
 - **75,000 a second stay under 30 ms only with the WAL on the links thread,** which takes the replication thread from 91% to 80%. It costs 8 µs at 25,000, so only nodes with three or more production threads do that.
-  A thread of its own did the same in one run on another host.
+  On a busy host, a thread of its own did the same in one run. There the links thread changed neither p99 at 500 a second (1.2 and 2.9 ms, against 1.6 and 3.5)
+  nor that of `--profile ingest` at 300 MB/s (18 and 17 ms, against 16 and 17). The highest rate of large batches was not measured.
 - **60 µs a record is not reached.** These idle cores take longer for a record than the busy ones above, on which queues did the batching. Production alone takes 65 µs, for about two exchanges on sockets.
 - **Pacing by load costs 1.3 ms of each acknowledgement.** Rounds of 4 ms would cost 1.5 ms more, which a client with five requests in flight pays several times.
 - On the one disk, p99 at 25,000 was 41 and 17 ms, against 21 and 85 for `a58cf198`; the generator's own delay was 7 to 53 ms. At 50,000 it was 32 ms, and 75,000 fell behind by 2.6 s. That load writes 1.4 GB/s.
