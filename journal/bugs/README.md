@@ -79,6 +79,7 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [A retry with `expected_offset` was stored twice after partitions were added](interfaces/expected-offset-retry-duplicates.md)
 - [A search by partitioner omitted records from before partitions were added](interfaces/search-misses-earlier-partitions.md)
 - [A writer that lost a race for `expected_offset` got 503 instead of 409](interfaces/concurrent-expected-offset-refused.md)
+- [A fast clock made a topic forget its earlier partition counts](interfaces/fast-clock-forgets-partition-counts.md)
 - [An idempotency key ended after two minutes](interfaces/idempotency-key-evicted-early.md)
 - [Commands denied an added partition from an old map](interfaces/commands-deny-added-partition.md)
 - [MCP answered a search for a list of keys with no records](interfaces/mcp-search-for-key-list.md)

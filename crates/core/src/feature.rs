@@ -99,6 +99,8 @@ define_features! {
     ShardSplits since 6,
     /// A large topic has consecutive partitions in each shard.
     PartitionBlocks since 6,
+    /// `AddPartitions` has its own time for the expiry of earlier partition counts.
+    PartitionCountExpiry since 6,
     /// Kafka's transactions.
     Transactions since 6,
 }

@@ -165,7 +165,7 @@ pub async fn alter_topic(
     };
     let mut config = if is_incremental { topic.config.clone() } else { TopicConfig::default() };
     changes.iter().try_for_each(|(name, value)| set_config(&mut config, name, *value))?;
-    let now_ms = access.cluster.gossip.get_view().clock.get_time_ms();
+    let now_ms = access.cluster.gossip.get_view().clock.get_append_time_ms();
     config.key_placement =
         topic.config.key_placement.with_partitioner(config.key_placement.partitioner, now_ms);
     check_config(access, &config)?;
@@ -234,8 +234,16 @@ pub async fn add_partitions(
     if !is_dry_run {
         let action = AuditedAction::new("topic.alter", name)
             .with_detail(format!("partitions={partition_count}"));
-        let time_ms = access.cluster.gossip.get_view().clock.get_append_time_ms();
-        let command = CatalogCommand::AddPartitions { topic_id, partition_count, time_ms };
+        let clock = access.cluster.gossip.get_view().clock;
+        let command = CatalogCommand::AddPartitions {
+            topic_id,
+            partition_count,
+            time_ms: clock.get_append_time_ms(),
+            expiry_time_ms: access
+                .cluster
+                .supports(Feature::PartitionCountExpiry)
+                .then(|| clock.get_expiry_time_ms().unwrap_or(i64::MIN)),
+        };
         let command = access.guards.audit_command(principal, action, command);
         let committed = commit_command(&access.cluster, TrafficClass::Production, command).await?;
         wait_for_map_everywhere(&access.cluster, committed.map_version).await;

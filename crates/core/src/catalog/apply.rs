@@ -83,8 +83,14 @@ impl Catalog {
             CatalogCommand::AlterTopic { topic_id, expected, config } => {
                 self.alter_topic(topic_id, expected, config)?
             }
-            CatalogCommand::AddPartitions { topic_id, partition_count, time_ms } => {
-                return self.add_partitions(topic_id, partition_count, time_ms);
+            CatalogCommand::AddPartitions {
+                topic_id,
+                partition_count,
+                time_ms,
+                expiry_time_ms,
+            } => {
+                let expiry_time_ms = expiry_time_ms.unwrap_or(time_ms);
+                return self.add_partitions(topic_id, partition_count, (time_ms, expiry_time_ms));
             }
             CatalogCommand::Link(command) => return self.apply_link_command(command),
             CatalogCommand::Drop { name, expected_id } => {

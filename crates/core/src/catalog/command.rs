@@ -82,6 +82,10 @@ pub enum CatalogCommand {
         topic_id: TopicId,
         partition_count: u32,
         time_ms: i64,
+        /// Earlier counts expire by this time instead of `time_ms`, which a fast clock can advance.
+        /// It needs [`crate::Feature::PartitionCountExpiry`].
+        #[tag(1)]
+        expiry_time_ms: Option<i64>,
     } = 6,
     RaiseProtocolVersion {
         version: u32,

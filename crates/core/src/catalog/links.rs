@@ -118,7 +118,8 @@ impl Catalog {
         let index = index.ok_or(CatalogError::Conflict)?;
         self.alter_topic(previous.topic_id, expected_config, config)?;
         if current.partition_count > previous.source.partition_count {
-            self.add_partitions(previous.topic_id, current.partition_count, time_ms)?;
+            // A linked topic has taken no keyed append, so no retry needs its earlier counts.
+            self.add_partitions(previous.topic_id, current.partition_count, (time_ms, time_ms))?;
             link.epoch = self.counters.index;
         }
         link.topics[index].source = current;

@@ -280,7 +280,7 @@ impl Catalog {
         &mut self,
         topic_id: TopicId,
         partition_count: u32,
-        time_ms: i64,
+        (time_ms, expiry_time_ms): (i64, i64),
     ) -> CatalogResult {
         let topic = self.map.get_topic_by_id(topic_id).ok_or(CatalogError::NotFound)?;
         let mut topic = Topic::clone(topic);
@@ -288,8 +288,8 @@ impl Catalog {
         if partition_count <= current_count {
             return Err(CatalogError::PartitionCountNotHigher { current_count, partition_count });
         }
-        topic.earlier_partition_counts =
-            topic.iter_recent_partition_counts(time_ms).chain([(current_count, time_ms)]).collect();
+        let recent_counts = topic.iter_recent_partition_counts(expiry_time_ms);
+        topic.earlier_partition_counts = recent_counts.chain([(current_count, time_ms)]).collect();
         topic.placement.grow(partition_count, self.map.topology.active_shard_count);
         self.counters.partition_total += u64::from(partition_count - current_count);
         let starts = self.start_offsets.entry(topic_id).or_default();

@@ -55,7 +55,12 @@ fn retention_is_refused_only_after_a_change_of_its_own_topic() {
         starts: vec![(cluster.get_target(topic_id).get_source(0).log_id, 10)],
     };
     cluster
-        .commit(CatalogCommand::AddPartitions { topic_id, partition_count: 50, time_ms: 0 })
+        .commit(CatalogCommand::AddPartitions {
+            topic_id,
+            partition_count: 50,
+            time_ms: 0,
+            expiry_time_ms: None,
+        })
         .unwrap();
     cluster.commit(command.clone()).unwrap();
     let config = TopicConfig { retention_ms: Some(-1), ..TopicConfig::default() };

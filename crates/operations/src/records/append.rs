@@ -289,7 +289,9 @@ async fn attempt_append(
     };
 
     if partition.is_none() {
-        for partition in router.list_recent_partitions(view.clock.get_time_ms()) {
+        for partition in
+            router.list_recent_partitions(view.clock.get_expiry_time_ms().unwrap_or(i64::MIN))
+        {
             if selection.as_ref().ok() != Some(&partition)
                 && let Some(key) = create_key(partition, KeyRouting::Superseded { version })
                 && let Some(offset) = fence_key(access, principal, (target, partition), key).await?

@@ -54,8 +54,9 @@ impl KeyedAppend<'_> {
             return Err(convert_refusal(AppendError::KeyFenced));
         }
         let current = router.get_mapping()?;
-        let recent =
-            router.list_recent_mappings(access.cluster.gossip.get_view().clock.get_time_ms());
+        let recent = router.list_recent_mappings(
+            access.cluster.gossip.get_view().clock.get_expiry_time_ms().unwrap_or(i64::MIN),
+        );
         for mapping in
             [current].into_iter().chain(recent.into_iter().filter(move |m| *m != current))
         {
