@@ -55,6 +55,6 @@ removed two files for each entry. Small caches now have larger regions, which wa
 | A quarter, the earlier build | 236 | 58, 2, 24 |
 | A quarter, `2b1d449d` | 340 | 2, 27, 55 |
 
-**A small cache still does not serve the load.** Why the later build replays more and finishes fewer tasks is not known. It finished none with a warm cache either,
+[A later entry](cache-admission.md) has the causes. **That build did not serve the load from a small cache.** Why the later build replays more and finishes fewer tasks is not known. It finished none with a warm cache either,
 and its idle polls got `NOT_LEADER_OR_FOLLOWER`, so that cause is not the cache's size. Next to try: keep a missed
 entry in memory for its readers, and skip its write if the eviction policy would discard it anyway.
