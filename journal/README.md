@@ -132,6 +132,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 ## Measurements
 
 - [Benchmark method](measurements/benchmark-method.md)
+- [Agents beside production on one host](measurements/agents-on-one-host.md)
 - [Measuring replay nodes on separate machines](measurements/replay-measurements.md)
 - [Metadata at full scale](measurements/metadata-scale.md)
 - [One node's load at full scale](measurements/node-load.md)

@@ -33,3 +33,6 @@ A miss that is not written stays in a small FIFO in memory, because its reader c
 | `a58cf198` | 199 | All of 146 | 136, 2,986 |
 | The write budget alone | 114 | 28 / 96 | 2,257, 10,895 |
 | Also fills by size | 221 | 49 / 221 | 38, 262 |
+
+**The tasks still do not finish in that layout.** After both changes, two runs finished 30 and 14 of 83, because a storage node's memory was exhausted. With a limit of 256 MiB, each of the three holds every
+tail, and `other_heap` reached 170 MB. That growth is not traced. Without wide forks it stayed below 83 MB and replay reached 443 MB/s, but a slow disk then held up the appends.
