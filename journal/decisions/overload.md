@@ -57,3 +57,8 @@ that refills gradually (`5d02419`) it does not wait. Work on credit also no long
 
 Real processes did not reproduce it fully. At 100 MB/s on three nodes of a busy host, librdkafka's slowest creation took 792 ms before,
 at a limit of 360 MB/s or more, and 222 ms after, at about 30 MB/s (one run each). The original observation has no trace, so this cause is probable only.
+
+## A creation that was not refused
+
+`overloaded_node_refuses_forks_and_finishes_every_replay_without_an_error` failed once, on `aed4e095` with seed 3. On `eb8bb376`, a copy of the test tried a creation every 0.5 s. In all five seeds, each from 1.0 to 6.5 s
+was refused, so the test's 3 s are not near either end. The failure was not reproduced. One unverified cause: a failed exchange with the controller's leader clears all known backlogs until the next one.
