@@ -41,3 +41,6 @@ The timeout of 1 s stays, since `rdkafka_coord.c` leaves no cheap deterministic 
 
 So the only deterministic way is to close the connection after every AddOffsetsToTxn, which costs each transaction a reconnection and a confirmation of EndTxn (not measured).
 The timeout decides no outcome. A healthy producer whose offsets take longer reconnects, and commits.
+
+One producer still hung in that call, in 29 faults with the final code: it used a replay node, and all storage nodes were cut off from each other. That was not diagnosed.
+The first thing to check is FindCoordinator. Once its retries are spent, `rd_kafka_coord_req_handle_FindCoordinator` waits for another change of a connection, and the coordinator closes only one.
