@@ -358,3 +358,25 @@ These were debug builds of `ac19334f` with `erasure_deadline_ms`, on a host with
 
 In the second run, an erased node was still copying segments for its 48 shards after 60 s. That resembles finding 6. The host's load and the
 frequent checkpoints are the probable causes, which was not traced.
+
+## Check of handovers, merged entries and the upgrade
+
+The host had a load of 70 to 320 on 32 cores. `f3cdcffa` and the build with the fix were debug builds.
+
+| Run | Build | Faults | Acknowledged | Result |
+| --- | --- | --- | --- | --- |
+| Seed 31, upgrade from 0.3 | `aed4e095` | 10 | 163,300 | The harness expected retired names and the field `partitioner` of release 0.3. It now waits for the upgrade with both. |
+| Seed 33, upgrade from 0.3, with 2 replay nodes and a store | `f3cdcffa` | 24 | 432,295 | No violation |
+| Seed 32, with replay nodes, a store and `--shift-clocks` | `aed4e095` | 3 | 61,496 | An erased node had installed 1 of 48 snapshots after 60 s, at a load of 300. That was not traced. The final reads did not run. |
+| The same | `f3cdcffa` | 16 | 552,188 | [Keyed retries were stored twice](../bugs/interfaces/fast-clock-forgets-partition-counts.md). `retention` failed. The erased node took about 20 s. |
+| Seed 32, with five wrong clocks and no erasure | With that fix | 21 | 435,169 | `retention` failed. |
+| Seed 34, with TLS, blobs and 64 MiB of memory | Release build after `f3cdcffa` | 10 | 403,325 | No violation. Three splits took 100 s, of which the imports took 7 s. |
+
+Both failures of `retention` followed a clock that was two hours ahead while a node was down, as in `clock_ahead_pauses_retention`.
+
+In three further runs, four idempotent librdkafka producers wrote each record's expected offset as its value, while four nodes were stopped, killed, paused, drained and split,
+also within 80 ms of another node's SIGTERM. After 116 faults, all 1.7 million delivery reports had that offset. In two of the runs, a producer of one record for each batch
+was offered more than its window of five carries, and in one it had not drained its backlog after 90 s. At a fifteenth of that rate, its longest delivery took 12 s.
+
+A node that forwards an append to a silent leader answers after the 2 s of the peer connection's timeout, also if the request's `timeout_ms` is shorter.
+Later responses of that connection wait as long. The retries got their offsets in order.
