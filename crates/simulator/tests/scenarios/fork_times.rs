@@ -260,10 +260,12 @@ async fn check_current_time(scenario: &Scenario, node: &Node, topic: &str) -> Re
     let (start_ms, append) =
         (read_clock(), json!({"name": topic, "records": [{"value": "v"}], "expected_offset": 0}));
     execute_on_node(node, json!({"append_records": append})).await?;
+    // The first node's clock is right, apart from its offset of milliseconds.
+    let end_ms = read_clock() + scenario.cluster.nodes[0].host.get_clock_offset_ms();
     let record =
         scenario.client.list_offset(&get_partition(topic), OffsetQuery::Timestamp(0)).await?;
     // A node whose own clock is wrong lags by the delay of a report.
-    let expected_ms = start_ms - 50..=read_clock();
+    let expected_ms = start_ms - 50..=end_ms;
     assert!(expected_ms.contains(&record.timestamp), "{record:?} is not in {expected_ms:?}");
 
     sleep(Duration::from_millis(300)).await;
