@@ -230,9 +230,6 @@ pub(crate) async fn describe_metadata(
         }
         topic.error_code == 0
     });
-    if !sources.is_empty() && client.get_class() == TrafficClass::Production {
-        client.access.cluster.wait_for_due_elections().await;
-    }
     let routes = client.create_routes();
     let mut response = MetadataResponse::default()
         .with_brokers(describe_brokers!(routes, MetadataResponseBroker, with_node_id))

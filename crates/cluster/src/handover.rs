@@ -65,28 +65,6 @@ impl Cluster {
         let _ = timeout_at(deadline, wait_for_successor).await;
     }
 
-    /// Waits while a shard has lacked its leader for as long as an election takes. A client's backoff has
-    /// grown by then, so an answer just before the election would double its wait.
-    ///
-    /// Call it on the production pool.
-    pub async fn wait_for_due_elections(&self) {
-        let election_timeout = Duration::from_millis(self.config.election_timeout_ms);
-        let (min_age, max_age) = (election_timeout * 3 / 4, election_timeout * 3 / 2);
-        let start_time = Instant::now();
-        loop {
-            let view_changed = self.gossip.view_changed.notified();
-            let loss_times = self.gossip.get_view().list_leader_loss_times();
-            let loss_time =
-                loss_times.into_iter().filter(|&time| time + min_age <= start_time).max();
-            match loss_time.map(|time| time + max_age) {
-                Some(deadline) if deadline > Instant::now() => {
-                    let _ = timeout_at(deadline, view_changed).await;
-                }
-                _ => return,
-            }
-        }
-    }
-
     /// Completes when a long poll that began at `start_time` should end, because this node has taken
     /// over a shard. A client sends a node one fetch at a time, so it cannot ask for that shard's
     /// partitions before. The polls grow by half each, and so add at most half to the time that a

@@ -198,12 +198,6 @@ impl ClusterView {
         self.shards.get(shard_id as usize).unwrap_or(&UNKNOWN)
     }
 
-    /// Of the shards that have had a leader, and have none now.
-    pub fn list_leader_loss_times(&self) -> Vec<Instant> {
-        let shards = self.shards.iter().filter(|shard| shard.former_leader.is_some());
-        shards.filter_map(|shard| shard.leaderless_since).collect()
-    }
-
     /// Returns the leader of `shard_id`, or a retriable error that names `partition`.
     pub fn get_partition_leader(&self, shard_id: ShardId, partition: u32) -> Result<NodeId> {
         let create_error =

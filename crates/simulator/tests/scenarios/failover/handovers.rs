@@ -89,16 +89,3 @@ fn handover_leaves_no_append_with_an_unknown_outcome() {
         Ok(())
     });
 }
-
-#[test]
-fn metadata_just_before_an_election_has_its_result() {
-    run_scenario(async |scenario| {
-        let (leader, followers) = scenario.get_roles().await?;
-        let latency = Latency { delay_probability: 1.0, max_delay_ms: 20, ..Latency::default() };
-        followers.iter().for_each(|node| node.host.get_disk().set_latency(latency));
-        leader.host.kill_process();
-        sleep(Duration::from_millis(460)).await;
-        assert_ne!(scenario.query_leader(followers[0]).await?.0.get_id(), leader.get_id());
-        Ok(())
-    });
-}
