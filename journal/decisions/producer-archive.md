@@ -35,4 +35,6 @@ A new producer's ID is usually above all archived ones, which one comparison sho
 
 ## What remains
 
+One million producers in 64 s got no refusal, before those two changes. No run of five million has finished, and p99 was not compared with `producer-churn-control` on a quiet host.
+
 The archive still grows with the producers of one day. Forks' tails are not archived: their quotas and leases bound them.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use forklog_simenv::{Host, Latency};
-use forklog_simulator::ClusterSettings;
+use forklog_simulator::{ClusterSettings, Node};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -30,7 +31,11 @@ fn check_restart_after(inject_fault: impl AsyncFn(&Host)) {
                 _ = join_all(faults) => {}
             }
             scenario.cluster.start_servers()?;
-            scenario.cluster.wait_until_healthy().await?;
+            // A node whose own disk is trusted reports only that its shard has no leader.
+            scenario.cluster.wait_until_healthy().await.with_context(|| {
+                let results = scenario.cluster.nodes.iter().map(Node::check_readiness);
+                String::from_iter(results.filter_map(Result::err).map(|e| format!("{e:#}; ")))
+            })?;
             assert_eq!(scenario.read_records(TOPIC).await?[..10], Vec::from_iter(0..10));
             Ok(())
         });
