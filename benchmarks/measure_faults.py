@@ -1,7 +1,7 @@
 """Measures production's p99 in each 5 s around faults or operations, on a new local cluster.
 
 The load is the `freight` profile without agents. The first fault starts with the third interval.
-`cut` and `silence` need root and an own network namespace, as from `unshare --net`.
+`cut`, `silence` and `slow-link` need root and an own network namespace, as from `unshare --net`.
 """
 
 import argparse
@@ -16,6 +16,7 @@ import shutil
 import signal
 import struct
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -32,7 +33,6 @@ from support.raw import (
     encode_string,
     replace_payload,
 )
-from support.waiting import wait_until
 
 INTERVAL_S = 5
 BASELINE_INTERVAL_COUNT = 2
@@ -40,6 +40,7 @@ LOAD_START_DELAY_S = 8
 ZONE_COUNT = 3
 # The time for a throttled node's pauses, and their period.
 PAUSE_S, THROTTLE_PERIOD_S = 0.03, 0.1
+LINK_DELAY_MS, SLOW_DISK_IOPS = 20, 50
 COPY_TIMEOUT_S = 600
 NOT_LEADER_OR_FOLLOWER = 6
 CHURN_IDS_PER_S, CHURN_WINDOW = 20_000, 200
@@ -58,6 +59,29 @@ def throttle_node(cluster: Cluster, duration_s: float) -> None:
         cluster.nodes[1].resume()
         time.sleep(THROTTLE_PERIOD_S - PAUSE_S)
     print_status(cluster)
+
+
+def delay_link(cluster: Cluster, duration_s: float) -> None:
+    script = Path(__file__).with_name("delay_packets.py")
+    command = [sys.executable, str(script), str(LINK_DELAY_MS), str(duration_s)]
+    subprocess.run([*cluster.nodes[1].command_prefix, *command], check=True)
+    print_status(cluster)
+
+
+def limit_disk(cluster: Cluster, duration_s: float) -> None:
+    """Needs cgroup v1, and a temporary directory on a whole disk."""
+    node, group = cluster.nodes[1], Path("/sys/fs/cgroup/blkio", f"forklog-{os.getpid()}")
+    device = os.stat(node.data_dir).st_dev
+    group.mkdir()
+    try:
+        limit = f"{os.major(device)}:{os.minor(device)} {SLOW_DISK_IOPS}"
+        (group / "blkio.throttle.write_iops_device").write_text(limit)
+        (group / "cgroup.procs").write_text(str(node.pid))
+        time.sleep(duration_s)
+        print_status(cluster)
+    finally:
+        (group.parent / "cgroup.procs").write_text(str(node.pid))
+        group.rmdir()
 
 
 def pause_node(cluster: Cluster, duration_s: float) -> None:
@@ -139,19 +163,23 @@ def churn_producers(cluster: Cluster, duration_s: float, has_new_ids: bool = Tru
     print("resident MB:", *(int(count) * mmap.PAGESIZE // 10**6 for count in resident_pages))
 
 
+def wait_for_removal(cluster: Cluster) -> None:
+    """The command returns once the replicas of node 1 have moved."""
+    command = [str(get_binary()), "cluster", "remove", "1"]
+    command.append(f"--bootstrap-server={cluster.get_bootstrap_servers([2])}")
+    subprocess.run(command, check=True, capture_output=True, timeout=COPY_TIMEOUT_S)
+
+
 def remove_dead_node(cluster: Cluster, _: float) -> None:
     cluster.kill_nodes([1])
-    cluster.run_text_command("cluster", "remove", "1", node_ids=[2])
-
-    def is_rebuilt() -> bool:
-        return cluster.attempt_command("cluster", "status", "--check", node_ids=[2]).returncode == 0
-
-    wait_until(is_rebuilt, "the rebuild", COPY_TIMEOUT_S, interval_s=0.5)
+    wait_for_removal(cluster)
 
 
 FAULTS: dict[str, Callable[[Cluster, float], None]] = {
     "none": lambda _, duration_s: time.sleep(duration_s),
     "throttle": throttle_node,
+    "slow-link": delay_link,
+    "slow-disk": limit_disk,
     "pause": pause_node,
     "cut": cut_off_node,
     "silence": lambda cluster, duration_s: cut_off_node(cluster, duration_s, True),
@@ -237,7 +265,7 @@ def main() -> None:
         cluster = Cluster(directory, {"memory_limit_mb": 1024, "production_threads": 2})
         cleanup.callback(cluster.close)
         cluster.update_settings(**dict(setting.split("=", 1) for setting in arguments.set))
-        if {"cut", "silence"} & set(arguments.faults):
+        if {"cut", "silence", "slow-link"} & set(arguments.faults):
             for pid in create_bridged_nodes(cluster, arguments.nodes):
                 cleanup.callback(os.kill, pid, signal.SIGKILL)
         else:
