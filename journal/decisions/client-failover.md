@@ -32,6 +32,12 @@ The error also costs no TLS handshake, login or fetch session, so there is no re
 
 Other producers keep a batch that is in flight until their request timeout, whatever the metadata says. No server can end that wait.
 
+### Consumers of one node
+
+With [blocks of partitions](partition-locality.md), a group of 20 consecutive partitions often fetches from one node. In one run of `measure_faults.py` on 12 nodes, librdkafka's slowest delivery was 15 s
+for a silence of 9 s, and 3.7 s for a cut, against 1.0 s for the built-in client. The likely cause of the first is that no live node has a fetch of such a consumer to fail; that was not traced.
+Its coordinator could make it refresh, through an error in a heartbeat or a commit. That was not tried.
+
 ### Rebootstrapping
 
 Java's `NetworkClient` fails a request in flight in three cases: its timeout, the end of its connection, and a rebootstrap, which closes the connections to all nodes of its

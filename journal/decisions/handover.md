@@ -27,3 +27,28 @@ A transfer of leadership takes a few milliseconds, but cost stock clients up to 
 [An earlier entry](failover.md#a-handover) rejected forwarding, because "the client must still be refused once to move". That was wrong: librdkafka reads the hint whatever the error code.
 
 The built-in client ignored hints, and now follows them.
+
+## Measurements
+
+Each step by itself, with `measure_failover.py` on six nodes of a busy host: the slowest record of a restart, in ms, for two restarts.
+
+| | Java producer | librdkafka producers | Consumers of such a producer |
+| --- | --- | --- | --- |
+| Before | 66, 44 | 142, 130 | 154, 238 |
+| All changes but forwarding | 29, 22 | 126, 129 | 124, 129 |
+
+With forwarding, that host was too noisy: 72 to 114 ms in three restarts, and 94 ms without one. The clients no longer differed.
+
+With the data in tmpfs, 12 nodes and 3 MB/s from each client, the worst p99 of 5 s in a rolling restart was 5.9 ms against 4.4 before it for the built-in client, and 6.5 against 4.5 for librdkafka (one run).
+[On a disk](../../docs/operations/operations.md#restarts) and at twice that load, it was 2 to 3 times the usual for the built-in client, and 2 to 23 times for librdkafka. **So the goal of 1.5 is missed there.**
+Clients and nodes took about 18 of the 32 cores, and the runs with more stolen CPU were worse. The shared disk was not separated from that.
+
+Release 0.3 ran alternately with those runs. Its worst intervals were 305, 258 and 300 ms for the built-in client, and 124, 122 and 145 ms for librdkafka, so one librdkafka run is worse than the release.
+
+## What remains
+
+- In two of three rolling restarts, a few records of the built-in client took 0.9 s. The cause was not traced. From the code, a transfer to a node that has just begun to stop blocks appends for an election timeout. A node that has just taken
+  over also exits without a handover, since none of its followers counts as in sync yet.
+- A few of librdkafka's deliveries take 0.5 to 0.7 s in most intervals, which fits its consumer's backoff after an error. They were not traced either.
+- Holding Metadata while an election is due was meant to save librdkafka one doubling of its backoff after a kill. It also held responses about healthy shards, and the commit "Stop holding Metadata during an election"
+  removes it. Its gain was never measured, and all figures of `measure_faults.py` here include it. A hold for only the requested shards was not tried.

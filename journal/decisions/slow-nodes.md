@@ -24,18 +24,18 @@ limit a node near it would lead and stop in turn. The timer costs each node 48 w
 
 ## Measurements
 
-One busy 32-core host, 12 nodes, and one of them stopped for 30 ms of every 100 ms from the third interval:
+One busy 32-core host, 12 nodes with their data in tmpfs, and `benchmarks/measure_faults.py`; one run each. An earlier table here came from a corrupt build.
 
-```sh
-PYTHONPATH=tests python benchmarks/measure_faults.py --phase-s 25 throttle --ingest-mb-s 4 --partitions 400
-```
+| p99 of each 5 s, ms | Before | From the fault |
+| --- | --- | --- |
+| `throttle`: stopped for 30 ms of every 100 ms, at 15 MB/s | 10.0 | 20, 11.6 |
+| `slow-link`: 20 ms on what it sends, at 6 MB/s; the built-in client | 4.6 | 58, 4.5, 5.0 |
+| The same, librdkafka | 4.8 | 58, 6.1, 5.6 |
 
-| p99 of each 5 s, ms; one run each | | | Fault | | |
-| --- | --- | --- | --- | --- | --- |
-| Before | 3.6 | 7.4 | 23 | 24 | 23 |
-| After | 9.0 | 5.9 | 51 | 6.9 | 4.4 |
+The status named the node and the resource. The detector is unchanged: it takes 3 s, and the [handovers](handover.md) no longer add to that.
 
-The interval with the transfers is worse than without them: their records wait for up to 250 ms.
+A host with a load average of 180 to 290 does make it flap. Nodes that were the only busy ones were named in turn, and leaderships moved every few seconds.
+
 In the simulator, a node with 20 ms more on its link, its disk or its CPU leads nothing after 5 s, also if it led the controller.
 
 On 12 machines at 12 MB/s, one server got 20 ms more on what it sent (one run). The p99 of each 5 s was 159, 72 and 91 ms before, and 244, 231, 88, 96 and 76 ms
