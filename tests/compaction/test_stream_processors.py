@@ -14,7 +14,7 @@ import confluent_kafka
 import pytest
 
 from support.cluster import run_cluster
-from support.compaction import compact_topics, restart_each_node, run_program
+from support.compaction import compact_topics, restart_each_node, run_program, wait_for_stored_state
 from support.java import SOURCE_DIRECTORY
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -86,6 +86,7 @@ def test_state_survives_kills_and_continues_on_a_branch(
         cluster.create_topic("counts", 1)
         with run_processor("first", production):
             wait_for_counts(production, 10)
+            wait_for_stored_state(cluster)
             restart_each_node(cluster, lambda: send_events(production))
             wait_for_counts(production, 40)
         topics = compact_topics(cluster)

@@ -125,7 +125,7 @@ def test_transactions_go_on_when_aliases_appear(
 
     def run_transactions() -> bool:
         """Returns whether the producer had aliases before them."""
-        is_aliased = bool(statistics) and '"leader":7000' in statistics[-1]
+        is_aliased = bool(statistics) and '"leader":3000' in statistics[-1]
         value = b"%d" % len(committed_values)
         for is_commit in [False, True]:
             producer.begin_transaction()
