@@ -36,3 +36,5 @@ A miss that is not written stays in a small FIFO in memory, because its reader c
 
 **The tasks still do not finish in that layout.** After both changes, two runs finished 30 and 14 of 83, because a storage node's memory was exhausted. With a limit of 256 MiB, each of the three holds every
 tail, and `other_heap` reached 170 MB. That growth is not traced. Without wide forks it stayed below 83 MB and replay reached 443 MB/s, but a slow disk then held up the appends.
+
+With six storage nodes of 450 MiB and 1,000 MB of history, one run finished 83 of 83 tasks at 451 MB/s. It missed 433 MB/s, and wrote 104, provisional chunks included.

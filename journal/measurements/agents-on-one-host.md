@@ -29,3 +29,13 @@ all replays and all appends of narrow forks.
 
 On `c8028d60` before its rebase, six nodes with 1,400 MB of history in batches of 8 KB and 27,000 idle forks finished 83 of 83 tasks at 443 MB/s, and refused none. The host had a load of 70,
 and p99 was 241 ms without agents and 23 ms with them, so that run gives no ratio.
+
+Three more runs of that build had history in batches of 16 KB, no idle forks, and 24 reserved cores. Other work shared the disk, so their p99 also says little.
+
+| Layout | Tasks done and refused, of 83 | p50, and p99, without and with agents, ms | Replay, MB/s |
+| --- | --- | --- | --- |
+| Six nodes, two replay nodes with a quarter of 1,000 MB, a store | 83, 0 | 1.9, 4.2; 17, 27 | 451 |
+| The same with cold caches of full size | 83, 0 | 2.1, 4.4; 28, 53 | 450 |
+| Three nodes of 512 MiB, two replay nodes, 400 MB, no store | 83, 0 | 2.7, 4.0; 19, 21 | 449 |
+
+No quiet run has the spread partitions yet. To try first: reads of two blocks, one at a time, on a replay node, and the best-effort I/O class on 60 nodes.
