@@ -27,6 +27,8 @@ BUCKET = "history"
 START_TIMEOUT_S = 120
 # The time that the relay's generators have to connect.
 RELAY_START_DELAY_S = 3
+# The standard streams, the listener and the WAL.
+OTHER_RELAY_FILE_COUNT = 5
 # The time for a throttled node's pauses, and their period.
 PAUSE_S, THROTTLE_PERIOD_S = 0.03, 0.1
 
@@ -230,7 +232,18 @@ class Machine:
             command += [f"--listen-address={self.get_address(self.index, KAFKA_PORT)}"]
             command += [f"--wal-file={self.data_directory}/relay.wal", "--duration-s=86400"]
             self.start_process([*command, *shlex.split(self.run.storage_flags)])
-            self.wait_for_listener(KAFKA_PORT)
+            assert self.process
+            descriptors = Path(f"/proc/{self.process.pid}/fd")
+
+            # It listens at once, but accepts only after it has filled its WAL and connected to each
+            # server. Until then, the generators would fill its backlog.
+            def is_connected() -> bool:
+                return (
+                    len(list(descriptors.iterdir()))
+                    >= 2 * self.run.storage_machines + OTHER_RELAY_FILE_COUNT
+                )
+
+            wait_until(lambda: self.check_process() and is_connected(), "the relay's peers")
 
     def start_generator(self, run_time_s: float) -> None:
         """Returns when the warm-up starts."""
