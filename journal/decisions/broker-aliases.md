@@ -50,3 +50,20 @@ Aliases halve p50, and bring forklog near the relay on those machines. The goal 
 
 Each producer gained 84 threads and connections, and the consumers none. At 60 nodes a producer would have 240 instead of 60, and a node with 160 such producers 640 connections (computed).
 The generator's own delay rose with aliases. The cause is not traced: it may be its 336 further threads, or the client's locks while it adds brokers.
+
+## Four instead of eight
+
+On machines, eight aliases made 160 producers [fall behind by seconds](../measurements/twelve-machines.md#the-first-set-of-machines). One host reproduced that with 12 nodes in tmpfs, 400 partitions, and
+a patch that held each acknowledgement for 15 ms. Deliveries were not held, so they show the wait for the window. The clients had a sending thread each, and reserved cores. Each cell is the delivery p99 of one run of 4 to 6 s, in ms.
+
+| Producers; MB/s | Clients' cores, of those needed | 1 ID | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- | --- |
+| 3; 12 | 6 of 4.5 | 72 | 12 | 5.3 | 3.0 |
+| 16; 30 | 9 of 8.5 | 12 | 5.2 | 4.7 | Did not start |
+| | 6 of 8.5 | 24 | | 18 | 34 |
+| | 4 of 8.5 | 142 | 207 | 268 | 909 |
+
+That run failed in the generator's set-up. Four IDs give nearly all of the gain, and still gain on a machine that lacks a third of its cores, where eight lose. So the default is 4.
+**With half of the cores that it needs, a client is still slower with aliases.** Probably a full window made it batch, and more threads hold the [lock that a send needs](../measurements/librdkafka-latency.md#one-sender-for-many-producers).
+
+Not built: a count for each client, from its records a second times their commit latency. It would give those 16 producers 2 IDs. But any node can answer the client's Metadata request, and under skewed load the nodes would disagree.

@@ -63,3 +63,16 @@ On the machine's shared disk, p99 was 23 to 335 ms at 100 and 200 MB/s, and alwa
 In the two bad `freight` runs, the generator's own scheduling delay was as long.
 
 `benchmarks/measure_small_producers.py` ran once for 3 minutes, on a busy machine with data in tmpfs. All 647,433 records arrived in order. p99 was 548 ms in bursts, 33 ms after them and 60 ms otherwise. The pauses were not traced.
+
+## Only on busy threads
+
+After replication rounds of 2 ms and a runtime for each thread, records reach a session in groups anyway. `node-load --nodes 6` in tmpfs, with four production threads on 24 reserved cores, in two alternating runs of 4 s:
+
+| Longest interval, ms | p50, ms | p99, ms | µs a record | Busiest production thread, % |
+| --- | --- | --- | --- | --- |
+| 0 | 3.1, 3.0 | 5.6, 5.3 | 110, 106 | 53, 51 |
+| 2 | 3.9, 3.8 | 6.8, 6.7 | 110, 107 | 52, 51 |
+| 5 | 5.5, 5.5 | 9.7, 9.5 | 101, 94 | 45, 42 |
+
+That is 4 ms for a tenth of the CPU time, on threads that are half idle. [On machines](../measurements/twelve-machines.md#the-first-set-of-machines) it changed nothing, since a round trip already spaces the fetches.
+So the thresholds are now for each production thread: no wait up to 30,000 batches a second, and 5 ms from 70,000. Four threads then wait as before at 75,000 records a second, and not at all at 25,000. That follows from the thresholds, and was not measured again.
