@@ -74,7 +74,8 @@ class Machine:
 
     def start_process(self, command: list[str]) -> None:
         """The script that it writes restarts a node after a failure of its machine."""
-        assignments = [f"{name}={value}" for name, value in self.variables.items()]
+        variables = self.variables | {"PATH": os.environ["PATH"]}
+        assignments = [f"{name}={value}" for name, value in variables.items()]
         redirections = f">>{shlex.quote(str(self.get_path('.out')))}"
         redirections += f" 2>>{shlex.quote(str(self.get_path('.log')))}"
         self.get_path(".log").touch()
