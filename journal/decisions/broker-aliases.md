@@ -63,7 +63,20 @@ a patch that held each acknowledgement for 15 ms. Deliveries were not held, so t
 | | 6 of 8.5 | 24 | | 18 | 34 |
 | | 4 of 8.5 | 142 | 207 | 268 | 909 |
 
-That run failed in the generator's set-up. Four IDs give nearly all of the gain, and still gain on a machine that lacks a third of its cores, where eight lose. So the default is 4.
+That run failed in the generator's set-up. Four IDs give nearly all of the gain, and still gain on a machine that lacks a third of its cores, where eight lose. So the default became 4.
 **With half of the cores that it needs, a client is still slower with aliases.** Probably a full window made it batch, and more threads hold the [lock that a send needs](../measurements/librdkafka-latency.md#one-sender-for-many-producers).
 
 Not built: a count for each client, from its records a second times their commit latency. It would give those 16 producers 2 IDs. But any node can answer the client's Metadata request, and under skewed load the nodes would disagree.
+
+## Off by default
+
+The [second set of machines](../measurements/twelve-machines.md#the-second-set-of-machines) had servers without stolen time, and generators with idle cores. Delivery p99 in ms, with that of the median generator:
+
+| MB/s a node; producers | 1 ID | 2 | 4 | Median round trip, ms |
+| --- | --- | --- | --- | --- |
+| 10; 32 | 28, 75, 58 (23, 34, 26) | 31 (25) | 60, 49, 27 (21, 22, 21) | 3.5; 3.9; 4.0 |
+| 25; 160 | 157, 315, 289 (132, 203, 180) | 803 (311) | 1,113, 1,448, 1,727 (352, 619, 262) | 11; 18; 18 |
+
+The counts did not alternate. Commits now take 6 ms at 10 MB/s a node, so the window rarely limits a producer, and aliases gain a few milliseconds. At the user's load they are five times worse.
+The longer round trip suggests why: a full window makes the client put several records into a request, and without it the network gets a packet for each record, and another for its response.
+A node cannot tell a slow commit that needs a wider window from a slow network that needs fewer packets. So the default is 1. Not measured: aliases that are withdrawn when the round trip rises.

@@ -38,3 +38,24 @@ In the last two rows one thread sent for 16 producers, and fell behind. [That wa
 
 **Question.** What are the figures after merged entries, four aliases and a sender thread for each producer, and does a power loss of all servers lose anything?
 The librdkafka clients of 25 MB/s a node need about 85 cores, so there are 20 generators.
+
+[Performance](../../docs/measurements/performance.md#twelve-machines) has the three alternating rounds. They had four aliases; the runs with one ID came afterwards, and led to [turning aliases off](../decisions/broker-aliases.md#off-by-default).
+In those rounds no server lost more than 0.2 cores. Before them, one generator that kept losing up to 3.4 cores was replaced. Others then did the same.
+
+These earlier runs of the built-in client at 25 MB/s a node are not in that table:
+
+| Variant | p50, ms | p99, ms | Most stolen cores: server; generator |
+| --- | --- | --- | --- |
+| Defaults | 21, 18, 18 | 271, 737, 339 | 1.1, 1.4, 0.1; 0.4, 3.4, 2.4 |
+| `balancing_enabled=false` | 18, 18 | 164, 50 | 1.7, 0.0; 3.0, 1.0 |
+| One production thread instead of two | 18 | 110 | 1.4; 1.7 |
+| Release 0.3 | 34, 30 | 99, 225 | 0.6, 0.1; 0.5, 3.1 |
+| Coalesced relay | 23, 21 | 59, 55 | 1.3, 0.1; 1.1, 1.1 |
+
+- **Fewer messages halved the round trip,** from 9 to 4.3 ms at the median, and p50 with it. forklog's p50 is now below the relay's.
+- **The tail is in single fetch connections.** Most generators had a p99 of 25 to 40 ms, and a few had hundreds, while acknowledgements stayed at 40 to 110. With partition blocks, a consumer gets 15 MB/s through one connection.
+  The sampled ones with a backlog had round trips of 27 to 41 ms and receive windows of 0.5 to 1.2 MB, which leaves little to catch up with. Where a server lost a core, release 0.3 and the relay had the lower p99, with their consumers spread over all nodes.
+  Not measured: blocks that end at a few MB/s, and Java's consumer, whose receive buffer is fixed at 64 KiB.
+- In the run with 271 ms, one node led nothing, and another lost its leaderships during the phase, with 1,785 refused appends. Both had lost CPU time, so they were probably demoted as slow. What that handover added is not separated.
+- A second production thread took 0.2 cores more, with the same p50.
+- After the power loss, the recorder's longest append gap was 2.3 s. Half of the generators had a p99 of 2.2 s, and the others of 8 to 11 s. That is not traced.

@@ -14,12 +14,12 @@ from support.raw import Connection, RawClient, build_batch, build_metadata, buil
 from support.waiting import TIMEOUT_S, wait_until
 
 PARTITION_COUNT = 120
-ALIAS_IDS = {node_id + index * 1_000_000 for node_id in (1, 2, 3) for index in range(4)}
+ALIAS_IDS = {node_id + index * 1_000_000 for node_id in (1, 2, 3) for index in range(8)}
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    with run_cluster(tmp_path_factory.mktemp("aliases")) as cluster:
+    with run_cluster(tmp_path_factory.mktemp("aliases"), ["max_broker_ids_per_node=8"]) as cluster:
         yield cluster
 
 
@@ -81,7 +81,7 @@ def test_producer_keeps_its_order_while_aliases_come_and_go(
                 producer.send_value(name, partition, b"%08d" % sent_count)
                 sent_count += 1
             producer.poll_outcomes()
-            return len(statistics) > 2 and '"leader":3000' in statistics[-1]
+            return len(statistics) > 2 and '"leader":7000' in statistics[-1]
 
         statistics.clear()
         wait_until(is_aliased, "a partition whose leader is an alias", interval_s=0.01)
