@@ -12,6 +12,8 @@ from pathlib import Path
 from independent import lifecycle_workload, lineage_workload
 from independent.checker import check_history, count_operations
 from independent.cluster import LocalCluster
+from independent.derived_checker import check_derived_history, count_derived_operations
+from independent.derived_workload import run_derived_workload
 from independent.faults import FaultInjector
 from independent.history import Recorder, load_history
 from independent.lifecycle_checker import check_lifecycle_history, count_lifecycle_operations
@@ -37,7 +39,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--output-directory", type=Path, required=True)
     for command in (run, record):
         command.add_argument("--duration", type=float, default=240, help="seconds of load")
-        command.add_argument("--transactions", action="store_true", help="run only that workload")
+        workloads = command.add_mutually_exclusive_group()
+        for flag in ("--transactions", "--derived"):
+            workloads.add_argument(flag, action="store_true", help="run only that workload")
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--records-per-second", type=int, default=2000)
         command.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
@@ -59,9 +63,12 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--base-port", type=int, default=28000, help="uses the next 27 ports")
     run.add_argument("--replay-nodes", type=int, choices=range(4), default=0)
     run.add_argument("--object-store", action="store_true", help="evict to a file:// store at once")
+    run.add_argument("--follower-reads", action="store_true", help="give nodes and clients racks")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     run.add_argument("--faults", nargs="+", default=[], help="default: all in faults.py")
-    run.add_argument("--tmpfs", action="store_true", help="adds ENOSPC faults; requires root")
+    volumes = run.add_mutually_exclusive_group()
+    volumes.add_argument("--tmpfs", action="store_true", help="adds ENOSPC faults; requires root")
+    volumes.add_argument("--power-loss", action="store_true", help="adds faults; requires root")
     run.add_argument("--previous-binary", type=Path, help="start with it, and upgrade under load")
     run.add_argument("--shift-clocks", action="store_true", help="adds a fault; requires cc")
     return parser.parse_args()
@@ -70,8 +77,9 @@ def parse_arguments() -> argparse.Namespace:
 @contextmanager
 def run_workloads(target: Target, arguments: argparse.Namespace, directory: Path) -> Iterator[None]:
     """Runs all clients during the `with` block, which must leave the cluster healthy."""
-    if arguments.transactions:
-        with run_transaction_workload(target, directory, arguments.seed):
+    if arguments.transactions or arguments.derived:
+        run_clients = run_derived_workload if arguments.derived else run_transaction_workload
+        with run_clients(target, directory, arguments.seed):
             yield
         return
     stop_load = SPAWNER.Event()
@@ -109,8 +117,12 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCl
     with closing(cluster):
         if arguments.tmpfs:
             cluster.mount_tmpfs()
+        if arguments.power_loss:
+            cluster.mount_volumes()
         if arguments.secure:
             cluster.enable_security()
+        if arguments.follower_reads:
+            cluster.enable_racks()
         if arguments.object_store:
             cluster.enable_object_store()
         if arguments.shift_clocks:
@@ -137,6 +149,9 @@ def find_violations(
     if any(event["kind"] == "transaction" for event in events):
         print(json.dumps(count_transactions(events)))
         return check_transaction_history(events)
+    if any(event["kind"] == "write" for event in events):
+        print(json.dumps(count_derived_operations(events)))
+        return check_derived_history(events)
     for start, end in no_quorum_intervals:
         [shift_s] = [e["end"] - e["unix_time"] for e in events if e["kind"] == "clock"]
         events.append({"kind": "no_quorum", "start": start + shift_s, "end": end + shift_s})

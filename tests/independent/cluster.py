@@ -8,6 +8,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from independent.history import Recorder
+from independent.power_loss import create_volume, get_image_path
 from independent.proxy import PeerProxy
 from independent.target import Target
 from support.clocks import ShiftedClocks
@@ -42,6 +43,7 @@ class LocalCluster:
         self.cluster = Cluster(directory, {}, self.binary)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.mount_points: list[Path] = []
+        self.has_volumes = False
         self.proxy = PeerProxy(lambda: {key: p.pid for key, p in list(self.processes.items())})
         self.replay_node_ids = REPLAY_NODE_IDS[:replay_node_count]
         self.all_node_ids = NODE_IDS + self.replay_node_ids
@@ -75,6 +77,9 @@ class LocalCluster:
         token = Path(self.cluster.admin_token_file).read_text().strip()
         self.target = replace(self.target, ca_file=Path(self.cluster.ca_file), token=token)
 
+    def enable_racks(self) -> None:
+        self.target = replace(self.target, racks=tuple(f"rack-{i}" for i in NODE_IDS))
+
     def enable_object_store(self) -> None:
         """Uploads and evicts each chunk at once, and folds, sweeps and deletes within seconds."""
         self.object_directory = self.directory / "objects"
@@ -100,6 +105,12 @@ class LocalCluster:
             subprocess.run(command, check=True)
             self.mount_points.append(path)
 
+    def mount_volumes(self) -> None:
+        self.has_volumes = True
+        for node_id in self.all_node_ids:
+            create_volume(path := self.get_data_directory(node_id).parent)
+            self.mount_points.append(path)
+
     def build_role_settings(self, node_id: int) -> list[str]:
         peers = {i: self.get_address(PROXY_PORT, i) for i in NODE_IDS}
         if node_id not in REPLAY_NODE_IDS:
@@ -117,6 +128,7 @@ class LocalCluster:
             f"http_address={self.get_address(HTTP_PORT, node_id)}",
             f"peer_address={self.get_address(PEER_PORT, node_id)}",
             *self.build_role_settings(node_id),
+            *([f"rack=rack-{(node_id - 1) % 3 + 1}"] if self.target.racks else []),
             *self.settings,
             *extra_settings,
         ]
@@ -173,7 +185,8 @@ class LocalCluster:
 
     def delete_data(self) -> None:
         for node_id in self.all_node_ids:
-            shutil.rmtree(self.get_data_directory(node_id).parent)
+            shutil.rmtree(path := self.get_data_directory(node_id).parent)
+            get_image_path(path).unlink(missing_ok=True)
         if self.object_directory:
             shutil.rmtree(self.object_directory)
         Path(self.binary).unlink()

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from independent.cluster import NODE_IDS, TMPFS_SIZE, LocalCluster
 from independent.membership import move_replicas
+from independent.power_loss import remount_volume, shut_down_volume
 from independent.splits import split_shards
 from independent.target import retry_query
 
@@ -59,7 +60,11 @@ class FaultInjector:
             self.faults[f"{method}_with_lagging_peer"] = partial(self.revert_disk, method, True)
         for kind, magic in FILE_MAGIC.items():
             self.faults[f"flip_{kind}"] = partial(self.flip_bits, partial(has_magic, magic=magic))
-        if cluster.mount_points:
+        if cluster.has_volumes:
+            self.faults["power_loss_one"] = lambda n: self.cut_power(n[:1])
+            self.faults["power_loss_two"] = lambda n: self.cut_power(n[:2])
+            self.faults["power_loss_all"] = lambda _: self.cut_power(cluster.all_node_ids)
+        elif cluster.mount_points:
             self.faults["fill_one_disk"] = partial(self.fill_disks, 1)
             self.faults["fill_all_disks"] = partial(self.fill_disks, 3)
         if cluster.wall_clocks:
@@ -153,6 +158,18 @@ class FaultInjector:
     def stop_nodes(self, count: int, signal_number: int, node_ids: list[int]) -> None:
         self.cluster.stop_nodes(node_ids[:count], signal_number)
         self.hold_fault(has_quorum_without(node_ids[:count]))
+
+    def cut_power(self, node_ids: list[int]) -> None:
+        """The nodes are paused first, so that they see no error of their file systems."""
+        paths = [self.cluster.get_data_directory(node_id).parent for node_id in node_ids]
+        for node_id in node_ids:
+            self.cluster.processes[node_id].send_signal(signal.SIGSTOP)
+        for path in paths:
+            shut_down_volume(path)
+        self.cluster.stop_nodes(node_ids)
+        for path in paths:
+            remount_volume(path)
+        self.hold_fault(has_quorum_without(node_ids))
 
     def pause_nodes(self, count: int, node_ids: list[int]) -> None:
         for node_id in node_ids[:count]:

@@ -65,6 +65,7 @@ class Target:
     # USER:PASSWORD
     token: str | None
     replay_bootstrap_servers: str = ""
+    racks: tuple[str, ...] = ()
 
     def select_replay_nodes(self) -> "Target":
         """Moves Kafka clients and commands to the replay nodes, if any. HTTP uses all nodes."""
@@ -78,6 +79,8 @@ class Target:
             ("bootstrap.servers", "bootstrap_servers", self.bootstrap_servers),
             ("security.protocol", "security_protocol", protocol),
         ]
+        # librdkafka's and Java's consumers read from the replica in their rack.
+        rack = {"client.rack": random.choice(self.racks)} if self.racks else {}
         mechanisms = ["SCRAM-SHA-256", "SCRAM-SHA-512"]
         if self.ca_file:
             settings.append(("ssl.ca.location", "ssl_cafile", str(self.ca_file)))
@@ -89,7 +92,8 @@ class Target:
                 ("sasl.username", "sasl_plain_username", user),
                 ("sasl.password", "sasl_plain_password", password),
             ]
-        return {k: value for k, _, value in settings}, {k: value for _, k, value in settings}
+        confluent_config = {key: value for key, _, value in settings} | rack
+        return confluent_config, {key: value for _, key, value in settings}
 
     def take_connection(self, address: str) -> http.client.HTTPConnection:
         try:

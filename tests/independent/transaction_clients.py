@@ -56,13 +56,32 @@ class LibrdkafkaDriver:
             raise CallError(f"{name}: {error}") from error
 
 
+def list_java_settings(config: Config) -> list[str]:
+    """Translates librdkafka's settings of TLS and SASL."""
+    settings = {
+        key: config[key] for key in ("security.protocol", "sasl.mechanism") if key in config
+    }
+    if "ssl.ca.location" in config:
+        settings |= {
+            "ssl.truststore.type": "PEM",
+            "ssl.truststore.location": config["ssl.ca.location"],
+        }
+    if "sasl.mechanism" in config:
+        module = "plain.Plain" if config["sasl.mechanism"] == "PLAIN" else "scram.Scram"
+        settings["sasl.jaas.config"] = (
+            f"org.apache.kafka.common.security.{module}LoginModule required "
+            f'username="{config["sasl.username"]}" password="{config["sasl.password"]}";'
+        )
+    return [f"{key}={value}" for key, value in settings.items()]
+
+
 class JavaDriver:
     """Its process ends with this one's pipe."""
 
     def __init__(self, config: Config, transactional_id: str) -> None:
         command = build_java_command("TransactionDriver")
         self.process = subprocess.Popen(
-            [*command, config["bootstrap.servers"], transactional_id],
+            [*command, config["bootstrap.servers"], transactional_id, *list_java_settings(config)],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.DEVNULL,

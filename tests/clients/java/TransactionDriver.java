@@ -3,6 +3,7 @@
 
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -14,7 +15,11 @@ import org.apache.kafka.common.serialization.StringSerializer;
 public class TransactionDriver {
     @SuppressWarnings("removal")
     public static void main(String[] arguments) throws Exception {
-        Map<String, Object> config = Map.of("bootstrap.servers", arguments[0], "transactional.id", arguments[1]);
+        var config = new HashMap<String, Object>(Map.of("bootstrap.servers", arguments[0], "transactional.id", arguments[1]));
+        for (int index = 2; index < arguments.length; index++) {
+            String[] setting = arguments[index].split("=", 2);
+            config.put(setting[0], setting[1]);
+        }
         var input = new BufferedReader(new InputStreamReader(System.in));
         KafkaProducer<String, String> producer = null;
         for (String line; (line = input.readLine()) != null; ) {
