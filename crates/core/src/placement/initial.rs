@@ -49,7 +49,7 @@ impl Placement {
 
     /// Call it for a new topic, whose shards are the active ones of `topology`.
     pub(crate) fn keep_ranges_together(&mut self, topology: &Topology) {
-        self.blocks = Blocks::new(self.partition_count, topology);
+        self.blocks = Blocks::new(self.partition_count, self.first_shard_id, topology);
     }
 
     fn get_used_ranges(&self) -> &[PartitionRange] {
@@ -84,8 +84,7 @@ impl Placement {
         partitions: Range<u32>,
     ) -> impl Iterator<Item = u32> + Clone {
         let used_count = self.get_used_ranges().len();
-        let block = self.blocks.get_partitions(self.first_shard_id, shard_id);
-        let block = block.start.max(partitions.start)..block.end.min(partitions.end);
+        let block = self.blocks.iter_partitions(self.first_shard_id, shard_id, partitions.clone());
         let partitions = partitions.start.max(self.blocks.partition_count)..partitions.end;
         block.chain((0..used_count).flat_map(move |index| {
             let PartitionRange { first_partition, shard_count } = self.ranges[index];
@@ -138,16 +137,22 @@ mod tests {
         let shards = vec![vec![1], vec![2], vec![1], vec![2]];
         placement.keep_ranges_together(&Topology::new(Default::default(), vec![1], shards));
         assert_eq!(
-            [0, 25, 26, 51, 100].map(|partition| placement.get_shard_id(partition)),
-            [2, 2, 1, 3, 0]
+            [0, 50, 52, 100, 1, 49, 51, 99].map(|partition| placement.get_shard_id(partition)),
+            [2, 2, 1, 1, 3, 3, 0, 0]
         );
         check_growth(placement);
+        for (partition_count, shard_count) in [(96, 2), (97, 2), (97, 3), (98, 5), (101, 9)] {
+            let mut placement = Placement::new(1, partition_count, 1, shard_count);
+            let shards = Vec::from_iter((0..shard_count).map(|id| vec![id % 3]));
+            placement.keep_ranges_together(&Topology::new(Default::default(), vec![1], shards));
+            check_growth(placement);
+        }
     }
 
     fn check_growth(mut placement: Placement) {
         for step in 0..2 * MAX_RANGE_COUNT as u32 {
             let previous = list_shard_ids(&placement);
-            placement.grow(placement.partition_count + 1 + 2 * step, 5 + 3 * step);
+            placement.grow(placement.partition_count + 1 + 2 * step, 9 + 3 * step);
             let current = list_shard_ids(&placement);
             assert_eq!(current[..previous.len()], previous);
             for (shard_id, partitions) in (0..30).flat_map(|id| [(id, 0..u32::MAX), (id, 4..11)]) {

@@ -530,7 +530,10 @@ fn check_peers(model: &Model, max_mean: f64) {
 fn new_cluster_has_few_peers_and_keeps_a_range_of_partitions_on_few_leaders() {
     let mut model = create_full_scale_model();
     assert_eq!((model.converge(), model.count_peers()), (0, vec![4; 60]));
-    assert!(model.list_leaders().chunks(20).all(|ids| BTreeSet::from_iter(ids).len() <= 2));
+    let leaders = model.list_leaders();
+    assert!(leaders.chunks(20).all(|ids| BTreeSet::from_iter(ids).len() <= 4));
+    // A consumer learns of a silent node or zone from another leader.
+    assert!(leaders.chunks(2).all(|ids| get_rack(ids[0], 3) != get_rack(ids[1], 3)));
     model.create_topic(60);
     assert_eq!(model.count_by_node(model.list_leaders()), [1; 60]);
 }
