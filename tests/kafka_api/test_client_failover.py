@@ -76,6 +76,48 @@ def test_librdkafka_leaves_a_silent_node_without_a_timeout(
             assert consumer.commit(offsets=offsets, asynchronous=False)[0].error is None
 
 
+def test_librdkafka_consumer_of_a_range_leaves_a_silent_node_without_a_timeout(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    """The topic is large enough for blocks of partitions. Each consumer reads two neighbours."""
+    confluent.create_topic(name, 10 * PARTITION_COUNT)
+    ranges = [range(start, start + 2) for start in range(0, 10 * PARTITION_COUNT, 80)]
+    config = {"bootstrap.servers": cluster.bootstrap_servers}
+    with contextlib.ExitStack() as cleanup:
+        consumers = []
+        for partitions in ranges:
+            # The timeout is longer than the test, so only a live node can end the wait.
+            consumer_config = {"group.id": str(partitions), "socket.timeout.ms": 300_000}
+            consumer = confluent_kafka.Consumer(
+                config | consumer_config | {"enable.auto.commit": False}
+            )
+            cleanup.callback(consumer.close)
+            consumer.assign([confluent_kafka.TopicPartition(name, p, 0) for p in partitions])
+            consumers.append(consumer)
+        producer = confluent_kafka.Producer(config | {"enable.idempotence": True})
+
+        def check_deliveries() -> None:
+            missing = set(itertools.chain(*ranges))
+            for partition in missing:
+                producer.produce(name, b"value", partition=partition)
+
+            def is_delivered() -> bool:
+                # A producer learns of the silent node only while it sends to live ones.
+                for partition in range(2, 10 * PARTITION_COUNT, 80):
+                    producer.produce(name, b"other", partition=partition)
+                producer.poll(0)
+                messages = itertools.chain(*(item.consume(10, 0.01) for item in consumers))
+                missing.difference_update(item.partition() for item in messages if not item.error())
+                return not missing
+
+            wait_until(is_delivered, "a record of each partition")
+
+        check_deliveries()
+        cluster.nodes[2].pause()
+        cleanup.callback(cluster.nodes[2].resume)
+        check_deliveries()
+
+
 def test_kafka_python_follows_a_leader_that_its_metadata_lacks(
     cluster: Cluster, confluent: ConfluentClient, name: str
 ) -> None:
