@@ -18,6 +18,9 @@ const MIN_SLOW_SAMPLES: u32 = 5;
 /// cause, so the number doubles with each recurrence.
 const MIN_PENALTY_ROUNDS: u64 = 60;
 const MAX_PENALTY_ROUNDS: u64 = 7200;
+/// A node that has displaced another stays demoted for this many rounds. Nodes that their leaderships
+/// make slow would otherwise take turns every few seconds, whatever their penalties.
+const MIN_TURN_ROUNDS: u64 = 60;
 /// At most one of this many nodes is demoted or down, so the others take at most a quarter more load.
 const NODES_PER_DEMOTION: usize = 5;
 
@@ -80,6 +83,8 @@ struct History {
     excess: Duration,
     penalty_rounds: u64,
     penalty_end_round: u64,
+    /// Before this round, no node displaces it.
+    turn_end_round: u64,
 }
 
 impl History {
@@ -105,7 +110,9 @@ impl SlownessDetector {
     pub fn new(slow_nodes: &BTreeMap<NodeId, SlowResource>) -> Self {
         let create_history = |(&node_id, &resource)| {
             let (samples, resource) = ((1 << SAMPLE_COUNT) - 1, Some(resource));
-            (node_id, History { samples, resource, ..History::default() })
+            // A displacement can have moved the controller's leadership too.
+            let turn_end_round = MIN_TURN_ROUNDS;
+            (node_id, History { samples, resource, turn_end_round, ..History::default() })
         };
         Self { histories: slow_nodes.iter().map(create_history).collect(), ..Self::default() }
     }
@@ -160,10 +167,19 @@ impl SlownessDetector {
         }));
         // A node displaces a demoted one that has recovered, or whose excess is half of its own.
         candidates.sort_by_key(|(node_id, history)| {
-            let weight = if self.demoted_ids.contains(node_id) { 2 } else { 1 };
-            Reverse((history.resource.is_some(), history.excess * weight))
+            let is_demoted = self.demoted_ids.contains(node_id);
+            let weight = if is_demoted { 2 } else { 1 };
+            let has_turn = is_demoted && self.round < history.turn_end_round;
+            Reverse((has_turn, history.resource.is_some(), history.excess * weight))
         });
-        self.demoted_ids = candidates.into_iter().take(max_count).map(|(&id, _)| id).collect();
+        let has_displacement =
+            candidates.iter().skip(max_count).any(|(id, _)| self.demoted_ids.contains(id));
+        let selected_ids = candidates.into_iter().take(max_count).map(|(&id, _)| id).collect();
+        let previous_ids = std::mem::replace(&mut self.demoted_ids, selected_ids);
+        for node_id in self.demoted_ids.difference(&previous_ids).filter(|_| has_displacement) {
+            self.histories.entry(*node_id).or_default().turn_end_round =
+                self.round + MIN_TURN_ROUNDS;
+        }
         &self.demoted_ids
     }
 }

@@ -66,6 +66,20 @@ fn at_most_a_fifth_of_the_nodes_are_demoted_or_down() {
 }
 
 #[test]
+fn nodes_that_their_leaderships_make_slow_rarely_take_turns() {
+    let (detector, mut demoted_ids) = (&mut SlownessDetector::default(), Vec::new());
+    let mut change_count = 0;
+    // In each of the rounds of a minute, node 1 is overloaded, or node 2 if that has its load.
+    for _ in 0..120 {
+        let latencies_ms = if demoted_ids == [1] { [1, 50, 1] } else { [50, 1, 1] };
+        let previous_ids =
+            std::mem::replace(&mut demoted_ids, add_rounds(detector, 1, &latencies_ms));
+        change_count += u32::from(previous_ids != demoted_ids);
+    }
+    assert_eq!(change_count, 3);
+}
+
+#[test]
 fn new_controller_leader_keeps_a_slow_node_demoted() {
     let detector = &mut SlownessDetector::new(&[(3, SlowResource::Cpu)].into());
     assert_eq!(add_rounds(detector, 1, &[1, 1, 1]), [3]);
