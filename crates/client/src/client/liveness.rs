@@ -1,5 +1,5 @@
-//! Notices a node that is paused or cut off. Its connections stay open, so without this each request
-//! would wait for its timeout, long after the cluster has elected other leaders.
+//! Notices a node that is paused, cut off or has lost power. Its connections stay open, so without this
+//! each request would wait for its timeout, long after the cluster has elected other leaders.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
@@ -134,6 +134,8 @@ async fn watch_connections(inner: Weak<Inner>, interval: Duration) {
         for transport in late_transports.iter().filter(|transport| is_late(transport)) {
             if client.0.liveness.is_unlisted(transport.get_address()) {
                 transport.close(UNLISTED_REASON);
+            } else {
+                transport.send_probe();
             }
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use forklog_env::{Environment, Pool, Stream};
-use forklog_kafka::protocol::messages::RequestHeader;
+use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
 use forklog_kafka::protocol::protocol::{Encodable, StrBytes};
 use forklog_kafka::wire::{FrameReader, OutputBuffer};
 use futures::future::RemoteHandle;
@@ -21,6 +21,8 @@ use crate::topic_partition::copy_string;
 use crate::{ClientConfig, ClientError, Result};
 
 const MAX_RESPONSE_SIZE: usize = 256 << 20;
+/// Far above a usual response time, since a node finishes the pipelined requests before a probe.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct RequestKind {
     pub api_key: i16,
@@ -54,6 +56,7 @@ struct State {
 }
 
 struct PendingRequest {
+    api_key: i16,
     correlation_id: i32,
     deadline: Instant,
     timeout: Duration,
@@ -97,6 +100,28 @@ impl Transport {
     /// When the oldest pending request times out.
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.shared.state.lock().pending.front().map(|request| request.deadline)
+    }
+
+    /// Call it while a response is late. A machine that has rebooted is listed again, and resets a
+    /// connection that it has lost only when data arrives on that.
+    ///
+    /// No probe follows another kind of request, since a node recognizes an abandoned change by the end
+    /// of the stream behind it.
+    pub fn send_probe(&self) {
+        let state = self.shared.state.lock();
+        let keys = [ApiKey::Fetch, ApiKey::Produce, ApiKey::ApiVersions].map(|key| key as i16);
+        if state.last_request_time.elapsed() >= PROBE_INTERVAL
+            && state.pending.iter().all(|request| keys.contains(&request.api_key))
+            && let Some(timeout) = state.pending.iter().map(|request| request.timeout).max()
+        {
+            drop(state);
+            let api_key = ApiKey::ApiVersions as i16;
+            _ = self.enqueue(
+                RequestKind { api_key, version: 0, header_version: 1 },
+                timeout,
+                |_| Ok(()),
+            );
+        }
     }
 
     /// Fails the pending requests, whose outcome is then unknown.
@@ -145,7 +170,9 @@ impl Transport {
         state.next_correlation_id = correlation_id.wrapping_add(1) & i32::MAX;
         state.last_request_time = Instant::now();
         let deadline = state.last_request_time + timeout;
-        state.pending.push_back(PendingRequest { correlation_id, deadline, timeout, response });
+        let api_key = kind.api_key;
+        let request = PendingRequest { api_key, correlation_id, deadline, timeout, response };
+        state.pending.push_back(request);
         let is_earliest_deadline = deadline < state.timer_deadline;
         drop(state);
         if is_earliest_deadline {

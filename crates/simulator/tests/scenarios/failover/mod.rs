@@ -11,10 +11,13 @@ use anyhow::{Result, ensure};
 use forklog_api::{ClusterStatus, Health};
 use forklog_client::protocol::messages::ProduceRequest;
 use forklog_client::protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
-use forklog_client::{Producer, ProducerConfig, ProducerRecord, ResponseError};
+use forklog_client::{
+    Assignment, Consumer, ConsumerConfig, Producer, ProducerConfig, ProducerRecord, ResponseError,
+    StartOffset,
+};
 use forklog_simulator::{Node, wait_until};
 use futures::future::join;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::scenario::*;
 
@@ -51,6 +54,24 @@ fn producer_leaves_a_paused_leader_without_waiting_for_its_request_timeout() {
         assert!(gap < Duration::from_millis(1500), "the append took {gap:?}");
         leader.host.set_paused(false);
         scenario.check_records(TOPIC, 0..2).await
+    });
+}
+
+#[test]
+fn consumer_needs_no_request_timeout_after_a_power_loss_of_all_nodes() {
+    run_scenario(async |scenario| {
+        scenario.get_roles().await?;
+        // Its connection to the leader has only the fetch, which that has received.
+        let client = scenario.with_client_id("consumer").client;
+        let assignment = Assignment::new(get_partition(TOPIC), StartOffset::Earliest);
+        let mut consumer = Consumer::new(&client, ConsumerConfig::default(), vec![assignment]);
+        let _ = timeout(Duration::from_millis(1200), consumer.receive()).await;
+        scenario.restart_cluster().await?;
+        scenario.with_client_id("producer").append_records(TOPIC, 0..1).await?;
+        timeout(Duration::from_secs(2), consumer.receive())
+            .await?
+            .expect("it has no end offset")?;
+        Ok(())
     });
 }
 
