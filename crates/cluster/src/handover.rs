@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use forklog_core::ShardId;
+use forklog_core::{NodeId, ShardId};
 use forklog_kafka::protocol::ResponseError;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -63,6 +63,19 @@ impl Cluster {
         let loss_time = self.gossip.get_view().get_shard(shard_id).leaderless_since;
         let deadline = loss_time.unwrap_or_else(Instant::now) + SUCCESSOR_TIMEOUT;
         let _ = timeout_at(deadline, wait_for_successor).await;
+    }
+
+    /// Completes once `node_id` is not live, which elections show long before a call to it fails.
+    ///
+    /// Call it on the production pool.
+    pub async fn wait_for_absence(&self, node_id: NodeId) {
+        loop {
+            let view_changed = self.gossip.view_changed.notified();
+            if !self.gossip.get_view().live_nodes.contains_key(&node_id) {
+                return;
+            }
+            view_changed.await;
+        }
     }
 
     /// Completes when a long poll that began at `start_time` should end, because this node has taken

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use forklog_cluster::protocol::{AppendSender, ForwardAppends, UNORDERED_STREAM_ID};
-use forklog_cluster::{Cluster, Result, TrafficClass};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::shard::{AppendResult, Appended};
 use forklog_logs::{AppendResults, ShardAppend};
@@ -73,7 +73,14 @@ impl ForwardableEntry {
             // The encoding lacks this flag.
             AppendResult::from(result).map(|appended| Appended { may_follow_gap: true, ..appended })
         };
-        let results = cluster.call(leader, class, message).await.and_then(|mut all| all.remove(0));
+        // The connection's later responses wait for this one.
+        let results = tokio::select! {
+            biased;
+            response = cluster.call(leader, class, message) => response.and_then(|mut all| all.remove(0)),
+            () = cluster.wait_for_absence(leader) => {
+                Err(RequestError::timed_out(format!("node {leader} failed during the append; retry")))
+            }
+        };
         Some(results.map(|results| results.into_iter().map(convert_result).collect()))
     }
 

@@ -59,6 +59,24 @@ fn restart_delays_no_delivery_by_a_backoff_or_a_long_poll() {
 }
 
 #[test]
+fn append_that_is_forwarded_to_a_silent_leader_ends_with_the_election() {
+    run_scenario(async |scenario| {
+        let (leader, followers) = scenario.get_roles().await?;
+        let client = scenario.with_client_id("rdkafka").client;
+        let connection = client.get_connection(followers[0].get_id() as i32).await?;
+        let batch = scenario.prepare_batch(0..1).await?;
+        leader.host.set_paused(true);
+        let start_time = Instant::now();
+        let error = connection.produce(&get_partition(TOPIC), batch.clone()).await.unwrap_err();
+        assert!(start_time.elapsed() < Duration::from_millis(1500), "{:?}", start_time.elapsed());
+        assert_eq!(error.get_code(), Some(ResponseError::RequestTimedOut));
+        assert_eq!(scenario.append_batch(&get_partition(TOPIC), &batch).await?, 0);
+        leader.host.set_paused(false);
+        scenario.check_records(TOPIC, 0..1).await
+    });
+}
+
+#[test]
 fn metadata_has_a_leader_throughout_a_handover() {
     run_scenario(async |scenario| {
         let (leader, followers) = scenario.get_roles().await?;
