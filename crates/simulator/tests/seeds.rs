@@ -1,7 +1,9 @@
 use std::collections::BTreeSet;
 use std::thread;
 
-use forklog_simulator::{Fault, NetworkFault, RunOptions, RunSummary, run_seed};
+use forklog_simulator::{
+    Fault, MembershipFault, NetworkFault, NodeFault, RunOptions, RunSummary, run_seed,
+};
 use forklog_verify::Generator;
 use parking_lot::Mutex;
 
@@ -67,6 +69,24 @@ fn each_kind_of_write_is_delayed() {
     let expected = "alter_setting append commit_offset create_fork create_topic create_user \
                     delete_offset delete_records drop drop_user promote";
     assert_eq!(kinds, expected.split(' ').collect());
+}
+
+#[test]
+fn forwarded_appends_cause_no_violation() {
+    let faults = vec![
+        Fault::Node(NodeFault::Shutdown),
+        Fault::Network(NetworkFault::ConnectionReset),
+        Fault::Membership(MembershipFault::Split),
+    ];
+    let options = RunOptions {
+        faults: Some(faults),
+        generators: Some(vec![Generator::ForwardedAppends]),
+        replay_node_count: Some(0),
+        ..RunOptions::default()
+    };
+    check_in_parallel(0..4, |seed| {
+        assert!(check_seed(seed, &options).progress.forwarded_append_count > 0, "seed {seed}");
+    });
 }
 
 #[test]

@@ -42,7 +42,7 @@ impl History {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Operation {
     pub id: u64,
-    /// The Kafka `client.id`.
+    /// The Kafka `client.id`, unless [`is_librdkafka_client`].
     pub client: Arc<str>,
     pub node_id: i32,
     pub invoked_ns: u64,
@@ -53,6 +53,11 @@ pub struct Operation {
     pub outcome: Outcome,
     #[serde(default, skip_serializing_if = "is_default")]
     pub context: RequestContext,
+}
+
+/// Such a client sends librdkafka's default `client.id`, so nodes forward its appends to the leader.
+pub fn is_librdkafka_client(client: &str) -> bool {
+    client.starts_with("librdkafka-")
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

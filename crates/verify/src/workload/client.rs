@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 
 use super::connection::NodeConnection;
 use super::shared::{Shared, Topic};
-use crate::history::Outcome;
+use crate::history::{Outcome, is_librdkafka_client};
 
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 /// One request in this many goes to a node that is probably not the leader.
@@ -219,6 +219,9 @@ impl Client {
 
     /// Usually connects to the leader. If that fails, any node gets the request.
     pub async fn connect_to_leader(&mut self, topic: &Topic, partition: i32) -> NodeConnection {
+        if is_librdkafka_client(&self.id) && self.random.random() {
+            return self.connect_to_any_node().await;
+        }
         let role = self.node_role;
         let get_route = || topic.lock_routes(role)[partition as usize];
         if get_route().is_stale || get_route().leader.is_none() {

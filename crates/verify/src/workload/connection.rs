@@ -10,7 +10,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::protocol::Request;
 
 use super::shared::Shared;
-use crate::history::{Failure, RequestContext, Response};
+use crate::history::{Failure, RequestContext, Response, is_librdkafka_client};
 
 pub type Reply<T = Response> = Result<T, Failure>;
 
@@ -57,10 +57,11 @@ impl NodeConnection {
         address: &str,
         timeout: Duration,
     ) -> Option<Self> {
+        let sent_id = if is_librdkafka_client(client_id) { "rdkafka" } else { client_id };
         let config = ClientConfig {
             connect_timeout: shared.options.request_timeout / 2,
             request_timeout: timeout,
-            ..ClientConfig::new(address, client_id)
+            ..ClientConfig::new(address, sent_id)
         };
         let connection = Connection::open(environment, address, Arc::new(config)).await.ok()?;
         Some(Self {

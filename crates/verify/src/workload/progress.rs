@@ -20,6 +20,9 @@ pub struct Progress {
     pub operations: BTreeMap<&'static str, OutcomeCounts>,
     /// The requests that the workload delivered after their senders had given up, by kind.
     pub delayed_requests: BTreeMap<&'static str, u64>,
+    /// The successful appends whose response named another leader. A history does not show them.
+    #[serde(skip)]
+    pub forwarded_append_count: u64,
     /// The longest time from a new batch's first attempt to its acknowledgement, on a topic.
     pub longest_append_gap_ms: u64,
     #[serde(skip)]

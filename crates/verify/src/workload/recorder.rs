@@ -97,6 +97,10 @@ impl Recorder {
         state.completed.push(operation);
     }
 
+    pub fn count_forwarded_append(&self) {
+        self.state.lock().progress.forwarded_append_count += 1;
+    }
+
     pub fn get_progress(&self) -> Progress {
         self.state.lock().progress.clone()
     }

@@ -32,7 +32,9 @@ use kafka_protocol::protocol::StrBytes;
 
 use super::connection::{NodeConnection, Reply};
 use super::shared::Topic;
-use crate::history::{Batch, Failure, ForkSpecification, Outcome, Request, Response};
+use crate::history::{
+    Batch, Failure, ForkSpecification, Outcome, Request, Response, is_librdkafka_client,
+};
 
 const EARLIEST_TIMESTAMP: i64 = -2;
 const LATEST_TIMESTAMP: i64 = -1;
@@ -292,11 +294,17 @@ impl NodeConnection {
         let exchange = async {
             let response = self.send(request).await?;
             let result = get_first(&get_first(&response.responses)?.partition_responses)?;
-            check_error(
-                result.error_code,
-                Some(result.base_offset),
-                result.error_message.as_ref(),
-            )?;
+            // librdkafka takes that code for a success at the response's offset.
+            if !is_librdkafka_client(&self.client_id)
+                || result.error_code != ResponseError::DuplicateSequenceNumber.code()
+                || result.base_offset < 0
+            {
+                let message = result.error_message.as_ref();
+                check_error(result.error_code, Some(result.base_offset), message)?;
+            }
+            if result.current_leader.leader_id.0 >= 0 {
+                self.shared.recorder.count_forwarded_append();
+            }
             Ok(Response::Offset(result.base_offset))
         };
         self.record(topic, Request::Append { partition, batch }, exchange).await

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 
+use super::producer::run_producer;
 use super::roles::Role;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -37,6 +38,8 @@ pub enum Generator {
     Compaction,
     /// Transactions commit, abort and are fenced while their topic is read, forked and branched.
     Transactions,
+    /// Producers that pass for librdkafka pipeline their batches to any node, which forwards them.
+    ForwardedAppends,
 }
 
 impl Generator {
@@ -67,6 +70,12 @@ impl Generator {
             Self::Transactions => {
                 vec![("transactor", 1, |client, _| transactions::run_episodes(client).boxed())]
             }
+            Self::ForwardedAppends => vec![
+                ("librdkafka-producer", 1, |client, _| run_producer(client).boxed()),
+                ("librdkafka-unsequenced-producer", 1, |client, _| {
+                    unsequenced_appends::run_episodes(client).boxed()
+                }),
+            ],
             Self::NewPartitions => vec![
                 ("partition-creator", 1, |client, _| new_partitions::run_episodes(client).boxed()),
                 ("partition-prober", node_count, |client, index| {
