@@ -5,6 +5,8 @@ import forklog
 from support.clients import ConfluentClient
 from support.cluster import Cluster
 from support.http import HttpClient
+from support.transactions import start_producer, write_value
+from support.waiting import TIMEOUT_S, wait_until
 
 COUNT_FIELDS = [f"{kind}_record_count" for kind in ("equal", "changed", "added", "removed")]
 
@@ -64,3 +66,41 @@ def test_lists_only_the_edits_of_a_long_log_within_the_limits(
     assert b"offsets 10 to 14" in api.send_request("GET", path, compare="content").body
     confluent.delete_topic(topic)
     assert api.send_request("GET", path, compare="content").get_error() == (403, "refused")
+
+
+def get_counts(api: HttpClient, fork: str) -> list[int]:
+    diff = api.fetch_json("GET", f"/v1/forks/{fork}/diff", compare="content")
+    return [diff[field] for field in COUNT_FIELDS]
+
+
+def test_refuses_offsets_that_the_parent_has_compacted(
+    cluster: Cluster, api: HttpClient, name: str, fork: str
+) -> None:
+    cluster.create_topic(name, 1, "cleanup.policy=compact")
+    api.create_fork(fork, name, mode="continuous")
+    api.append_records(name, create_records("a=1", "b=1", "a=2"))
+    assert get_counts(api, fork) == [3, 0, 0, 0]
+    cluster.run_command("topic", "alter", name, "--config=max.compaction.lag.ms=100")
+    wait_until(lambda: api.read_values(name) == ["1", "2"], "the pass", interval_s=0.3)
+    result = cluster.attempt_command("fork", "diff", fork, "--content")
+    assert "the parent has compacted its offsets 0 to 2 of partition 0" in result.stderr, result
+    api.create_fork(f"{fork}-later", name)
+    api.append_records(f"{fork}-later", create_records("c=1"))
+    assert get_counts(api, f"{fork}-later") == [0, 0, 1, 0]
+
+
+def test_waits_for_the_own_transaction_of_a_continuous_fork(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.append_values(topic, ["inherited"])
+    edit = {"partition": 0, "offset": 0, "operation": "insert", "record": {"value": "inserted"}}
+    api.create_fork(fork, topic, mode="continuous", edits=[edit])
+    api.append_values(fork, ["own"])
+    api.append_values(topic, ["earlier"])
+    producer = start_producer(cluster, fork)
+    write_value(producer, fork, b"pending")
+    api.append_values(topic, ["later"])
+    response = api.send_request("GET", f"/v1/forks/{fork}/diff", compare="content")
+    assert response.status == 503 and b"has an open transaction in partition 0" in response.body
+    producer.commit_transaction(TIMEOUT_S)
+    assert get_counts(api, fork) == [3, 0, 3, 0]

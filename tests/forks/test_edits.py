@@ -12,6 +12,8 @@ from support.clients import Client, ConfluentClient, Record
 from support.cluster import Cluster
 from support.commands import run_command_with_input
 from support.http import HttpClient, get_records_path
+from support.transactions import start_producer, write_value
+from support.waiting import TIMEOUT_S
 
 
 def create_edit(offset: int, operation: str, **record: object) -> dict[str, Any]:
@@ -124,3 +126,19 @@ def test_file_errors_name_the_line_and_create_nothing(
     assert b"it has no edit" in run_command_with_input(cluster, arguments, b"\n").stderr
     assert create_fork(create_edit(3, "insert", value="é")).returncode == 0
     assert api.read_values(fork) == list("bcé")
+
+
+@pytest.mark.parametrize("edit", [create_edit(2, "replace", value="x"), create_edit(3, "insert")])
+def test_edit_that_needs_a_record_behind_an_open_transaction_is_refused(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str, edit: dict[str, Any]
+) -> None:
+    api.append_values(topic, ["a"])
+    producer = start_producer(cluster, topic)
+    write_value(producer, topic, b"b")
+    api.append_values(topic, ["c"])
+    body = {"name": fork, "parent": topic, "edits": [edit]}
+    response = api.send_request("POST", "/v1/forks", body)
+    assert response.status == 400
+    assert "which an open transaction hides" in str(response.parse_json())
+    producer.commit_transaction(TIMEOUT_S)
+    api.fetch_json("POST", "/v1/forks", body)

@@ -30,6 +30,8 @@ struct ComparedRanges {
     partition: u32,
     fork: Range<i64>,
     parent: Range<i64>,
+    /// A transaction of a continuous fork hides records that are visible in the parent.
+    is_delayed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -72,6 +74,7 @@ async fn read_record(
 }
 
 impl Sides<'_> {
+    /// Fails unless the parent has all records from each partition's first compared offset.
     async fn list_ranges(self) -> Result<Vec<ComparedRanges>> {
         let TargetReader { access, principal, target, .. } = self.fork;
         let Target::Fork { descriptor, .. } = target else { unreachable!("the target is a fork") };
@@ -79,18 +82,25 @@ impl Sides<'_> {
         for divergence in
             find_divergence(access, principal, target, Some(self.parent.target)).await?
         {
-            let Divergence { partition, fork_offset, fork, parent, .. } = divergence;
+            let Divergence { partition, fork_offset, fork, parent, parent_horizon, .. } =
+                divergence;
             let edits = descriptor.find_own_edits(partition);
             let offset = edits.map_or(fork_offset, |edits| edits.first_offset);
             let parent = parent.unwrap_or(offset..offset);
-            if parent.start > offset {
-                return Err(RequestError::refused(format!(
-                    "the parent no longer has its offsets {offset} to {} of partition {partition}, so the contents cannot be compared",
-                    parent.start - 1
-                )));
+            for (problem, end) in
+                [("no longer has", parent.start), ("has compacted", parent_horizon)]
+            {
+                if end > offset {
+                    return Err(RequestError::refused(format!(
+                        "the parent {problem} its offsets {offset} to {} of partition {partition}, so the contents cannot be compared",
+                        end - 1
+                    )));
+                }
             }
+            let is_delayed =
+                divergence.has_own_transaction && target.get_source(partition).prefix.is_continuous;
             let (fork, parent) = (offset..fork.end, offset..parent.end);
-            ranges.push(ComparedRanges { partition, fork, parent });
+            ranges.push(ComparedRanges { partition, fork, parent, is_delayed });
         }
         Ok(ranges)
     }
@@ -99,7 +109,7 @@ impl Sides<'_> {
     async fn compare_partition(
         self,
         unmatched: &Mutex<UnmatchedRecords>,
-        ComparedRanges { partition, mut fork, mut parent }: ComparedRanges,
+        ComparedRanges { partition, mut fork, mut parent, .. }: ComparedRanges,
     ) -> Result<()> {
         while !(fork.is_empty() && parent.is_empty()) {
             futures::try_join!(
@@ -112,6 +122,11 @@ impl Sides<'_> {
 
     async fn compare_records(self, listed_count: usize, memory_bytes: usize) -> Result<Summary> {
         let ranges = self.list_ranges().await?;
+        if let Some(ComparedRanges { partition, .. }) = ranges.iter().find(|item| item.is_delayed) {
+            return Err(RequestError::timed_out(format!(
+                "the continuous fork has an open transaction in partition {partition}, which hides what it has inherited since; retry after that transaction"
+            )));
+        }
         let (mut summary, mut next_key_hash) = (Summary::default(), Some(0));
         while let Some(first_key_hash) = next_key_hash {
             let unmatched = Mutex::new(UnmatchedRecords::new(first_key_hash, memory_bytes));
@@ -121,6 +136,8 @@ impl Sides<'_> {
             let unmatched = unmatched.into_inner().expect("no holder panics");
             next_key_hash = unmatched.finish_pass(&mut summary, listed_count);
         }
+        // A pass can have removed records of the parent before they were read.
+        self.list_ranges().await?;
         Ok(summary)
     }
 

@@ -6,8 +6,8 @@ use std::ops::Range;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use forklog_access::{LogAccess, Permission, Principal};
 use forklog_api::{MAX_PAGE_BYTES, MAX_QUERY_ROW_COUNT, QueryRequest, QueryResult, RecordFilter};
-use forklog_cluster::protocol::{Filter, Reducer};
-use forklog_cluster::{Result, TrafficClass};
+use forklog_cluster::protocol::{Filter, PointRequest, Reducer};
+use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_query::{Cell, LogScan, Query, ScanBounds, Table};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::evaluation::{CancellationGuard, run_sql};
 use super::run_within_limits;
-use crate::forks::query_stable_offsets;
+use crate::forks::{query_prefixes, query_stable_offsets};
 use crate::records::{TargetReader, check_range};
 
 const MAX_CONCURRENT_PAGES: usize = 24;
@@ -99,6 +99,27 @@ fn convert_cell(cell: Cell) -> (Value, usize) {
     (value, byte_count)
 }
 
+/// Fails if a pass has gone beyond the end of a scanned range. It can then have removed a key's
+/// record in that range because of a later one, which the query has not read.
+async fn check_compaction(
+    TargetReader { access, principal, target, .. }: TargetReader<'_>,
+    scanned: VecDeque<(u32, Range<i64>)>,
+    readable: &PartitionRanges,
+) -> Result<()> {
+    if target.is_fork() {
+        return Ok(());
+    }
+    let partitions = scanned.into_iter().map(|(partition, _)| partition);
+    let contents = query_prefixes(access, principal, target, partitions, PointRequest::ResolvedEnd);
+    match contents.await?.iter().find(|(index, prefix)| prefix.base.horizon > readable[index].end) {
+        None => Ok(()),
+        Some((partition, _)) => Err(RequestError::refused(format!(
+            "partition {partition} of {} was compacted beyond the end that the query reads, so it could lack keys; repeat the query, or query a fork",
+            principal.get_visible_name(target)
+        ))),
+    }
+}
+
 async fn run_query(
     access: &LogAccess,
     principal: &Principal,
@@ -124,8 +145,10 @@ async fn run_query(
     for (index, scan) in scans.into_iter().enumerate() {
         let (target, readable, _) = &logs[&scan.log_name];
         let reader = TargetReader { access, principal, target, class: TrafficClass::Fork };
+        let scanned = select_ranges(readable, &scan.bounds);
         query =
             collect_outputs(query, (index, scan), (reader, readable), &mut scanned_bytes).await?;
+        check_compaction(reader, scanned, readable).await?;
     }
     let limits = (row_limit as usize, max_bytes as usize);
     let Table { columns, rows, is_truncated, invalid_json_count } =

@@ -40,6 +40,13 @@ async fn read_first_record(
             return Ok(Some(record));
         }
         offsets.start = page.next_offset;
+        if !offsets.is_empty() && offsets.start >= page.end_offset {
+            let problem = format!(
+                "it needs the record at offset {} of partition {}, which an open transaction hides; repeat the request after that transaction",
+                offsets.start, edit.partition
+            );
+            return Err(create_edit_error(index, problem));
+        }
     }
     Ok(None)
 }

@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt};
 use super::large_records::load_large_records;
 use super::routing::TargetReader;
 use super::scan::{MAX_SCAN_BYTES, check_range};
-use crate::forks::{query_prefixes, query_stable_offsets, resolve_fork};
+use crate::forks::{query_prefixes, resolve_fork};
 
 const MAX_PARTITION_LIMIT: u32 = 10_000;
 const CONCURRENT_PARTITIONS: usize = 8;
@@ -118,6 +118,10 @@ pub(crate) struct Divergence {
     /// The readable offsets of each side. A partition that is not inherited has no parent.
     pub fork: Range<i64>,
     pub parent: Option<Range<i64>>,
+    /// The parent is compacted below this offset.
+    pub parent_horizon: i64,
+    /// Whether the fork itself has an open transaction.
+    pub has_own_transaction: bool,
 }
 
 pub(crate) async fn find_divergence(
@@ -135,9 +139,11 @@ pub(crate) async fn find_divergence(
         if inherited.len() == partitions.len() {
             inherited.extend(partitions.end..parent.get_placement().partition_count);
         }
-        query_stable_offsets(access, principal, parent, inherited).await
+        let contents =
+            query_prefixes(access, principal, parent, inherited, PointRequest::ResolvedEnd);
+        Ok(BTreeMap::from_iter(contents.await?))
     };
-    let (prefixes, fork_contents, parent_ranges) = futures::try_join!(
+    let (prefixes, fork_contents, parent_contents) = futures::try_join!(
         query_fork(PointRequest::ResolvedForkPoint),
         query_fork(PointRequest::ResolvedEnd),
         query_parent
@@ -148,10 +154,14 @@ pub(crate) async fn find_divergence(
             fork_offset: prefix.end,
             own_record_count: contents.count_own_records(descriptor.id, &prefix),
             fork: contents.start..contents.get_stable_end(),
-            parent: parent_ranges.get(&partition).cloned(),
+            parent: parent_contents
+                .get(&partition)
+                .map(|parent| parent.start..parent.get_stable_end()),
+            parent_horizon: parent_contents.get(&partition).map_or(0, |parent| parent.base.horizon),
+            has_own_transaction: contents.cuts.iter().any(|cut| cut.owner_id == descriptor.id),
         };
     // The fork has nothing of a partition that its parent has gained.
-    let added = (parent_ranges.range(partitions.end..))
+    let added = (parent_contents.range(partitions.end..))
         .map(|(index, _)| (*index, Prefix::create_empty(descriptor.first_offset)));
     let rows = prefixes.into_iter().zip(fork_contents).chain(added.clone().zip(added));
     Ok(rows.map(compare).collect())
@@ -169,7 +179,9 @@ pub(crate) async fn diff_fork(
     let Target::Fork { descriptor, .. } = fork else { unreachable!("the target is a fork") };
     let parent = resolve_parent(&access.names, principal, descriptor.parent_id).await?;
 
-    let compare = |Divergence { partition, fork_offset, own_record_count, fork, parent }| {
+    let compare = |Divergence {
+                       partition, fork_offset, own_record_count, fork, parent, ..
+                   }| {
         let fork = DiffSide { record_count: own_record_count, ..create_side(&fork, fork_offset) };
         let parent_offset = descriptor.get_parent_offset(partition, fork_offset);
         let parent = parent.map(|range| create_side(&range, parent_offset));
