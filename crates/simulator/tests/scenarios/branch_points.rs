@@ -23,7 +23,7 @@ fn get_time_ms(scenario: &Scenario) -> i64 {
 }
 
 /// Returns a time whose branch point has all that was acknowledged before the call, and no more.
-async fn wait_for_point(scenario: &Scenario) -> i64 {
+pub async fn wait_for_point(scenario: &Scenario) -> i64 {
     sleep(MAX_POINT_INTERVAL).await;
     let time_ms = get_time_ms(scenario);
     // It exceeds the offsets of the nodes' clocks.

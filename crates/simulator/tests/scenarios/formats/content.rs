@@ -9,6 +9,7 @@ use forklog_client::{ForkOptions, GroupConsumer, ProducerIdentity, TopicPartitio
 use serde_json::{Value, json};
 
 use super::groups::describe_groups;
+use super::protocol_6::PENDING_TOPIC;
 use crate::scenario::*;
 
 /// With this many partitions, fork points are stored relative to a baseline.
@@ -32,18 +33,18 @@ impl DataSet<'_> {
         format!("{}-{name}", self.prefix)
     }
 
-    async fn create_topic(&self, name: &str, partition_count: i32) -> Result<String> {
+    pub async fn create_topic(&self, name: &str, partition_count: i32) -> Result<String> {
         let configs = [("retention.ms", "-1"), ("fork.promote.enable", "true")];
         let configs = configs.map(|(key, value)| (key.into(), value.into()));
         self.scenario.client.create_topic(&self.get_name(name), partition_count, &configs).await?;
         Ok(self.get_name(name))
     }
 
-    fn get_fork_options(&self, parent: &str) -> ForkOptions {
+    pub fn get_fork_options(&self, parent: &str) -> ForkOptions {
         ForkOptions { lease_ms: Some(-1), ..ForkOptions::new(&self.get_name(parent)) }
     }
 
-    async fn create_fork(
+    pub async fn create_fork(
         &self,
         name: &str,
         options: ForkOptions,
@@ -53,7 +54,7 @@ impl DataSet<'_> {
         self.append_records(name, own_ids).await
     }
 
-    async fn append_records(&self, name: &str, record_ids: Range<i64>) -> Result<()> {
+    pub async fn append_records(&self, name: &str, record_ids: Range<i64>) -> Result<()> {
         self.scenario.append_records(&self.get_name(name), record_ids).await
     }
 
@@ -330,7 +331,7 @@ pub async fn describe_cluster(scenario: &Scenario) -> Result<Value> {
             // A lease counts only the time during which the cluster runs.
             entry.as_object_mut().context("an entry is no object")?.remove("expires_at_ms");
             let name = entry["name"].as_str().context("an entry has no name")?.to_owned();
-            if field != "branches" {
+            if field != "branches" && !name.ends_with(PENDING_TOPIC) {
                 let request = json!({"describe_topic": {"name": name}});
                 entry["partitions"] = scenario.execute_json(request).await?["partitions"].take();
                 let configs = scenario.client.describe_configs(&name).await?.into_iter();

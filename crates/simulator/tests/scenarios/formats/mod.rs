@@ -5,6 +5,7 @@
 mod archive;
 mod content;
 mod groups;
+mod protocol_6;
 
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -89,15 +90,18 @@ fn write_current_archive(has_store: bool) {
     run_cluster(has_store, async |scenario| {
         let (cluster, mut expected, mut members) = (&scenario.cluster, json!({}), Vec::new());
         let delays = [CHECKPOINT_DELAY, COLLECTION_TIMEOUT / 2];
-        for (prefix, delay) in DATA_SET_PREFIXES.into_iter().zip(delays) {
+        for (shard_id, (prefix, delay)) in (0..).zip(DATA_SET_PREFIXES.into_iter().zip(delays)) {
             add_and_remove_node(cluster).await?;
             let producer = scenario.client.init_producer_id().await?;
             expected["producers"][prefix] = json!((producer.producer_id, producer.producer_epoch));
             let data_set = DataSet { scenario, prefix };
             members.push(data_set.write_content(producer).await?);
+            data_set.write_protocol_6_content(shard_id).await?;
             sleep(delay).await;
             data_set.append_last_batch().await?;
         }
+        expected["protocol_version"] =
+            cluster.nodes[0].get_cluster_status().await?.protocol_version.into();
         expected["cluster"] = describe_cluster(scenario).await?;
         assert!(cluster.simulation.get_elapsed_time() < OPENING_TIME);
         let mut files = Files::from([(EXPECTED_ENTRY.into(), format!("{expected:#}\n").into())]);
@@ -162,10 +166,14 @@ async fn check_archive(scenario: &Scenario, files: &Files) -> Result<()> {
         data_sets
             .push((DataSet { scenario, prefix }, ProducerIdentity { producer_id, producer_epoch }));
     }
+    let has_protocol_6_content = expected["protocol_version"].as_u64() >= Some(6);
     let check_content = async || {
         check_fields(&describe_cluster(scenario).await?, &expected["cluster"], "cluster");
         for (data_set, producer) in &data_sets {
             data_set.check_content(*producer).await.context(data_set.prefix)?;
+            if has_protocol_6_content {
+                data_set.check_protocol_6_content().await.context(data_set.prefix)?;
+            }
         }
         anyhow::Ok(())
     };
@@ -185,6 +193,9 @@ async fn check_archive(scenario: &Scenario, files: &Files) -> Result<()> {
     check_content().await?;
     for (data_set, producer) in &data_sets {
         data_set.check_later_appends(*producer).await.context(data_set.prefix)?;
+        if has_protocol_6_content {
+            data_set.check_later_protocol_6_requests().await.context(data_set.prefix)?;
+        }
     }
     Ok(())
 }

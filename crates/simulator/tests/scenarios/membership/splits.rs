@@ -8,7 +8,7 @@ use forklog_simulator::OBJECT_STORE_URL;
 use super::*;
 
 impl Scenario {
-    async fn split_shard(&self, shard_id: u32, first_partition: u32) -> Result<()> {
+    pub async fn split_shard(&self, shard_id: u32, first_partition: u32) -> Result<()> {
         let request = AdminRequest::SplitShard { shard_id, first_partition };
         self.cluster.get_node(1).execute_admin(request).await?;
         self.cluster.wait_until_healthy().await

@@ -19,7 +19,8 @@ use forklog_kafka::records::split_batches;
 use forklog_simulator::{ClusterSettings, wait_until};
 use tokio::time::sleep;
 
-use self::producer::{Generation, Producer, get_error_code};
+use self::producer::get_error_code;
+pub use self::producer::{Generation, Producer};
 use crate::membership::create_settings;
 use crate::scenario::*;
 
@@ -90,7 +91,7 @@ impl Scenario {
         Ok(self.client.retry_on_coordinator(GROUP, fetch).await?)
     }
 
-    async fn check_committed(
+    pub async fn check_committed(
         &self,
         topic: &str,
         expected: impl IntoIterator<Item = i64>,
