@@ -12,7 +12,7 @@ from support.waiting import wait_until
 def test_query_has_every_key_or_fails(
     cluster: Cluster, api: HttpClient, topic: str, name: str
 ) -> None:
-    """The quota makes the scan of `topic` take 8 s, during which each key of `state` is replaced."""
+    """The quota makes the scan of `topic` take 8 s, while each key of `state` is replaced."""
     state = f"{name}-state"
     cluster.create_topic(state, 1, "cleanup.policy=compact", "max.compaction.lag.ms=100")
     for _ in range(18):
