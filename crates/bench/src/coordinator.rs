@@ -12,6 +12,7 @@ use crate::measurements::{Counter, Measurements};
 use crate::node_counters::sample_node_counters;
 use crate::operations::create_client;
 use crate::plan::{MachineShares, Plan, Share};
+use crate::preload::preload_history;
 use crate::report::RunResult;
 use crate::resources::{ProcessSource, sample_resources};
 use crate::series::sample_servers;
@@ -144,7 +145,7 @@ async fn prepare_history(
     let machine = options.shares.machine;
     if plan.workload.history_mb > 0 && !setup::has_history(client, plan, machine).await? {
         eprintln!("Writing {} MB of history", plan.workload.history_mb);
-        setup::preload_history(plan, machine).await?;
+        preload_history(plan, machine).await?;
     }
     setup::wait_for_history(client, plan).await?;
     let has_replay_nodes = target.replay_bootstrap_servers.is_some();

@@ -19,6 +19,7 @@ use crate::operations::{
     read_and_check, send_record,
 };
 use crate::plan::{Plan, Share};
+use crate::preload::preload_history;
 use crate::record::{RecordIdentity, Source};
 use crate::report::{format_columns, format_figure};
 use crate::resources::read_total_usage;
@@ -199,7 +200,7 @@ impl Runner<'_> {
         let supports_forks =
             setup::detect_fork_support(&self.administrator, &plan, Share::ALL).await?;
         ensure!(supports_forks, "the cluster does not support forks");
-        setup::preload_history(&plan, Share::ALL).await?;
+        preload_history(&plan, Share::ALL).await?;
         tokio::time::sleep(PACING_TIME).await;
         Ok(plan)
     }

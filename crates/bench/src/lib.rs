@@ -21,6 +21,7 @@ mod node_counters;
 mod node_load;
 mod operations;
 mod plan;
+mod preload;
 mod production;
 mod record;
 mod report;

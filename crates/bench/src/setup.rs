@@ -5,20 +5,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use forklog_api::{FORK_PARENT, FORK_PROMOTE_ENABLE, RETENTION_MS};
-use forklog_client::{
-    Client, Compression, ForkOptions, OffsetQuery, Producer, ProducerConfig, ResponseError,
-    TopicPartition,
-};
+use forklog_client::{Client, ForkOptions, OffsetQuery, ResponseError, TopicPartition};
 use tokio::task::JoinSet;
 
 use crate::checker::{ExpectedLog, ReplayChecker};
-use crate::operations::{LogEnd, create_client, read_and_check, send_record};
+use crate::operations::{LogEnd, create_client, read_and_check};
 use crate::plan::{Plan, Share};
-use crate::record::{RecordIdentity, Source, select_compression};
 use crate::workload::Behavior;
 
 const REPLICA_COUNT: usize = 3;
-const PRELOAD_PRODUCERS_PER_CODEC: u32 = 5;
 const HISTORY_READER_COUNT: u32 = 4;
 /// How long the other machines' history can make no progress.
 const HISTORY_STALL_TIMEOUT: Duration = Duration::from_secs(300);
@@ -79,59 +74,8 @@ pub async fn detect_fork_support(
     Ok(has_forks)
 }
 
-/// Writes the history of this share's partitions.
-pub async fn preload_history(plan: &Plan, share: Share) -> anyhow::Result<()> {
-    let mut partitions_by_producer = BTreeMap::<_, (Compression, Vec<u32>)>::new();
-    for (index, partition) in (0..).zip(share.select_items(plan.workload.partitions)) {
-        let compression = select_compression(partition, plan.workload.compressed_share);
-        let key = (compression as i16, index % PRELOAD_PRODUCERS_PER_CODEC);
-        partitions_by_producer.entry(key).or_insert((compression, Vec::new())).1.push(partition);
-    }
-    let mut tasks = JoinSet::new();
-    for (compression, partitions) in partitions_by_producer.into_values() {
-        tasks.spawn(write_partitions(plan.clone(), compression, partitions));
-    }
-    while let Some(result) = tasks.join_next().await {
-        result?.context("cannot write the history")?;
-    }
-    Ok(())
-}
-
-/// Advances the partitions together, so that they interleave on disk as live traffic does.
-async fn write_partitions(
-    plan: Plan,
-    compression: Compression,
-    mut partitions: Vec<u32>,
-) -> anyhow::Result<()> {
-    let (format, layout) = (plan.get_record_format(), plan.get_history_layout());
-    let batch_size = (plan.workload.history_batch_kb << 10).max(1);
-    let config = ProducerConfig {
-        linger: Duration::from_millis(100),
-        batch_size,
-        compression,
-        buffer_memory: 8 << 20,
-        ..Default::default()
-    };
-    let producer = Producer::new(&create_client(&plan.bootstrap_servers, "bench-history"), config);
-    let round_length = batch_size.div_ceil(format.get_mean_size());
-    let mut value = Vec::new();
-    for start in (0..layout.deep_record_count).step_by(round_length) {
-        partitions.retain(|partition| layout.get_record_count(*partition) > start);
-        for &partition in &partitions {
-            for offset in (start..layout.get_record_count(partition)).take(round_length) {
-                let identity = RecordIdentity::new(Source::History, partition, offset as u64);
-                let timestamp = Some(layout.get_timestamp(partition, offset));
-                send_record(&producer, &plan.topic, format, &identity, timestamp, &mut value)
-                    .await?;
-            }
-        }
-        tokio::task::yield_now().await;
-    }
-    Ok(producer.flush().await?)
-}
-
 /// Returns the end offset of each partition of `share`.
-async fn list_end_offsets(
+pub async fn list_end_offsets(
     client: &Client,
     plan: &Plan,
     share: Share,
