@@ -1,7 +1,6 @@
 """One machine's part of one run."""
 
 import contextlib
-import json
 import os
 import shlex
 import shutil
@@ -17,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from .barrier import Barrier
-from .counters import measure_machine
+from .counters import sample_machine
 from .plan import Run
 
 # Offsets from `base_port`. Nothing listens on the probe port, so the kernel answers alone.
@@ -31,6 +30,7 @@ RELAY_START_DELAY_S = 3
 OTHER_RELAY_FILE_COUNT = 5
 # The time for a throttled node's pauses, and their period.
 PAUSE_S, THROTTLE_PERIOD_S = 0.03, 0.1
+REPORTED_WARNING_COUNT = 50
 
 
 def wait_until(condition: Callable[[], bool], description: str) -> None:
@@ -53,6 +53,8 @@ class Machine:
     barrier: Barrier
     variables: dict[str, str] = field(default_factory=dict)
     process: subprocess.Popen[bytes] | None = None
+    # When each line of a generator's log appeared, in seconds since its start.
+    setup_times: dict[str, float] = field(default_factory=dict)
 
     def get_role(self) -> str:
         return self.run.list_roles()[self.index]
@@ -272,8 +274,18 @@ class Machine:
         if run.system == "relay":
             time.sleep(max(0, start_time_s - time.time()))
             return
-        while self.check_process() and "Warming up" not in self.get_path(".log").read_text():
+        while self.check_process() and not any("Warming up" in line for line in self.setup_times):
             time.sleep(0.05)
+            for line in self.get_path(".log").read_text().splitlines():
+                self.setup_times.setdefault(line, time.time() - run_time_s)
+
+    def create_topic(self, run_time_s: float) -> None:
+        """The generators use the topic of this name if it exists."""
+        arguments = ["topic", "create", f"bench-{int(1000 * run_time_s)}"]
+        arguments += [f"--bootstrap-server={self.get_address(0, KAFKA_PORT)}"]
+        result = self.run_client(*arguments, *shlex.split(self.run.topic_flags))
+        if result.returncode:
+            raise RuntimeError(f"topic create failed: {result.stderr}")
 
     def start_recorder(self) -> None:
         command = [*shlex.split(self.run.client_command), "verify", "--json", "--duration=24h"]
@@ -301,17 +313,22 @@ class Machine:
                 self.process.send_signal(signal.SIGCONT)
                 stop.wait(THROTTLE_PERIOD_S - PAUSE_S)
 
-    def measure_first_phase(self, stop: threading.Event) -> dict[str, float]:
+    def collect_samples(self, stop: threading.Event) -> list[dict[str, float]]:
         others = [index for index in self.run.list_machines("storage") if index != self.index]
         addresses = [(self.hosts[index], self.base_port + PROBE_PORT) for index in others]
-        stop.wait(self.run.warmup_s)
-        return measure_machine(self.run.phase_s - 0.5, addresses, stop)
+        is_node = self.get_role() in ("storage", "replay") and self.run.system == "forklog"
+        url = f"http://{self.get_address(self.index, HTTP_PORT)}/metrics"
+        metrics_url = url if is_node and not self.run.tls else None
+        return sample_machine(self.run.warmup_s, addresses, metrics_url, self.data_directory, stop)
 
     def run_load(self) -> dict[str, Any]:
         role = self.get_role()
         is_generator = role in ("production", "agent")
         is_recorder = role == "recorder" and self.run.system == "forklog"
         run_time_s = max(self.barrier.wait_for_all(time.time()).values())
+        if self.index == 0 and self.run.topic_flags:
+            self.create_topic(run_time_s)
+        self.barrier.wait_for_all()
         if is_generator:
             self.start_generator(run_time_s)
         self.barrier.wait_for_all()
@@ -322,7 +339,7 @@ class Machine:
         stop = threading.Event()
         with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
             stack.callback(stop.set)
-            figures = executor.submit(self.measure_first_phase, stop)
+            samples = executor.submit(self.collect_samples, stop)
             faults = executor.submit(self.inject_faults, time.monotonic(), stop)
             if is_generator and self.process:
                 self.process.wait()
@@ -331,14 +348,17 @@ class Machine:
         if is_recorder and self.process:
             self.process.send_signal(signal.SIGINT)
             self.process.wait()
-        result: dict[str, Any] = {"figures": figures.result()}
+        result: dict[str, Any] = {"samples": samples.result(), "setup_times": self.setup_times}
+        if self.process:
+            lines = self.get_path(".log").read_text().splitlines()
+            warnings = [line[:500] for line in lines if " WARN " in line or " ERROR " in line]
+            result["warnings"] = warnings[:REPORTED_WARNING_COUNT]
         if self.process and (exit_code := self.process.poll()):
             result["error"] = f"exit code {exit_code}: {self.get_path('.log').read_text()[-500:]}"
         if is_generator or is_recorder:
             result["report"] = self.get_path(".out").read_text()
         if is_recorder and "error" in result:
             shutil.copy(self.data_directory / "history.jsonl", self.get_path(".jsonl"))
-        self.get_path(".json").write_text(json.dumps(result["figures"]))
         return result
 
     def execute_run(self) -> dict[int, Any]:

@@ -34,6 +34,7 @@ class Run:
     client_command: str = "forklog"
     storage_flags: str = ""
     replay_flags: str = ""
+    topic_flags: str = ""
     workload_flags: str = ""
     recorder_flags: str = ""
     tls: bool = False
@@ -84,7 +85,8 @@ def read_runs(path: Path, names: list[str], overrides: list[str], machine_count:
     for name in names or parser.sections():
         if not parser.has_section(name):
             raise ValueError(f"{path} has no run {name!r}, but {parser.sections()}")
-        parser.read_string("\n".join([f"[{name}]", *overrides]), "--set")
+        for override in overrides:
+            parser.read_string(f"[{name}]\n{override}", "--set")
         try:
             runs.append(parse_run(parser[name], variables))
         except ValueError as error:

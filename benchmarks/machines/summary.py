@@ -6,10 +6,11 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from .counters import format_figures
+from .counters import average_samples, format_figures, group_values
 from .plan import ROLES, Run
 
 LATENCIES = ["delivery", "acknowledgement", "scheduling_delay"]
+MEASURED_PHASES = ["control", "agents"]
 
 
 def format_phase(phase: dict[str, Any]) -> str:
@@ -34,8 +35,11 @@ def format_machines(report: dict[str, Any], reports: dict[int, str]) -> str:
     return f"p99_ms_by_generator={','.join(generators)} mean_append_ms_by_node={','.join(means)}"
 
 
-def merge_reports(run: Run, reports: dict[int, str], directory: Path) -> bool:
-    """Returns whether every check passed."""
+def merge_reports(
+    run: Run, reports: dict[int, str], directory: Path
+) -> tuple[bool, list[tuple[str, float]]]:
+    """Returns whether every check passed, and the phases after the warm-up with their durations."""
+    phases: list[tuple[str, float]] = [("control", run.phase_s)]
     paths = [directory / f"report-{index}.json" for index in reports]
     for path, report in zip(paths, reports.values(), strict=True):
         path.write_text(report)
@@ -47,12 +51,31 @@ def merge_reports(run: Run, reports: dict[int, str], directory: Path) -> bool:
     if run.system == "forklog" and merge.stdout:
         (directory / "report.json").write_text(merge.stdout)
         report = json.loads(merge.stdout)
+        phases = [(phase["kind"], phase["duration_s"]) for phase in report["phases"][1:]]
         for phase in report["phases"]:
-            if phase["kind"] in ("control", "agents"):
+            if phase["kind"] in MEASURED_PHASES:
                 print(f"  {format_phase(phase)}")
         print(f"  {format_machines(report, reports)}")
     print(f"  {((merge.stdout if run.system == 'relay' else '') + merge.stderr).strip()}")
-    return merge.returncode == 0
+    return merge.returncode == 0, phases
+
+
+def print_machines(run: Run, results: dict[int, Any], phases: list[tuple[str, float]]) -> None:
+    setup_times = group_values([result["setup_times"] for result in results.values()])
+    if setup_times:
+        steps = (f"{line} at {max(times):.0f} s" for line, times in setup_times.items())
+        print(f"  setup: {'; '.join(steps)}")
+    start_s = 0.0
+    for kind, duration_s in phases:
+        for role in ROLES if kind in MEASURED_PHASES else []:
+            machines = [
+                average_samples(results[index]["samples"], start_s, duration_s)
+                for index in run.list_machines(role)
+                if index in results
+            ]
+            if machines:
+                print(f"  {kind}, {role}: {format_figures(machines)}")
+        start_s += duration_s
 
 
 def print_summary(run: Run, results: dict[int, Any], directory: Path) -> bool:
@@ -71,9 +94,8 @@ def print_summary(run: Run, results: dict[int, Any], directory: Path) -> bool:
             del report["operations"]
             print(f"  recorder {index}: {json.dumps(report)}")
     generators = [index for index in run.list_machines("production", "agent") if index in results]
-    reports = {index: results[index]["report"] for index in generators}
-    is_correct &= merge_reports(run, reports, directory)
-    for role in ROLES:
-        if indexes := [index for index in run.list_machines(role) if index in results]:
-            print(f"  {role}: {format_figures([results[index]['figures'] for index in indexes])}")
-    return is_correct
+    reports = {index: results[index].pop("report") for index in generators}
+    (directory / "machines.json").write_text(json.dumps(results))
+    are_checks_passed, phases = merge_reports(run, reports, directory)
+    print_machines(run, results, phases)
+    return is_correct and are_checks_passed

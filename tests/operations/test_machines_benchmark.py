@@ -58,6 +58,8 @@ def test_full_plan_runs_every_role_through_faults(tmp_path: Path) -> None:
         **{f"{role}_machines": count for role, count in counts.items()},
         **{"ingest_mb_s": 0.2, "partitions": 20, "producers": 2, "agents": 4, "idle_forks": 4},
         **{"replay_mb": 0.1, "history_mb": 2, "ramp_s": 0, "drain_s": 2, "phase_s": 3},
+        control_s=3,
+        topic_flags="--partitions 20 --config compression.type=zstd",
         faults="1 0.5 throttle 1\n 2 0.5 pause 2\n 3 0.5 kill zone-2",
         recorder_flags="--step-interval 200ms --generators",
     )
@@ -66,6 +68,9 @@ def test_full_plan_runs_every_role_through_faults(tmp_path: Path) -> None:
     [directory] = (tmp_path / "output").iterdir()
     report = json.loads((directory / "report.json").read_text())
     assert report["records_checked"] > 1000 and report["agents"]["tasks_started"] > 0
+    assert "control, storage: busy_cores=" in summary and "agents, replay: busy_cores=" in summary
+    samples = json.loads((directory / "machines.json").read_text())["0"]["samples"]
+    assert any("leaders" in sample for sample in samples)
     # The killed node was started twice, and the others once.
     logs = [(directory / f"storage-{index}.log").read_text() for index in range(3)]
     assert [log.count("started forklog") for log in logs] == [1, 1, 2]
@@ -75,6 +80,18 @@ def test_tls_run_shares_its_credentials(tmp_path: Path) -> None:
     keys = {"storage_machines": 2, "production_machines": 2, "ingest_mb_s": 0.2, "producers": 2}
     summary = run_machines(build_command(tmp_path, "twelve.ini tls", 4, **keys, phase_s=1), 4)
     assert "production_errors=0" in summary and "failed_checks=0" in summary
+
+
+def test_all_machines_print_the_same_ranking() -> None:
+    hosts = ["127.0.0.1", "127.0.0.2"]
+    command = [sys.executable, "-m", "benchmarks.machines.rank_hosts", "--duration-s=0.1"]
+    command += [f"--hosts={','.join(hosts)}", f"--port={find_free_base_port()}"]
+    processes = [
+        subprocess.Popen([*command, f"--index={index}"], cwd=ROOT, stdout=subprocess.PIPE)
+        for index in range(len(hosts))
+    ]
+    [ranking] = {process.communicate()[0].decode().strip() for process in processes}
+    assert sorted(ranking.split(",")) == hosts
 
 
 @pytest.mark.parametrize(
