@@ -350,6 +350,11 @@ def check_queries(model: Model) -> Violations:
 
 
 def check_model_reads(model: Model) -> Violations:
+    for event in model.events["promotion"]:
+        if event["check"] == "keys" and event["conflicts"] and event["status"] == 200:
+            yield "promotion_conflict", str(event)
+        if event["status"] != 200 and (event["check"], event["status"]) != ("keys", 409):
+            yield "progress", str(event)
     for event in model.events["model_read"]:
         [rows], expected = event["rows"], event["expected"]
         if event["is_compacted"]:

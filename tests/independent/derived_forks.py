@@ -68,9 +68,9 @@ def choose_interface(generator: random.Random, is_compacting: bool = False) -> s
     return generator.choice([i for i in READERS if not (is_compacting and i == "kafka-python")])
 
 
-def build_record(generator: random.Random) -> dict[str, Any]:
+def build_record(generator: random.Random, key_count: int = 5) -> dict[str, Any]:
     record_id = f"edit.{uuid.uuid4().hex[:8]}"
-    record = {"key": f"key-{generator.randrange(5)}", "value": build_value(record_id)}
+    record = {"key": f"key-{generator.randrange(key_count)}", "value": build_value(record_id)}
     headers = [{"key": "id", "value": record_id}]
     return record | {"headers": headers, "timestamp_ms": time.time_ns() // 10**6}
 

@@ -23,7 +23,7 @@ OPERATION_COUNT = 80
 COMPACTION_CONFIGS = [
     "cleanup.policy=compact,delete",
     "min.compaction.lag.ms=0",
-    "max.compaction.lag.ms=500",
+    "max.compaction.lag.ms=1000",
 ]
 
 
@@ -41,6 +41,12 @@ class Entry:
     record: dict[str, Any] | None = None
     transaction: Transaction | None = None
     is_marker: bool = False
+
+    def get_id(self) -> str:
+        return self.record["headers"][0]["value"] if self.record else ""
+
+    def get_key(self) -> str:
+        return self.record["key"] if self.record else ""
 
     def has_outcome(self, outcome: str) -> bool:
         return (self.transaction.outcome if self.transaction else "committed") == outcome
@@ -78,6 +84,20 @@ class Log:
             if entry.record and entry.has_outcome("committed")
         ]
 
+    def list_conflicts(self) -> list[str]:
+        """The IDs of the parent's records that the check `keys` must find."""
+        assert self.parent
+        indexes = {entry.get_id(): index for index, entry in enumerate(self.entries)}
+        written = (e for e in self.unpromoted_entries if e.record and e.has_outcome("committed"))
+        last_indexes = {entry.get_key(): indexes[entry.get_id()] for entry in written}
+        return [
+            entry.get_id()
+            for entry in self.parent.entries[self.start_offset :]
+            if entry.get_key() in last_indexes
+            and not entry.has_outcome("aborted")
+            and indexes.get(entry.get_id(), len(self.entries)) > last_indexes[entry.get_key()]
+        ]
+
     def cut_entries(self, end_offset: int) -> list[Entry]:
         entries = self.entries[:end_offset]
         ended = {None, *(entry.transaction for entry in entries if entry.is_marker)}
@@ -98,7 +118,7 @@ class Sequence:
         session.target.run_command(*arguments, *(f"--config={item}" for item in configs))
 
     def build_records(self) -> list[dict[str, Any]]:
-        return [build_record(self.generator) for _ in range(self.generator.randint(1, 3))]
+        return [build_record(self.generator, 15) for _ in range(self.generator.randint(1, 3))]
 
     def append_records(self, log: Log) -> object:
         body = {"records": self.build_records()}
@@ -187,7 +207,17 @@ class Sequence:
         if fork.parent not in self.logs or fork.is_edited or not is_stable:
             return None
         assert fork.parent
-        request_body(self.session, f"/v1/forks/{fork.name}/promote", {"check": "none"})
+        body, path = (
+            {"check": self.generator.choice(["none", "keys"])},
+            f"/v1/forks/{fork.name}/promote",
+        )
+        status, reply = self.session.retry_request(
+            lambda: self.session.target.send_request(path, body)
+        )
+        fields = {"name": fork.name, "status": status, "reply": str(reply)[:600], **body}
+        self.session.recorder.write_event("promotion", conflicts=fork.list_conflicts(), **fields)
+        if status != 200:
+            return None
         entries, fork.unpromoted_entries = fork.unpromoted_entries, []
         promoted = [Entry(e.record if e.has_outcome("committed") else None) for e in entries]
         fork.parent.append_entries(promoted, fork)

@@ -19,7 +19,7 @@ from independent.derived_forks import ROOTS, create_branches, create_forks, read
 from independent.derived_readers import PARTITION_COUNT
 from independent.derived_retries import TOPIC as RETRIED_TOPIC
 from independent.derived_retries import repeat_batches
-from independent.derived_sequences import run_sequences
+from independent.derived_sequences import COMPACTION_CONFIGS, run_sequences
 from independent.derived_writers import SERVICES, fetch_offsets, run_service, run_writer
 from independent.processes import SPAWNER, ProcessGroup
 from independent.target import Target
@@ -27,11 +27,10 @@ from support.cluster import Cluster
 from support.node import start_process
 
 MIN_COMPACTION_LAG_MS = 6000
-EAGER_CONFIGS = ["cleanup.policy=compact", "max.compaction.lag.ms=1500", "min.compaction.lag.ms=0"]
 TOPIC_CONFIGS = {
     "plain": ["compression.type=zstd"],
-    "state": EAGER_CONFIGS,
-    RETRIED_TOPIC: EAGER_CONFIGS,
+    "state": COMPACTION_CONFIGS,
+    RETRIED_TOPIC: ["cleanup.policy=compact", *COMPACTION_CONFIGS[1:]],
     "purged": [
         "cleanup.policy=compact",
         f"min.compaction.lag.ms={MIN_COMPACTION_LAG_MS}",
