@@ -25,6 +25,10 @@ Row = list[Any]
 Rows = list[list[Row]]
 
 
+class IncompleteResultError(Exception):
+    """A query's result is too large, or a pass has overtaken it."""
+
+
 def compute_amount(record_id: str) -> int:
     return zlib.crc32(record_id.encode()) % 1000
 
@@ -134,9 +138,14 @@ def read_with_http(session: Session, name: str, starts: list[int]) -> Rows:
 
 def run_query(session: Session, sql: str) -> list[list[Any]]:
     body = {"sql": sql, "row_limit": 10_000, "max_bytes": 4 << 20}
-    reply = request_body(session, "/v1/query", body)
+    status, reply = session.retry_request(lambda: session.target.send_request("/v1/query", body))
+    if status == 403 and "was compacted beyond" in reply["error"]["message"]:
+        session.recorder.write_error("query", reply)
+        raise IncompleteResultError(sql)
+    if status != 200:
+        raise RuntimeError(f"{sql} has the status {status}: {reply}")
     if reply["is_truncated"]:
-        raise OverflowError(f"the result of {sql} is truncated")
+        raise IncompleteResultError(sql)
     rows: list[list[Any]] = reply["rows"]
     return rows
 
@@ -149,7 +158,7 @@ def read_with_sql(session: Session, name: str, starts: list[int]) -> Rows:
     select = f"""SELECT "offset", key, headers ->> 'id', value, timestamp FROM "{name}" WHERE"""
     try:
         results = [run_query(session, f"{select} {build_condition(*i)}") for i in enumerate(starts)]
-    except OverflowError:
+    except IncompleteResultError:
         return read_with_http(session, name, starts)
     return [sorted(build_row(*row) for row in result) for result in results]
 

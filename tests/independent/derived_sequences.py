@@ -20,6 +20,10 @@ from independent.derived_writers import CALL_TIMEOUT_S, open_producer
 from independent.target import get_records_path, retry_query
 
 OPERATION_COUNT = 80
+# This seals a chunk if `segment_size_kb` is 64.
+PADDING_BYTES = 70_000
+# Replaced chunks are deleted within this time, and retention runs after that.
+COLLECTION_TIME_S = 8
 COMPACTION_CONFIGS = [
     "cleanup.policy=compact,delete",
     "min.compaction.lag.ms=0",
@@ -122,6 +126,8 @@ class Sequence:
 
     def append_records(self, log: Log) -> object:
         body = {"records": self.build_records()}
+        if self.generator.random() < 0.2:
+            body["records"][0]["headers"].append({"key": "padding", "value": "x" * PADDING_BYTES})
         request_body(self.session, get_records_path(log.name), body, uuid.uuid4().hex)
         log.append_entries([Entry(record) for record in body["records"]])
         return len(log.entries)
@@ -256,6 +262,15 @@ class Sequence:
         time.sleep(1.5 * self.is_compacted)
         return self.is_compacted or None
 
+    def change_policy(self, log: Log) -> object:
+        if log.parent or not self.is_compacted:
+            return None
+        policy = self.generator.choice(["compact,delete", "compact,delete", "delete"])
+        self.session.target.run_command(
+            "topic", "alter", log.name, f"--config=cleanup.policy={policy}"
+        )
+        return policy
+
     def compare_log(self, log: Log) -> None:
         interface = choose_interface(self.generator)
         [rows] = READERS[interface](self.session, log.name, [log.start_offset])
@@ -271,6 +286,7 @@ class Sequence:
     def run_operations(self, stop: ProcessEvent) -> None:
         weights = {self.append_records: 4, self.write_transaction: 6, self.end_transaction: 3}
         weights |= {self.create_fork: 3, self.promote_fork: 2, self.delete_records: 1}
+        weights[self.change_policy] = 0.5
         weights |= {self.drop_ancestor: 1, self.wait_for_pass: 1, self.compare_log: 4}
         for operation in self.generator.choices(
             list(weights), list(weights.values()), k=OPERATION_COUNT
@@ -282,6 +298,7 @@ class Sequence:
                 self.steps.append(f"{operation.__name__} {log.name}: {result}")
         while self.transactions:
             self.steps.append(f"end_transaction: {self.end_transaction(self.logs[0])}")
+        stop.wait(COLLECTION_TIME_S * self.is_compacted)
         for log in self.logs:
             self.compare_log(log)
 
