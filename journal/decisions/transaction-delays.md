@@ -13,17 +13,20 @@ The messages are the same as those of a client that has reconnected within the n
 
 | Option | Assessment |
 | --- | --- |
-| Force a new epoch after each abort | The only signal is an error that fails the next transaction. Not measured. |
 | Keep the confirmation in the connection | It needs a field in every append, and a bounded set of refused batches. Not measured. |
-| After an abort, refuse each session's batches until it repeats the first | It is complete, and was built first. But librdkafka never repeats a batch that fails during `abort_transaction`, and waits for it. In the fault test, 4 of 2,811 transactions hung for 60 s, against none of 9,726 without it. |
-| **Refuse only a session that joins a transaction** | Chosen. It costs nothing without a reconnection. It misses delayed batches that arrive first, if the client then repeats exactly a prefix of them, with their timestamps. |
+| After an abort, refuse each session's batches until it repeats the first | It is complete, and was built first (`bf5e4f3a`). But librdkafka never repeats a batch that fails during `abort_transaction`, and waits for it. In the fault test, 4 of 2,811 transactions hung for 60 s, against none of 9,726 without it. |
+| Refuse only a session that joins a transaction (`70f93532`) | It cost nothing without a reconnection, and gave wrong answers. It missed delayed batches that arrive first, if the client then repeats exactly a prefix of them, or if a delayed AddPartitionsToTxn adds a partition to which the client writes nothing. |
+| A log vetoes the commit while it has batches that the confirmed session has not repeated | It needs a vote before each decision that follows an abort, and leaves the next transaction's `UNKNOWN_PRODUCER_ID`. Not measured. |
+| **The complete refusal, and a new epoch after each abort of librdkafka** | Chosen. |
 
-To close that gap, a log would have to veto the commit while it has batches that the confirmed session has not repeated. Participants do not vote today.
+We first believed that the only way to force an epoch was an error that fails the next transaction. But since 2.0, `rd_kafka_txn_handle_EndTxn` takes `UNKNOWN_PRODUCER_ID` for an abort as a request
+to send InitProducerId, and then completes `abort_transaction` without an error. The coordinator commits the abort first, so a client that dies in between blocks no reader. An abort takes one more Raft commit, and other
+transactions nothing. Safety does not rest on recognizing the client: one that keeps its epoch gets the refusal. The tests run both paths, the second with `client.software.version=1.9.2`.
 
 The same record of the last abort stops a delayed `Begin`. That could reopen a committed transaction for the batch of a later, aborted one, which a delayed `End` would commit.
 The records are bounded by count, and not by time.
 
-If the unanswered batches were stored, the reused sequence got `OUT_OF_ORDER_SEQUENCE_NUMBER`, which is fatal for librdkafka. It now gets `UNKNOWN_PRODUCER_ID`, after which the client aborts and
+If the unanswered batches were stored, the reused sequence got `OUT_OF_ORDER_SEQUENCE_NUMBER`, which is fatal for librdkafka. In the same epoch it now gets `UNKNOWN_PRODUCER_ID`, after which the client aborts and
 starts an epoch. Accepting the batch would spare that abort, but the log cannot tell whether it is the transaction's first.
 
 ## Waking librdkafka

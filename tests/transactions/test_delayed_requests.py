@@ -47,8 +47,15 @@ def proxy(cluster: Cluster) -> Iterator[HookProxy]:
 
 
 @pytest.fixture
-def producer(proxy: HookProxy, topic: str) -> confluent_kafka.Producer:
+def keeps_epoch() -> bool:
+    """Whether the producer reports a version that gets no new epoch after an abort."""
+    return False
+
+
+@pytest.fixture
+def producer(proxy: HookProxy, topic: str, keeps_epoch: bool) -> confluent_kafka.Producer:
     config = {"bootstrap.servers": proxy.bootstrap_servers, "transactional.id": topic}
+    config |= {"client.software.version": "1.9.2"} if keeps_epoch else {}
     producer = confluent_kafka.Producer(config)
     producer.init_transactions(TIMEOUT_S)
     write_value(producer, topic, b"first")
@@ -93,6 +100,7 @@ def abort_unanswered_batches(
     return link.target_address, requests
 
 
+@pytest.mark.parametrize("keeps_epoch", [False, True])
 @pytest.mark.parametrize("next_value", [b"next", b"aborted-0"])
 def test_delayed_batch_does_not_join_the_next_transaction(
     cluster: Cluster,
@@ -108,6 +116,7 @@ def test_delayed_batch_does_not_join_the_next_transaction(
     assert read_committed(cluster, topic) == [b"first", next_value]
 
 
+@pytest.mark.parametrize("keeps_epoch", [False, True])
 @pytest.mark.parametrize("next_value", [b"next", b"aborted-0"])
 def test_producer_continues_after_aborting_unanswered_batches(
     cluster: Cluster,
@@ -115,27 +124,24 @@ def test_producer_continues_after_aborting_unanswered_batches(
     producer: confluent_kafka.Producer,
     topic: str,
     next_value: bytes,
+    keeps_epoch: bool,
 ) -> None:
     abort_unanswered_batches(proxy, producer, topic, is_stored=True)
-    write_value(producer, topic, next_value)
-    with pytest.raises(KafkaException) as failure:
-        producer.commit_transaction(TIMEOUT_S)
-    assert failure.value.args[0].txn_requires_abort()
-    producer.abort_transaction(TIMEOUT_S)
+    if keeps_epoch:
+        write_value(producer, topic, next_value)
+        with pytest.raises(KafkaException) as failure:
+            producer.commit_transaction(TIMEOUT_S)
+        assert failure.value.args[0].txn_requires_abort()
+        producer.abort_transaction(TIMEOUT_S)
     write_value(producer, topic, next_value)
     producer.commit_transaction(TIMEOUT_S)
     assert read_committed(cluster, topic) == [b"first", next_value]
 
 
+@pytest.mark.parametrize("keeps_epoch", [False, True])
 @pytest.mark.parametrize(
     ("next_value", "timestamp_ms"),
-    [
-        (b"next", 0),
-        (b"aborted-0", 0),
-        pytest.param(
-            b"aborted-0", ABORTED_TIME_MS, marks=pytest.mark.xfail(strict=True, reason=KNOWN_ISSUE)
-        ),
-    ],
+    [(b"next", 0), (b"aborted-0", 0), (b"aborted-0", ABORTED_TIME_MS)],
 )
 def test_delayed_batches_that_arrive_first_are_not_committed(
     cluster: Cluster,
@@ -156,12 +162,7 @@ def test_delayed_batches_that_arrive_first_are_not_committed(
     proxy.hooks[PRODUCE] = send_delayed_first
     producer.begin_transaction()
     producer.produce(topic, next_value, timestamp=timestamp_ms)
-    try:
-        producer.commit_transaction(TIMEOUT_S)
-    except KafkaException:
-        producer.abort_transaction(TIMEOUT_S)
-        write_value(producer, topic, next_value)
-        producer.commit_transaction(TIMEOUT_S)
+    producer.commit_transaction(TIMEOUT_S)
     assert read_committed(cluster, topic) == [b"first", next_value]
 
 

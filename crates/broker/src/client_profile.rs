@@ -15,6 +15,8 @@ const MIN_FORKLOG_LIST_OFFSETS_VERSION: i16 = 6;
 const MIN_EPOCH_STARTING_PRODUCE_VERSION: i16 = 9;
 /// Earlier releases merge the brokers that have one address, or have bugs in their removal.
 const MIN_ALIAS_LIBRDKAFKA_VERSION: (u32, u32) = (2, 11);
+/// Earlier releases fail `abort_transaction` after any permanent error of EndTxn.
+const MIN_EPOCH_BUMP_LIBRDKAFKA_VERSION: (u32, u32) = (2, 0);
 
 /// The libraries whose handling of sequences needs rules of its own.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -61,7 +63,8 @@ fn parse_librdkafka_version(software_version: &str) -> Option<(u32, u32)> {
 pub(crate) struct ClientProfile {
     library: ClientLibrary,
     is_kafka_python: bool,
-    accepts_broker_aliases: bool,
+    /// `None` for another library, or an unknown version.
+    librdkafka_version: Option<(u32, u32)>,
     /// Both `forklog-client` and aiokafka begin with ApiVersions 0.
     has_api_versions_0: bool,
     is_forklog_client: bool,
@@ -72,8 +75,8 @@ impl ClientProfile {
     /// Call it with the fields of the handshake's ApiVersions request.
     pub fn record_software(&mut self, name: &str, version: &str, client_id: &str) {
         self.library = ClientLibrary::identify(name, version, client_id);
-        self.accepts_broker_aliases = self.library == ClientLibrary::Librdkafka
-            && parse_librdkafka_version(version) >= Some(MIN_ALIAS_LIBRDKAFKA_VERSION);
+        self.librdkafka_version =
+            parse_librdkafka_version(version).filter(|_| self.library == ClientLibrary::Librdkafka);
         self.is_kafka_python = name == "kafka-python";
         if name == PYTHON_PACKAGE_NAME {
             self.bound_fork_id = version.strip_prefix("fork-").and_then(|text| text.parse().ok());
@@ -137,7 +140,13 @@ impl ClientProfile {
 
     /// Whether the client sends one partition in a Produce request, and identifies brokers only by ID.
     pub fn accepts_broker_aliases(&self) -> bool {
-        self.accepts_broker_aliases
+        self.librdkafka_version >= Some(MIN_ALIAS_LIBRDKAFKA_VERSION)
+    }
+
+    /// Whether UNKNOWN_PRODUCER_ID in the response to an abort makes the client start an epoch, and
+    /// then report the abort as successful.
+    pub fn bumps_epoch_on_abort_error(&self) -> bool {
+        self.librdkafka_version >= Some(MIN_EPOCH_BUMP_LIBRDKAFKA_VERSION)
     }
 
     /// Whether a consumer without `client.rack` moves to the replica that a Fetch response prefers.

@@ -263,6 +263,11 @@ pub(crate) async fn end_transaction(
         (Ok(next), EndTarget::Epoch) => {
             response.with_producer_id(next.producer_id.into()).with_producer_epoch(next.epoch)
         }
+        // A new epoch fences the transaction's delayed requests. In the old one, each log would refuse
+        // the next batch once, and librdkafka's next abort blocks if it overlaps such a refusal.
+        (Ok(_), _) if !request.committed && client.profile.bumps_epoch_on_abort_error() => {
+            response.with_error_code(ResponseError::UnknownProducerId.code())
+        }
         _ => response,
     }
 }

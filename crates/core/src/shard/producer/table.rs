@@ -140,16 +140,6 @@ impl ProducerTable {
             .map(|original| original.verify_retry(&batch))
     }
 
-    /// Whether `produced` has the records of a stored batch before the last, at another time.
-    pub fn is_reproduced(&self, produced: ProducedBatch) -> bool {
-        let min_timestamp = produced.evidence.and_then(|evidence| evidence.content.min_timestamp);
-        let producer = self.get_producer(produced.header.producer_id);
-        self.find_original(produced).zip(producer).is_some_and(|(original, producer)| {
-            original.base_offset < producer.get_last_batch().base_offset
-                && original.timestamp_bounds.zip(min_timestamp).is_some_and(|((a, _), b)| a != b)
-        })
-    }
-
     /// Whether the producer's batches here can have started at another sequence than 0.
     pub fn may_lack_first_batch(&self, id: i64) -> bool {
         self.get_producer(id).is_some_and(|producer| producer.may_lack_first_batch())

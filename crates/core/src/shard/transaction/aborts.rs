@@ -54,32 +54,24 @@ impl Shard {
         abort.filter(|abort| header.is_transactional && abort.epoch == header.producer_epoch)
     }
 
-    /// After an abort in its epoch, refuses a session that joins a transaction until it repeats its
-    /// first batch, which only a client that has received the refusal does. The transaction's first
-    /// batch needs no confirmation: if it is a delayed one, the client's own has its sequence.
+    /// After an abort in its epoch, refuses a session's batches until it repeats the first. Only a
+    /// client that has received the refusal does that, so all its later batches follow the abort.
     pub(in crate::shard) fn confirm_session(
         &mut self,
         log_id: LogId,
-        produced @ ProducedBatch { header, evidence, .. }: ProducedBatch,
+        ProducedBatch { header, evidence, .. }: ProducedBatch,
     ) -> Result<(), AppendError> {
         let Some((abort, evidence)) = self.find_abort_in_epoch(log_id, header).zip(evidence) else {
             return Ok(());
         };
-        // The stored batch was a delayed one, and so was its successor.
-        if self.get_log(log_id).is_some_and(|log| log.get_state().producers.is_reproduced(produced))
-        {
-            return Err(AppendError::SequenceOfAbortedBatch);
-        }
         let session_id = evidence.session_id;
         let sequence = header.base_sequence;
-        let is_first = self.transactions.open[&(log_id, header.producer_id)].first_offset.is_none();
         let refused_sequence = match abort.refused_sequence {
-            None if abort.session_id == Some(session_id) => return Ok(()),
-            _ if is_first => None,
             _ if abort.session_id != Some(session_id) => Some(sequence),
+            None => return Ok(()),
             Some(refused) if refused == sequence => None,
             Some(refused) if is_sequence_after(sequence, refused) => Some(refused),
-            _ => Some(sequence),
+            Some(_) => Some(sequence),
         };
         let abort = LastAbort { session_id: Some(session_id), refused_sequence, ..abort };
         self.transactions.aborts.insert((log_id, header.producer_id), abort);

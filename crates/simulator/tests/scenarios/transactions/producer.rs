@@ -136,8 +136,13 @@ impl<'a> Producer<'a> {
         mark_transactional(&create_batch(self.identity.get(), sequence, record_ids))
     }
 
-    /// Returns the batch's offset.
-    pub async fn send_batch(&self, partition: &TopicPartition, batch: Bytes) -> Result<i64> {
+    /// Makes one attempt. Returns the batch's offset.
+    pub async fn send_batch_on(
+        &self,
+        leader: &Connection,
+        partition: &TopicPartition,
+        batch: Bytes,
+    ) -> forklog_client::Result<i64> {
         let data = PartitionProduceData::default()
             .with_index(partition.partition)
             .with_records(Some(batch));
@@ -147,17 +152,21 @@ impl<'a> Producer<'a> {
             .with_acks(-1)
             .with_timeout_ms(8000)
             .with_topic_data(vec![topic.with_partition_data(vec![data])]);
+        let version = self.select_version(11, 12);
+        let response = leader.send_with_version(&request, version, REQUEST_TIMEOUT).await?;
+        let result = &response.responses[0].partition_responses[0];
+        check_error_code(result.error_code, result.error_message.as_ref())
+            .map(|()| result.base_offset)
+    }
+
+    /// Returns the batch's offset.
+    pub async fn send_batch(&self, partition: &TopicPartition, batch: Bytes) -> Result<i64> {
         let client = &self.scenario.client;
         retry_request(async || {
             client.invalidate_topic_metadata(&partition.topic);
             let metadata = client.try_get_topic_metadata(&partition.topic).await?;
             let leader = client.get_connection(metadata.get_leader(partition.partition)?).await?;
-            let response = leader
-                .send_with_version(&request, self.select_version(11, 12), REQUEST_TIMEOUT)
-                .await?;
-            let result = &response.responses[0].partition_responses[0];
-            check_error_code(result.error_code, result.error_message.as_ref())
-                .map(|()| result.base_offset)
+            self.send_batch_on(&leader, partition, batch.clone()).await
         })
         .await
     }

@@ -55,6 +55,43 @@ fn delayed_batch_of_an_ended_transaction_opens_none() {
     });
 }
 
+/// The next transaction reuses the sequences, and repeats a prefix of the aborted batches exactly.
+#[test]
+fn delayed_batches_of_an_aborted_transaction_never_commit() {
+    run_scenario(async |scenario| {
+        let producer = Producer::start(scenario, "orders", Generation::Classic).await?;
+        let record_ranges = [0..10, 10..20, 20..30];
+        // The number of own batches, and how many of them precede the first and the other delayed ones.
+        let cases = (0..3).flat_map(|count| {
+            (0..=count).flat_map(move |first| (first..=count).map(move |rest| (count, first, rest)))
+        });
+        for (own_count, first_position, rest_position) in cases {
+            let name = &format!("case-{own_count}-{first_position}-{rest_position}");
+            scenario.client.create_topic(name, 1, &[]).await?;
+            let partition = &get_partition(name);
+            producer.add_partition(partition).await?;
+            let batches = record_ranges.clone().map(|ids| producer.prepare_batch(partition, ids));
+            producer.end_transaction(false).await?;
+
+            producer.add_partition(partition).await?;
+            let leader_id = scenario.client.try_get_topic_metadata(name).await?.get_leader(0)?;
+            let abandoned = scenario.connect(scenario.cluster.get_node(leader_id as u32)).await?;
+            for position in 0..=own_count {
+                let positions = [first_position, rest_position, rest_position];
+                for (batch, _) in batches.iter().zip(positions).filter(|(_, p)| *p == position) {
+                    let _ = producer.send_batch_on(&abandoned, partition, batch.clone()).await;
+                }
+                if position < own_count {
+                    producer.send_batch(partition, batches[position].clone()).await?;
+                }
+            }
+            producer.end_transaction(true).await?;
+            scenario.check_committed(name, 0..10 * own_count as i64).await?;
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn equal_records_follow_an_abort_and_no_retry_is_stored_twice() {
     run_scenario(async |scenario| {
