@@ -45,5 +45,20 @@ The timeout of 1 s stays, since `rdkafka_coord.c` leaves no cheap deterministic 
 So the only deterministic way is to close the connection after every AddOffsetsToTxn, which costs each transaction a reconnection and a confirmation of EndTxn (not measured).
 The timeout decides no outcome. A healthy producer whose offsets take longer reconnects, and commits.
 
-One producer still hung in that call, in 29 faults with the final code: it used a replay node, and all storage nodes were cut off from each other. That was not diagnosed.
-The first thing to check is FindCoordinator. Once its retries are spent, `rd_kafka_coord_req_handle_FindCoordinator` waits for another change of a connection, and the coordinator closes only one.
+Listing absent nodes in Metadata would not replace it either, by the third fact.
+
+One producer still hung in that call, in 29 faults: it used a replay node, and all storage nodes were cut off from each other. Once the two retries of FindCoordinator are spent,
+`rd_kafka_coord_req_handle_FindCoordinator` waits for a change of a connection, and ignores the call's timeout. A storage node in a minority closes its connections, but that replay node reached every node.
+`test_coordinator_lookup.py` reproduced it, as a hang of 10 minutes. Two earlier versions of the test passed: the wake-up made the client look up its own coordinator during the partition, and the later reconnection woke it again.
+
+| Option | Assessment |
+| --- | --- |
+| Name the answering node while no coordinator is known | TxnOffsetCommit would fail, and that has a timer. But every other client would spend its retries on a wrong node. Not measured. |
+| Answer with `CONCURRENT_TRANSACTIONS`, which fails the lookup and is retried by its caller | A consumer sends the same request, and would report the error. Not measured. |
+| **Close a librdkafka connection that has not fetched at its third unsuccessful lookup** | Chosen. It needs no timer. The wake-up after 1 s now also waits until the group's leader answers, so that it is not spent during the fault. |
+
+## The block of `abort_transaction`
+
+The call purges the queues once, and then waits for the batches in flight. One that fails afterwards returns to the queue, from which nothing is sent during an abort.
+The client has no request outstanding then, and has not told any node of the abort, so no response can end the wait. Only a Metadata response that denies the topic would fail the batch, and that would be a lie.
+A second call purges again, which `test_repeated_abort_purges_a_failed_batch` shows.

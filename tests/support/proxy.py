@@ -67,6 +67,24 @@ class KafkaProxy(Proxy):
         return response
 
 
+class HookProxy(KafkaProxy):
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__(cluster)
+        # By API key. Each returns the request to forward, if any.
+        self.hooks: dict[int, Callable[[Link, bytes], bytes | None]] = {}
+        self.is_accepting, self.has_refused = True, threading.Event()
+
+    def serve_link(self, link: Link) -> None:
+        def run_hook(request: bytes) -> bytes | None:
+            hook = self.hooks.get(int.from_bytes(request[:2], "big"))
+            return hook(link, request) if hook else request
+
+        if self.is_accepting:
+            self.forward_messages(link, run_hook)
+        else:
+            self.has_refused.set()
+
+
 @contextlib.contextmanager
 def run_proxy(
     cluster: Cluster,

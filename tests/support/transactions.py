@@ -22,6 +22,13 @@ def write_value(producer: confluent_kafka.Producer, topic: str, value: bytes) ->
     assert producer.flush(TIMEOUT_S) == 0
 
 
+def send_offset(
+    producer: confluent_kafka.Producer, consumer: confluent_kafka.Consumer, topic: str, offset: int
+) -> None:
+    offsets = [TopicPartition(topic, 0, offset)]
+    producer.send_offsets_to_transaction(offsets, consumer.consumer_group_metadata(), TIMEOUT_S)
+
+
 def open_consumer(cluster: Cluster, group_id: str) -> confluent_kafka.Consumer:
     config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.partition.eof": True}
     return confluent_kafka.Consumer(config | {"group.id": group_id, "enable.auto.commit": False})

@@ -4,7 +4,7 @@ import contextlib
 import queue
 import socket
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import confluent_kafka
 import pytest
@@ -12,32 +12,14 @@ from confluent_kafka import KafkaException, TopicPartition
 
 from support.cluster import Cluster
 from support.ports import parse_address
-from support.proxy import KafkaProxy, add_length
+from support.proxy import HookProxy, add_length
 from support.tcp_proxy import Link
-from support.transactions import open_consumer, read_committed, write_value
+from support.transactions import open_consumer, read_committed, send_offset, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
 PRODUCE, ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT = 0, 25, 28
 ABORTED_TIME_MS = 1_700_000_000_000
 KNOWN_ISSUE = "see docs/known-issues.md"
-
-
-class HookProxy(KafkaProxy):
-    def __init__(self, cluster: Cluster) -> None:
-        super().__init__(cluster)
-        # By API key. Each returns the request to forward, if any.
-        self.hooks: dict[int, Callable[[Link, bytes], bytes | None]] = {}
-        self.is_accepting, self.has_refused = True, threading.Event()
-
-    def serve_link(self, link: Link) -> None:
-        def run_hook(request: bytes) -> bytes | None:
-            hook = self.hooks.get(int.from_bytes(request[:2], "big"))
-            return hook(link, request) if hook else request
-
-        if self.is_accepting:
-            self.forward_messages(link, run_hook)
-        else:
-            self.has_refused.set()
 
 
 @pytest.fixture
@@ -69,13 +51,6 @@ def send_requests(address: str, requests: list[bytes]) -> None:
         for request in requests:
             connection.sendall(add_length(request))
             reader.read(int.from_bytes(reader.read(4), "big"))
-
-
-def send_offset(
-    producer: confluent_kafka.Producer, consumer: confluent_kafka.Consumer, topic: str, offset: int
-) -> None:
-    offsets = [TopicPartition(topic, 0, offset)]
-    producer.send_offsets_to_transaction(offsets, consumer.consumer_group_metadata())
 
 
 def abort_unanswered_batches(
@@ -166,17 +141,35 @@ def test_delayed_batches_that_arrive_first_are_not_committed(
     assert read_committed(cluster, topic) == [b"first", next_value]
 
 
-@pytest.mark.xfail(strict=True, raises=KafkaException, reason=KNOWN_ISSUE)
-def test_abort_returns_after_the_failure_of_a_batch_in_flight(
-    proxy: HookProxy, producer: confluent_kafka.Producer, topic: str
-) -> None:
+def fail_batch_in_flight(proxy: HookProxy, producer: confluent_kafka.Producer, topic: str) -> None:
+    """Returns 1 s before the batch loses its connection."""
     links: queue.SimpleQueue[Link] = queue.SimpleQueue()
     proxy.hooks[PRODUCE] = lambda link, _: links.put(link)
     producer.begin_transaction()
     producer.produce(topic, b"aborted")
     link, proxy.hooks = links.get(timeout=TIMEOUT_S), {}
     threading.Timer(1, link.close).start()
+
+
+@pytest.mark.xfail(strict=True, raises=KafkaException, reason=KNOWN_ISSUE)
+def test_abort_returns_after_the_failure_of_a_batch_in_flight(
+    proxy: HookProxy, producer: confluent_kafka.Producer, topic: str
+) -> None:
+    fail_batch_in_flight(proxy, producer, topic)
     producer.abort_transaction(4)
+
+
+def test_repeated_abort_purges_a_failed_batch(
+    cluster: Cluster, proxy: HookProxy, producer: confluent_kafka.Producer, topic: str
+) -> None:
+    fail_batch_in_flight(proxy, producer, topic)
+    with pytest.raises(KafkaException) as failure:
+        producer.abort_transaction(2)
+    assert failure.value.args[0].retriable()
+    producer.abort_transaction(20)
+    write_value(producer, topic, b"next")
+    producer.commit_transaction(TIMEOUT_S)
+    assert read_committed(cluster, topic) == [b"first", b"next"]
 
 
 @pytest.mark.parametrize("case", ["only_request", "partition_follows", "second_offsets"])

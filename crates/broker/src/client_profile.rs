@@ -68,6 +68,7 @@ pub(crate) struct ClientProfile {
     /// Both `forklog-client` and aiokafka begin with ApiVersions 0.
     has_api_versions_0: bool,
     is_forklog_client: bool,
+    has_fetched: bool,
     bound_fork_id: Option<TopicId>,
 }
 
@@ -90,7 +91,10 @@ impl ClientProfile {
                 self.has_api_versions_0 = version == 0;
                 self.is_forklog_client = self.has_api_versions_0;
             }
-            ApiKey::Fetch => self.is_forklog_client &= version >= MIN_FORKLOG_FETCH_VERSION,
+            ApiKey::Fetch => {
+                self.is_forklog_client &= version >= MIN_FORKLOG_FETCH_VERSION;
+                self.has_fetched = true;
+            }
             _ => {}
         }
     }
@@ -129,6 +133,10 @@ impl ClientProfile {
 
     pub fn may_be_aiokafka_consumer(&self, metadata_version: i16, client_id: &str) -> bool {
         self.is_aiokafka(metadata_version) && !client_id.starts_with(AIOKAFKA_PRODUCER_PREFIX)
+    }
+
+    pub fn may_be_librdkafka_producer(&self) -> bool {
+        self.library == ClientLibrary::Librdkafka && !self.has_fetched
     }
 
     /// Whether the client forgets the partitions of a name that has an error in a Metadata response.

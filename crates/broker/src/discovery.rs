@@ -9,7 +9,7 @@ use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_core::replay::ReplayNode;
 use forklog_core::{LogId, TopicId};
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::protocol::messages::{ApiKey, ListOffsetsResponse};
+use forklog_kafka::protocol::messages::{ApiKey, FindCoordinatorResponse, ListOffsetsResponse};
 use tokio::time::Instant;
 
 use crate::client::Client;
@@ -19,6 +19,8 @@ use crate::client_profile::ClientLibrary;
 const MINORITY_DISCOVERY_TIME: Duration = Duration::from_secs(1);
 /// A client that refreshes its metadata leaves a former leader within this time.
 const MISROUTED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// librdkafka sends a FindCoordinator request at most this often.
+const MAX_COORDINATOR_LOOKUP_COUNT: u8 = 3;
 
 /// What the checks of this module remember of a connection.
 #[derive(Clone)]
@@ -31,6 +33,8 @@ pub(crate) struct DiscoveryState {
     reported_replay_version: u32,
     /// A digest of the serving nodes of that version.
     reported_replay_digest: u64,
+    /// The lookups of a group's coordinator that have found none.
+    failed_lookup_count: u8,
     pub has_produced: bool,
 }
 
@@ -42,6 +46,7 @@ impl DiscoveryState {
             reported_loss_time: cluster.gossip.get_view().silent_loss_time,
             reported_replay_version: replay_set.version,
             reported_replay_digest: replay_set.create_router().compute_node_digest(),
+            failed_lookup_count: 0,
             has_produced: false,
         }
     }
@@ -127,6 +132,23 @@ pub(crate) fn check_lookup_route(
     client.discovery.misrouted_lookup_time = is_misrouted.then_some(start_time);
     if is_misrouted && start_time.elapsed() > MISROUTED_LOOKUP_TIMEOUT {
         return Err(io::Error::other("the client repeats ListOffsets at a former leader"));
+    }
+    Ok(())
+}
+
+/// Once librdkafka's producer has spent the retries of a lookup for a group, it waits without a timeout
+/// until one of its connections opens or closes. Its consumer has a timer.
+pub(crate) fn check_coordinator_lookup(
+    client: &mut Client,
+    response: &FindCoordinatorResponse,
+) -> io::Result<()> {
+    if response.error_code == ResponseError::CoordinatorNotAvailable.code()
+        && client.profile.may_be_librdkafka_producer()
+    {
+        client.discovery.failed_lookup_count += 1;
+        if client.discovery.failed_lookup_count == MAX_COORDINATOR_LOOKUP_COUNT {
+            return Err(io::Error::other("the client has no retry of FindCoordinator left"));
+        }
     }
     Ok(())
 }

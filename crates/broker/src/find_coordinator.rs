@@ -12,7 +12,7 @@ use crate::client::Client;
 use crate::responses::list_brokers;
 use crate::transactions::authorize_key;
 
-const GROUP_KEY_TYPE: i8 = 0;
+pub(crate) const GROUP_KEY_TYPE: i8 = 0;
 const TRANSACTION_KEY_TYPE: i8 = 1;
 
 /// Authorizes the group or the transactional ID `name`, and returns the hash that selects its shard.

@@ -7,14 +7,14 @@ use forklog_admission::MemoryUse;
 use forklog_api::{ADMIN_API_KEY, LINK_API_KEY};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{
-    ApiKey, RequestHeader, SaslAuthenticateResponse, SaslHandshakeResponse,
+    ApiKey, FindCoordinatorRequest, RequestHeader, SaslAuthenticateResponse, SaslHandshakeResponse,
 };
 use futures::FutureExt;
 use tokio::time::Instant;
 
 use super::{Connection, Outcome};
 use crate::decoding::create_protocol_error;
-use crate::discovery::{check_discovery, check_lookup_route};
+use crate::discovery::{check_coordinator_lookup, check_discovery, check_lookup_route};
 use crate::group_dispatch::{answer_group_request, prepare_group_request};
 use crate::group_requests::match_group_request;
 use crate::link_requests::handle_link_request;
@@ -181,7 +181,16 @@ impl Connection {
             ApiKey::CreatePartitions => call_handler!(partitions::create_partitions),
             ApiKey::AlterConfigs => call_handler!(configs::replace_configs),
             ApiKey::IncrementalAlterConfigs => call_handler!(configs::update_configs),
-            ApiKey::FindCoordinator => call_handler!(find_coordinator::find_coordinator, version),
+            ApiKey::FindCoordinator => {
+                let (request, client): (FindCoordinatorRequest, _) = (decode!(), &mut self.client);
+                let is_group = request.key_type == find_coordinator::GROUP_KEY_TYPE;
+                let lookup = find_coordinator::find_coordinator(client, version, request);
+                let response = Box::pin(lookup).await;
+                if is_group {
+                    check_coordinator_lookup(client, &response)?;
+                }
+                self.output.push_response(&header, &response)
+            }
             _ => Box::pin(self.handle_group_request(key, &header, body)).await,
         }
     }

@@ -25,20 +25,21 @@ pub(crate) struct ExpectedOffsets {
 }
 
 impl ExpectedOffsets {
-    /// Fails if the offsets do not arrive, which ends the connection. Cancel-safe.
+    /// Fails if the offsets do not arrive, which ends the connection. That wakes the client only once,
+    /// so it waits until the group has a coordinator to find. Cancel-safe.
     pub async fn check_arrival(&self) -> io::Result<()> {
-        sleep(COMMIT_TIMEOUT).await;
-        let (cluster, class) = (&self.access.cluster, self.class);
-        let shard_id = find_group_shard(&cluster.map.load(), &self.key).unwrap_or_default();
-        let request = HasStagedOffsets {
-            shard_id,
-            class,
-            key: self.key.clone(),
-            producer_id: self.producer_id,
-        };
-        match cluster.call_shard_leader(class, shard_id, request).await {
-            Ok(true) => Ok(()),
-            _ => Err(io::Error::other("no TxnOffsetCommit has followed AddOffsetsToTxn")),
+        let (cluster, class, producer_id) = (&self.access.cluster, self.class, self.producer_id);
+        loop {
+            sleep(COMMIT_TIMEOUT).await;
+            let shard_id = find_group_shard(&cluster.map.load(), &self.key).unwrap_or_default();
+            let request = HasStagedOffsets { shard_id, class, key: self.key.clone(), producer_id };
+            match cluster.call_shard_leader(class, shard_id, request).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {
+                    return Err(io::Error::other("no TxnOffsetCommit has followed AddOffsetsToTxn"));
+                }
+                Err(_) => {}
+            }
         }
     }
 }

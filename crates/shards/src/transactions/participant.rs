@@ -63,12 +63,12 @@ pub(crate) async fn has_staged_offsets(
     service: &ShardService,
     HasStagedOffsets { shard_id, class, key, producer_id }: HasStagedOffsets,
 ) -> Result<bool> {
-    let read = move |machine: &mut ShardMachine| {
+    let read = move |machine: &mut ShardMachine, _| {
         let mut staged = machine.shard.iter_staged_offsets(&key);
         staged
             .any(|open| open.transaction.id.producer_id == producer_id && !open.is_awaiting_offsets)
     };
-    service.access_shard(class.get_priority(), shard_id, read).await
+    Ok(service.router.host_for(shard_id).read_confirmed(class.get_priority(), shard_id, read).await?)
 }
 
 pub(crate) async fn describe_producers(

@@ -1,0 +1,116 @@
+"""librdkafka's `send_offsets_to_transaction` while its group has no coordinator."""
+
+import collections
+import contextlib
+import itertools
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import confluent_kafka
+import pytest
+from confluent_kafka import KafkaError, KafkaException
+
+from independent.cluster import NODE_IDS, LocalCluster
+from independent.history import Recorder
+from support.cluster import run_cluster
+from support.node import get_binary
+from support.ports import generate_free_ports
+from support.proxy import HookProxy
+from support.tcp_proxy import Link
+from support.transactions import open_consumer, read_committed, send_offset, write_value
+from support.waiting import TIMEOUT_S, wait_until
+
+FIND_COORDINATOR, TXN_OFFSET_COMMIT = 10, 28
+# The nodes lose their leaders within the first, and the client spends its retries within the second.
+DETECTION_DURATION_S, RETRY_DURATION_S = 4, 4
+
+
+@pytest.fixture(scope="module")
+def local(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    directory = tmp_path_factory.mktemp("lookup")
+    recorder = Recorder(directory, "cluster")
+    ports = collections.defaultdict[tuple[int, int], int](generate_free_ports().__next__)
+
+    class FreePortCluster(LocalCluster):
+        def get_port(self, port_offset: int, node_id: int) -> int:
+            return ports[port_offset, node_id]
+
+    local = FreePortCluster(get_binary(), directory, 0, ["production_threads=1"], recorder, 1)
+    with contextlib.closing(local):
+        local.initialize()
+        yield local
+    local.delete_data()
+
+
+@pytest.mark.parametrize(("api_key", "delay_s"), [(FIND_COORDINATOR, 0), (TXN_OFFSET_COMMIT, 2.5)])
+def test_offsets_commit_through_a_replay_node_after_a_partition(
+    local: LocalCluster, name: str, api_key: int, delay_s: float
+) -> None:
+    """The storage nodes lose each other `delay_s` after the client has sent a delayed request."""
+    local.wait_until_ready()
+    local.cluster.create_topic(name, 1)
+
+    def deliver_during_partition(link: Link, request: bytes) -> None:
+        local.proxy.blocked_links = set(itertools.permutations(NODE_IDS, 2))
+        time.sleep(DETECTION_DURATION_S)
+        with contextlib.suppress(OSError):
+            proxy.write_message(link.server, request)
+        time.sleep(RETRY_DURATION_S)
+        local.proxy.blocked_links = set()
+
+    def hold_request(link: Link, request: bytes) -> None:
+        proxy.hooks = {}
+        threading.Timer(delay_s, deliver_during_partition, [link, request]).start()
+
+    with contextlib.closing(HookProxy(local.cluster)) as proxy:
+        config = {"bootstrap.servers": proxy.bootstrap_servers, "transactional.id": name}
+        producer, consumer = confluent_kafka.Producer(config), open_consumer(local.cluster, name)
+        producer.init_transactions(TIMEOUT_S)
+        write_value(producer, name, b"first")
+        proxy.hooks[api_key] = hold_request
+        # The hanging call ignores its own timeout.
+        watchdog = threading.Timer(TIMEOUT_S, proxy.close_connections)
+        watchdog.start()
+        send_offset(producer, consumer, name, 1)
+        assert watchdog.is_alive()
+        watchdog.cancel()
+        producer.commit_transaction(TIMEOUT_S)
+        assert not proxy.hooks
+    assert read_committed(local.cluster, name) == [b"first"]
+
+
+@pytest.mark.xfail(strict=True, raises=KafkaException, reason="see docs/known-issues.md")
+def test_offsets_commit_after_their_coordinator_leaves_the_broker_list(tmp_path: Path) -> None:
+    def pause_coordinator(link: Link, _: bytes) -> None:
+        proxy.hooks = {}
+        [node] = [n for n in cluster.nodes.values() if n.kafka_address == link.target_address]
+        node.pause()
+        stack.callback(node.resume)
+
+        def is_unlisted() -> bool:
+            with contextlib.suppress(KafkaException):
+                return node.node_id not in producer.list_topics(timeout=1).brokers
+            return False
+
+        wait_until(is_unlisted, "the node's removal from Metadata")
+
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(run_cluster(tmp_path, ["initial_shard_count=3"]))
+        cluster.create_topic("orders", 3)
+        proxy = stack.enter_context(contextlib.closing(HookProxy(cluster)))
+        config = {"bootstrap.servers": proxy.bootstrap_servers, "transactional.id": "writer"}
+        producer, consumer = confluent_kafka.Producer(config), open_consumer(cluster, "billing")
+        producer.init_transactions(TIMEOUT_S)
+        producer.begin_transaction()
+        for partition in range(3):
+            producer.produce("orders", b"first", partition=partition)
+        assert producer.flush(TIMEOUT_S) == 0
+        proxy.hooks[TXN_OFFSET_COMMIT] = pause_coordinator
+        try:
+            send_offset(producer, consumer, "orders", 1)
+        except KafkaException as failure:
+            error: KafkaError = failure.args[0]
+            assert (error.name(), error.txn_requires_abort()) == ("_DESTROY_BROKER", True)
+            raise
