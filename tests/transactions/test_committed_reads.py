@@ -1,11 +1,14 @@
 """Each interface shows the same committed records of a topic and of its forks."""
 
+import asyncio
 import contextlib
 import json
+from typing import Any
 
 import confluent_kafka
 import forklog
 import kafka
+import mcp
 import pytest
 
 from support.clients import ConfluentClient
@@ -33,6 +36,14 @@ def read_with_kafka_python(cluster: Cluster, name: str, isolation_level: str) ->
         return values
 
 
+def call_tool(api: HttpClient, tool: str, **arguments: object) -> Any:
+    async def send_call() -> Any:
+        async with mcp.Client(f"http://{api.address}/mcp") as client:
+            return (await client.call_tool(tool, arguments)).structured_content
+
+    return asyncio.run(send_call())
+
+
 def check_interfaces(cluster: Cluster, api: HttpClient, name: str, expected: list[str]) -> None:
     """`name` must have no open transaction."""
     check_bounded_interfaces(cluster, api, name, expected)
@@ -52,6 +63,11 @@ def check_bounded_interfaces(
     assert read_with_kafka_python(cluster, name, "read_committed") == encoded
     assert api.read_values(name) == expected
     assert [record["value"] for record in api.search_records(name, since=1)] == expected
+    for page in [
+        call_tool(api, "read_records", name=name, partition=0, offset=0),
+        call_tool(api, "search_records", name=name, since=1),
+    ]:
+        assert [record["value"] for record in page["records"]] == expected
     for columns, rows in [("value", [[v] for v in expected]), ("count(*)", [[len(expected)]])]:
         query = {"sql": f'SELECT {columns} FROM "{name}"'}
         assert api.fetch_json("POST", "/v1/query", query)["rows"] == rows
@@ -97,6 +113,23 @@ def test_fork_point_aborts_a_transaction_in_the_fork_only(
     producer.commit_transaction(TIMEOUT_S)
     check_interfaces(cluster, api, fork, ["committed", "own"])
     assert api.read_values(topic) == ["committed", "open"]
+
+
+def test_diff_has_committed_records_only(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    producers = [write_history(cluster, name) for name in [topic, fork]]
+    path = f"/v1/forks/{fork}/diff"
+    for diff in [api.fetch_json("GET", path), call_tool(api, "diff_fork", name=fork)]:
+        [change] = diff["partitions"]
+        for side in ["fork", "parent"]:
+            assert [record["value"] for record in change[side]["records"]] == ["committed"]
+    assert api.fetch_json("GET", path, compare="content")["differences"] == []
+    producers[0].abort_transaction()
+    producers[1].commit_transaction()
+    [difference] = api.fetch_json("GET", path, compare="content")["differences"]
+    assert (difference["fork"]["value"], difference["parent"]) == ("open", None)
 
 
 def test_promotion_appends_committed_records(

@@ -23,7 +23,7 @@ from support.transactions import open_consumer, read_committed, send_offset, wri
 from support.waiting import TIMEOUT_S, wait_until
 
 FIND_COORDINATOR, TXN_OFFSET_COMMIT = 10, 28
-# The nodes lose their leaders within the first, and the client spends its retries within the second.
+# For the nodes to lose their leaders, and then for the client to spend its retries.
 DETECTION_DURATION_S, RETRY_DURATION_S = 4, 4
 
 

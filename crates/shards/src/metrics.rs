@@ -122,5 +122,6 @@ pub fn register_shard_metrics(
     register_segment_statistics(registry, service);
     register_gauges(registry, service);
     service.compaction.register_metrics(registry);
+    service.transaction_metrics.register_metrics(registry);
     register_tiering_metrics(registry, service.tiering.as_deref());
 }

@@ -27,6 +27,7 @@ use crate::split::ParentCopies;
 use crate::subscriptions::ShardCacheClients;
 use crate::tail_meter::TailMeter;
 use crate::tiering::Tiering;
+use crate::transactions::TransactionMetrics;
 
 pub struct ShardService {
     pub router: ShardRouter,
@@ -40,6 +41,7 @@ pub struct ShardService {
     pub(crate) tiering: Option<Arc<Tiering>>,
     pub(crate) promotions: PromotionResources,
     pub(crate) compaction: CompactionStatus,
+    pub(crate) transaction_metrics: TransactionMetrics,
     pub(crate) notifier: WatchNotifier,
     pub(crate) end_leases: Arc<EndLeases>,
     pub(crate) follower_confirmations: FollowerConfirmations,

@@ -79,6 +79,7 @@ impl ShardService {
             parent_copies: Default::default(),
             promotions: PromotionResources::default(),
             compaction: CompactionStatus::default(),
+            transaction_metrics: Default::default(),
             catalog_index: AtomicU64::new(0),
             repaired_segments: Counter::default(),
             segments,

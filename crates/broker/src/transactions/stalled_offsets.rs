@@ -36,7 +36,9 @@ impl ExpectedOffsets {
             match cluster.call_shard_leader(class, shard_id, request).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => {
-                    return Err(io::Error::other("no TxnOffsetCommit has followed AddOffsetsToTxn"));
+                    return Err(io::Error::other(
+                        "no TxnOffsetCommit has followed AddOffsetsToTxn",
+                    ));
                 }
                 Err(_) => {}
             }

@@ -410,7 +410,7 @@ pub enum ShardOutput {
     Link(Option<Vec<bool>>),
     /// The entry deleted as much as one entry may. The same command deletes more.
     DeletionIncomplete,
-    /// The state of a transactional ID after the command.
-    Coordinated(Box<super::CoordinatorState>),
+    /// The state of a transactional ID after the command, and the outcome if this command decided it.
+    Coordinated(Box<super::CoordinatorState>, Option<super::Outcome>),
     TransactionRefused(super::TransactionError),
 }

@@ -54,7 +54,7 @@ impl Cluster {
             cluster_uid,
             command,
         }) {
-            ShardOutput::Coordinated(state) => Ok(*state),
+            ShardOutput::Coordinated(state, _) => Ok(*state),
             ShardOutput::TransactionRefused(error) => Err(error),
             output => panic!("a coordinator returned {output:?}"),
         }

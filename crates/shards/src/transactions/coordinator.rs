@@ -33,6 +33,8 @@ fn propose_command(
     let cluster = &service.cluster;
     let (priority, cluster_uid) =
         (get_class(key, []).get_priority(), cluster.map.load().cluster_uid);
+    let is_timeout = matches!(command, CoordinatorCommand::Expire { .. });
+    let metrics = service.transaction_metrics.clone();
     let command = ShardCommand::Transaction {
         time_ms: cluster.gossip.get_view().clock.get_append_time_ms(),
         command: Box::new(TransactionCommand::Coordinate {
@@ -45,7 +47,12 @@ fn propose_command(
         service.router.host_for(shard_id).propose(priority, shard_id, None, encode(&command));
     async move {
         match output.await? {
-            ShardOutput::Coordinated(state) => Ok(Ok(*state)),
+            ShardOutput::Coordinated(state, decision) => {
+                if let Some(outcome) = decision {
+                    metrics.record_decision(outcome, is_timeout);
+                }
+                Ok(Ok(*state))
+            }
             ShardOutput::TransactionRefused(error) => Ok(Err(error)),
             ShardOutput::Moved => Err(ReadError::Moved.into()),
             output => unreachable!("a coordinator's command returned {output:?}"),

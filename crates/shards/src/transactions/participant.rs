@@ -68,7 +68,11 @@ pub(crate) async fn has_staged_offsets(
         staged
             .any(|open| open.transaction.id.producer_id == producer_id && !open.is_awaiting_offsets)
     };
-    Ok(service.router.host_for(shard_id).read_confirmed(class.get_priority(), shard_id, read).await?)
+    Ok(service
+        .router
+        .host_for(shard_id)
+        .read_confirmed(class.get_priority(), shard_id, read)
+        .await?)
 }
 
 pub(crate) async fn describe_producers(

@@ -131,11 +131,13 @@ pub(crate) async fn finish_overdue_transactions(service: Arc<ShardService>) {
         let [mut previous_coordinated, mut previous_open] =
             [&mut coordinated, &mut open].map(std::mem::take);
         let start_listing = |id| (id, service.access_shard(Priority::Low, id, list_unfinished));
+        let mut start_times_ms = Vec::new();
         for (shard_id, listing) in
             Vec::from_iter(service.list_led_shards().into_iter().map(start_listing))
         {
             let (unfinished, mut open_ids) = listing.await.unwrap_or_default();
             for latest in unfinished {
+                start_times_ms.push(latest.transaction.start_time_ms);
                 let observation = coordinated
                     .record(&mut previous_coordinated, (shard_id, latest.transaction.id));
                 let age = observation.start_time.elapsed();
@@ -156,6 +158,8 @@ pub(crate) async fn finish_overdue_transactions(service: Arc<ShardService>) {
                 start_inquiries(&service, (shard_id, open_ids), &mut open).await;
             }
         }
+        let now_ms = service.cluster.gossip.get_view().clock.get_append_time_ms();
+        service.transaction_metrics.record_open(&start_times_ms, now_ms);
     }
 }
 

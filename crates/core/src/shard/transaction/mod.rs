@@ -204,8 +204,14 @@ impl Shard {
                 if self.check_key_hash(key.compute_hash()).is_err() {
                     return ShardOutput::Moved;
                 }
+                let get_outcome = |state: &CoordinatorState| state.latest.as_ref()?.outcome;
+                let was_undecided =
+                    self.get_coordinator_state(&key).and_then(get_outcome).is_none();
                 match self.apply_coordinator_command(key, command, (cluster_uid, time_ms)) {
-                    Ok(state) => ShardOutput::Coordinated(Box::new(state)),
+                    Ok(state) => {
+                        let decision = get_outcome(&state).filter(|_| was_undecided);
+                        ShardOutput::Coordinated(Box::new(state), decision)
+                    }
                     Err(error) => ShardOutput::TransactionRefused(error),
                 }
             }
