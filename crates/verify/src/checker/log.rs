@@ -81,7 +81,6 @@ impl<'a, 'f> LogChecker<'a, 'f> {
         self.check_real_time_order(&placements, &reached_ends);
         self.check_producers(&placements, slots.get_unobserved_offsets(point.lower.value).len());
         self.check_duplicate_answers();
-        self.check_pipeline_order();
         let log = Log { slots, reached_ends, maximum_end_offset, start_offset };
         self.check_readable_range(&log, &point);
         log

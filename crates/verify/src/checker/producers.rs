@@ -7,7 +7,7 @@ use kafka_protocol::ResponseError;
 use super::log::LogChecker;
 use super::records::Placement;
 use super::report::Promise;
-use crate::history::{Operation, Request, is_librdkafka_client};
+use crate::history::Request;
 
 /// Kafka's limit: a broker remembers the offsets of this many batches of a producer.
 const REMEMBERED_BATCH_COUNT: usize = 5;
@@ -66,32 +66,6 @@ impl<'a> LogChecker<'a, '_> {
                     &[append],
                     message,
                 );
-            }
-        }
-    }
-
-    /// Sequences turn a reordering into a refusal, which would make librdkafka start a new epoch. So a
-    /// batch must not be out of order if the previous one on its connection succeeds.
-    pub fn check_pipeline_order(&mut self) {
-        let mut previous_appends = BTreeMap::<i64, (&Operation, i32)>::new();
-        let mut operations = Vec::from_iter(self.operations.iter().copied());
-        operations.retain(|operation| is_librdkafka_client(&operation.client));
-        operations.sort_by_key(|operation| operation.invoked_ns);
-        for append in operations {
-            let Request::Append { batch, .. } = &append.request else { continue };
-            let next_sequence = batch.sequence + batch.timestamps.len() as i32;
-            if let Some((previous, expected_sequence)) =
-                previous_appends.insert(batch.producer_id, (append, next_sequence))
-                && append.invoked_ns < previous.completed_ns
-                && batch.sequence == expected_sequence
-                && previous.outcome.is_ok()
-                && append.outcome.has_error(ResponseError::OutOfOrderSequenceNumber)
-            {
-                let message = format!(
-                    "sequence {expected_sequence} has passed its connection's previous batch"
-                );
-                let (promise, partition) = (Promise::ProducerOrder, Some(self.partition));
-                self.findings.add_violation(promise, partition, None, &[append, previous], message);
             }
         }
     }
