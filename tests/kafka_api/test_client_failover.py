@@ -6,6 +6,7 @@ import itertools
 import os
 import re
 import signal
+import statistics
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +16,7 @@ from typing import Any
 import aiokafka
 import confluent_kafka
 import pytest
+from confluent_kafka.admin import AdminClient, NewTopic
 from kafka.protocol.metadata import ApiVersionsRequest
 
 from support.clients import ConfluentClient, KafkaPythonClient
@@ -116,6 +118,23 @@ def test_librdkafka_consumer_of_a_range_leaves_a_silent_node_without_a_timeout(
         cluster.nodes[2].pause()
         cleanup.callback(cluster.nodes[2].resume)
         check_deliveries()
+
+
+def test_librdkafka_admin_client_leaves_a_controller_that_has_stopped(
+    cluster: Cluster, name: str
+) -> None:
+    admins = [
+        AdminClient({"bootstrap.servers": node.kafka_address, "client.id": f"admin-{index}"})
+        for index in range(4)
+        for node in cluster.nodes.values()
+    ]
+    controller_ids = [admin.list_topics(timeout=TIMEOUT_S).controller_id for admin in admins]
+    stopped_id = statistics.mode(controller_ids)
+    cluster.stop_nodes([stopped_id])
+    for index, admin in enumerate(admins):
+        # Without topics, only a new connection or the refresh after 5 minutes has new metadata.
+        topic = NewTopic(f"{name}-{index}", 1)
+        admin.create_topics([topic], request_timeout=TIMEOUT_S / 2)[topic.topic].result()
 
 
 def test_kafka_python_follows_a_leader_that_its_metadata_lacks(

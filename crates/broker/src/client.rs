@@ -18,6 +18,7 @@ use crate::broker::Broker;
 use crate::client_profile::ClientProfile;
 use crate::deadlines::{SHARED_CONNECTION_TIMEOUT, SHARED_METADATA_TIMEOUT, finish_fork_work};
 use crate::discovery::DiscoveryState;
+use crate::named_controller::NamedController;
 use crate::responses::{encode_topic_id, is_refused_as_late};
 
 /// Who is on a connection, and what it has been used for.
@@ -35,6 +36,7 @@ pub(crate) struct Client {
     pub can_use_aliases: bool,
     pub profile: ClientProfile,
     pub discovery: DiscoveryState,
+    pub named_controller: NamedController,
     pub accept_time: Instant,
     /// From the group requests that this node has forwarded.
     pub peer_clock_readings: Arc<PeerClockReadings>,
@@ -57,6 +59,7 @@ impl Client {
             can_use_aliases: false,
             profile: ClientProfile::default(),
             accept_time: Instant::now(),
+            named_controller: NamedController::default(),
             discovery: DiscoveryState::new(&access.cluster),
             peer_clock_readings: Arc::default(),
             late_refusal_flag: Arc::default(),
@@ -205,8 +208,11 @@ impl Client {
     }
 
     pub fn create_routes(&self) -> ClientRoutes {
-        let cluster = &self.access.cluster;
-        cluster.create_routes(self.principal.is_agent() || cluster.config.is_replay_node())
+        self.access.cluster.create_routes(self.prefers_replay_nodes())
+    }
+
+    pub fn prefers_replay_nodes(&self) -> bool {
+        self.principal.is_agent() || self.access.cluster.config.is_replay_node()
     }
 
     /// The leader's ID and epoch, if another storage node is known to lead the shard. A client of the

@@ -27,6 +27,7 @@ mod link_requests;
 mod log_dirs;
 mod metadata;
 mod metrics;
+mod named_controller;
 mod offsets;
 mod partitions;
 mod produce;

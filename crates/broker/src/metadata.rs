@@ -236,6 +236,8 @@ pub(crate) async fn describe_metadata(
         .with_cluster_id(Some(client.access.cluster.config.cluster_id.clone().into()))
         .with_controller_id(select_controller(&routes, client))
         .with_topics(topics);
+    let controller_id = response.controller_id.0 as NodeId;
+    client.named_controller.record_metadata(client.profile.get_library(), controller_id);
     if version >= FIRST_ERROR_CODE_VERSION && is_rebootstrap_due(client) {
         response.error_code = ResponseError::RebootstrapRequired.code();
     }

@@ -32,6 +32,7 @@ impl Connection {
         RawRequest { header, body }: RawRequest,
     ) -> io::Result<()> {
         let (size, start_time) = (body.len(), Instant::now());
+        self.client.named_controller.record_request(ApiKey::Produce);
         let request = self.decode_call(ApiKey::Produce, header.request_api_version, body).await?;
         let Self { client, reader, produce_session, .. } = self;
         let pending =
@@ -104,6 +105,7 @@ impl Connection {
             }
         };
         self.client.profile.record_request(key, version);
+        self.client.named_controller.record_request(key);
         check_discovery(&self.client, key)?;
         macro_rules! decode {
             () => {

@@ -12,6 +12,7 @@ use forklog_kafka::protocol::messages::{
     ApiKey, CreateTopicsRequest, DeleteTopicsRequest, ListOffsetsRequest,
 };
 use forklog_kafka::wire::OutputBuffer;
+use futures::future::OptionFuture;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
@@ -20,6 +21,7 @@ use crate::abandoned_requests::detect_abandonment;
 use crate::broker::Broker;
 use crate::client::Client;
 use crate::handshake::Handshake;
+use crate::named_controller::watch_named_controller;
 use crate::transport::{
     DRAIN_IDLE_TIMEOUT, FORK_WRITE_TIMEOUT, MAX_PIPELINED_REQUESTS, RawRequest,
 };
@@ -204,6 +206,8 @@ impl Connection {
             }
             let is_draining = self.shutdown.is_draining(&self.client);
             let expects_offsets = self.transaction_session.expected_offsets.is_some();
+            let is_idle = self.pipeline.is_empty() && self.output.buffer.is_empty();
+            let controller_loss = is_idle.then(|| watch_named_controller(&self.client)).flatten();
             tokio::select! {
                 biased;
                 // Polling an empty pipeline costs each fetch a cache miss.
@@ -219,6 +223,7 @@ impl Connection {
                     }
                 }
                 result = self.transaction_session.check_expected_offsets(), if expects_offsets => result?,
+                Some(error) = OptionFuture::from(controller_loss) => return Err(error),
                 () = async { Box::pin(sleep(DRAIN_IDLE_TIMEOUT)).await }, if is_draining && self.pipeline.is_empty() => {
                     self.shutdown.end_draining();
                 }
