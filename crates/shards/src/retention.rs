@@ -30,8 +30,8 @@ struct Candidate {
     log_id: LogId,
     current_start: i64,
     start: i64,
-    /// A chunk whose older batches may have expired, and the time before which they have.
-    boundary: Option<(Chunk, i64)>,
+    /// A chunk, with its log, whose older batches may have expired, and the time before which they have.
+    boundary: Option<((LogId, Chunk), i64)>,
 }
 
 /// Returns where each log should start, and the topics that have expired producers.
@@ -52,12 +52,13 @@ fn inspect_shard(shard: &Shard, map: &ClusterMap, now_ms: i64) -> (Vec<Candidate
             if let Some(cutoff_ms) =
                 config.get_retention_ms().map(|retention_ms| now_ms - retention_ms)
             {
-                let point = shard.find_start_by_time(log, cutoff_ms);
+                let point = shard.find_start_by_time(log_id, log, cutoff_ms);
                 candidate.start = point.start_offset;
                 candidate.boundary = point.boundary_chunk.map(|chunk| (chunk, cutoff_ms));
             }
             if let Some(byte_count) = config.get_retention_bytes() {
-                candidate.start = candidate.start.max(log.find_start_by_size(byte_count));
+                candidate.start =
+                    candidate.start.max(shard.find_start_by_size(log_id, log, byte_count));
             }
             candidate.start = candidate.start.max(log.get_first_linked_offset());
             candidates.push(candidate);
@@ -87,10 +88,9 @@ async fn refine_start(
     candidate: &mut Candidate,
     known: &BoundaryTimes,
 ) -> Option<(u64, i64)> {
-    let (mut chunk, cutoff_ms) = candidate.boundary?;
+    let ((log_id, mut chunk), cutoff_ms) = candidate.boundary?;
     if chunk.is_manifest() {
-        let chunks =
-            poll_manifest(service, ChunkAddress { shard_id, log_id: candidate.log_id, chunk })?;
+        let chunks = poll_manifest(service, ChunkAddress { shard_id, log_id, chunk })?;
         let is_kept =
             |c: &&Chunk| c.end_offset > candidate.start && c.max_append_time_ms >= cutoff_ms;
         let kept = chunks.iter().find(is_kept);
@@ -100,7 +100,7 @@ async fn refine_start(
     let is_current = |(seal_index, time_ms): &&(u64, i64)| {
         *seal_index == chunk.seal_index && *time_ms >= cutoff_ms
     };
-    if let Some(known) = known.get(&candidate.log_id).filter(is_current) {
+    if let Some(known) = known.get(&log_id).filter(is_current) {
         return Some(*known);
     }
     let segment_id = SegmentId { shard_id, seal_index: chunk.seal_index };
@@ -141,7 +141,8 @@ pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
             for mut candidate in candidates {
                 let boundary_time =
                     refine_start(&service, shard_id, &mut candidate, &known_times).await;
-                boundary_times.extend(boundary_time.map(|time| (candidate.log_id, time)));
+                let boundary_log_id = candidate.boundary.map(|((log_id, _), _)| log_id);
+                boundary_times.extend(boundary_log_id.zip(boundary_time));
                 if candidate.start > candidate.current_start {
                     starts.entry(shard_id).or_default().push((candidate.log_id, candidate.start));
                 }

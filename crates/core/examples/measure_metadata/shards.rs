@@ -207,8 +207,9 @@ fn measure_inspection<T>(
 
 fn measure_reads(replicas: &[Replica], chunk_record_count: i64) {
     measure_inspection("disk budget scan", replicas, |_, _, log| log.count_retained_bytes());
-    measure_inspection("retention inspection by time and size", replicas, |shard, _, log| {
-        (shard.find_start_by_time(log, FIRST_TIME_MS + 2000), log.find_start_by_size(u64::MAX))
+    measure_inspection("retention inspection by time and size", replicas, |shard, source, log| {
+        let point = shard.find_start_by_time(source.log_id, log, FIRST_TIME_MS + 2000);
+        (point, shard.find_start_by_size(source.log_id, log, u64::MAX))
     });
     measure_inspection("fork points at the end", replicas, |shard, source, _| {
         shard.get_contents(source, 0)

@@ -19,8 +19,8 @@ const LOCAL_COPY_BYTES: usize = 260;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RetentionPoint {
     pub start_offset: i64,
-    /// The first chunk that has a record to keep. Its index can move the start further.
-    pub boundary_chunk: Option<Chunk>,
+    /// The first chunk that has a record to keep, and its log. Its index can move the start further.
+    pub boundary_chunk: Option<(LogId, Chunk)>,
 }
 
 /// A chunk that only pins keep.
@@ -31,19 +31,29 @@ pub struct HeldChunk {
 }
 
 impl Log {
-    /// Returns the highest start, at a chunk or an unsealed batch, that keeps `byte_count` bytes.
-    pub fn find_start_by_size(&self, byte_count: u64) -> i64 {
+    /// Returns the highest start from `offset`, at a chunk or an unsealed batch, that keeps `byte_count` bytes.
+    fn find_start_by_size(&self, offset: i64, byte_count: u64) -> i64 {
         let state = self.get_state();
-        let sealed_bytes = state.chunks.count_bytes_from(self.start_offset);
+        let sealed_bytes = state.chunks.count_bytes_from(offset);
         let mut kept_bytes = sealed_bytes + u64::from(state.open_chunk.byte_count);
         let mut try_skip =
             |size: u64| (kept_bytes - size >= byte_count).then(|| kept_bytes -= size).is_some();
-        let chunk = state.chunks.skip_chunks(self.start_offset, |s| try_skip(s.byte_count));
+        let chunk = state.chunks.skip_chunks(offset, |s| try_skip(s.byte_count));
         let start_offset = chunk.map(|chunk| chunk.base_offset).or_else(|| {
             let mut batches = state.open_chunk.batches.iter().map(|cached| &cached.batch);
             Some(batches.find(|batch| !try_skip(batch.bytes.len() as u64))?.base_offset)
         });
-        start_offset.unwrap_or(self.end_offset).max(self.start_offset)
+        start_offset.unwrap_or(self.end_offset).max(offset)
+    }
+
+    /// The bytes of the chunks and the unsealed batches that start at or above `offset`.
+    fn count_whole_bytes_from(&self, offset: i64) -> u64 {
+        let state = self.get_state();
+        let first_chunk = state.chunks.skip_chunks(offset, |summary| summary.base_offset < offset);
+        let batches = state.open_chunk.batches.iter().map(|cached| &cached.batch);
+        let batches = batches.filter(|batch| batch.base_offset >= offset);
+        first_chunk.map_or(0, |chunk| state.chunks.count_bytes_from(chunk.base_offset))
+            + batches.map(|batch| batch.bytes.len() as u64).sum::<u64>()
     }
 
     /// The bytes of the readable chunks.
@@ -125,26 +135,58 @@ impl Shard {
         logs.filter(move |(partition, _)| self.check_partition(topic_id, *partition).is_ok())
     }
 
-    /// Skips the batches of `log`, one of this shard's, that were appended before `cutoff_ms`.
-    pub fn find_start_by_time(&self, log: &Log, cutoff_ms: i64) -> RetentionPoint {
+    /// Skips the batches of one log, from `offset`, that were appended before `cutoff_ms`.
+    pub fn skip_older_batches(
+        &self,
+        (log_id, log): (LogId, &Log),
+        offset: i64,
+        cutoff_ms: i64,
+    ) -> RetentionPoint {
         let state = log.get_state();
-        let create_point = |offset: i64, boundary_chunk| RetentionPoint {
-            start_offset: offset.max(log.start_offset),
+        let create_point = |start_offset: i64, boundary_chunk| RetentionPoint {
+            start_offset: start_offset.max(offset),
             boundary_chunk,
         };
-        let (batches, end_offset) = match state
-            .chunks
-            .skip_chunks(log.start_offset, |s| s.max_append_time_ms < cutoff_ms)
-        {
-            None => (&state.open_chunk.batches[..], log.end_offset),
-            Some(chunk) => match self.cache.get_batches(chunk) {
-                Some(batches) => (batches, chunk.end_offset),
-                None => return create_point(chunk.base_offset, Some(*chunk)),
-            },
-        };
-        let mut batches = get_batches_from(batches, log.start_offset).iter();
+        let (batches, end_offset) =
+            match state.chunks.skip_chunks(offset, |s| s.max_append_time_ms < cutoff_ms) {
+                None => (&state.open_chunk.batches[..], log.end_offset),
+                Some(chunk) => match self.cache.get_batches(chunk) {
+                    Some(batches) => (batches, chunk.end_offset),
+                    None => return create_point(chunk.base_offset, Some((log_id, *chunk))),
+                },
+            };
+        let mut batches = get_batches_from(batches, offset).iter();
         let kept = batches.find(|cached| cached.append_time_ms >= cutoff_ms);
         create_point(kept.map_or(end_offset, |cached| cached.batch.base_offset), None)
+    }
+
+    /// The base of the topic's log `log`, if that has readable offsets.
+    fn find_retained_base(&self, log_id: LogId, log: &Log) -> Option<(LogId, &Log)> {
+        let base = Some(self.get_base(log_id)).filter(|base| base.horizon > log.start_offset)?;
+        let base_id = base.get_log_id(log_id.partition)?;
+        Some((base_id, self.get_log(base_id)?))
+    }
+
+    /// Skips the batches of a topic's partition that were appended before `cutoff_ms`. Below the
+    /// horizon they are the base's, and `log` has holes there.
+    pub fn find_start_by_time(&self, log_id: LogId, log: &Log, cutoff_ms: i64) -> RetentionPoint {
+        let own_start = self.get_retained_start(log_id, log);
+        let point = (self.find_retained_base(log_id, log))
+            .map(|base| self.skip_older_batches(base, log.start_offset, cutoff_ms));
+        let point = point.filter(|point| point.start_offset < own_start);
+        point.unwrap_or_else(|| self.skip_older_batches((log_id, log), own_start, cutoff_ms))
+    }
+
+    /// Returns the highest start of a topic's partition that keeps `byte_count` bytes of its base and `log`.
+    pub fn find_start_by_size(&self, log_id: LogId, log: &Log, byte_count: u64) -> i64 {
+        let own_start = self.get_retained_start(log_id, log);
+        if let Some((_, base)) = self.find_retained_base(log_id, log)
+            && let base_bytes @ 1.. =
+                byte_count.saturating_sub(log.count_whole_bytes_from(own_start))
+        {
+            return base.find_start_by_size(log.start_offset, base_bytes);
+        }
+        log.find_start_by_size(own_start, byte_count)
     }
 
     /// The first offset of its own log `log` that a topic shows.

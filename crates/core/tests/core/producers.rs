@@ -173,7 +173,9 @@ fn extreme_record_timestamps_affect_neither_expiry_nor_retention() {
         assert!(!has_idle_producers(&cluster, cutoff_ms));
 
         let shard = &cluster.shards[0][1].shard;
-        let start = shard.find_start_by_time(&shard.get_logs(id)[0].1, cutoff_ms).start_offset;
+        let log_id = forklog_core::LogId { owner_id: id, partition: 0 };
+        let start =
+            shard.find_start_by_time(log_id, &shard.get_logs(id)[0].1, cutoff_ms).start_offset;
         assert_eq!(start, expected_start);
         cluster.advance_start(id, 0, start);
         cluster.collect_garbage();

@@ -1,5 +1,6 @@
 //! Retention points, and deletions that take several entries.
 
+use forklog_core::LogId;
 use forklog_core::shard::{ShardCommand, ShardOutput};
 use forklog_kafka::records::ProducerStamp;
 
@@ -23,12 +24,14 @@ fn retention_points_fall_in_evicted_cached_and_unsealed_batches() {
     let shard = &cluster.shards[0][0].shard;
     let (log, size) =
         (&shard.get_logs(id)[0].1, build_batch(&[0], ProducerStamp::NONE).len() as u64);
-    let points = (0..12).map(|cutoff_ms| shard.find_start_by_time(log, cutoff_ms));
+    let log_id = LogId { owner_id: id, partition: 0 };
+    let points = (0..12).map(|cutoff_ms| shard.find_start_by_time(log_id, log, cutoff_ms));
     let starts = Vec::from_iter(points.clone().map(|point| point.start_offset));
     assert_eq!(starts, [1, 1, 2, 2, 4, 5, 6, 7, 8, 9, 10, 10]);
-    let boundaries = points.filter_map(|point| Some(point.boundary_chunk?.base_offset));
+    let boundaries = points.filter_map(|point| Some(point.boundary_chunk?.1.base_offset));
     assert_eq!(Vec::from_iter(boundaries), [0, 0, 2, 2]);
-    let starts = Vec::from_iter((0..12).map(|count| log.find_start_by_size(count * size)));
+    let starts =
+        Vec::from_iter((0..12).map(|count| shard.find_start_by_size(log_id, log, count * size)));
     assert_eq!(starts, [10, 9, 8, 6, 6, 4, 4, 2, 2, 1, 1, 1]);
     assert_eq!(log.count_retained_bytes(), 8 * size);
     assert_eq!(log.count_bytes(), 10 * size);

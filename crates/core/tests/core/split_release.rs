@@ -30,8 +30,9 @@ fn retention_skips_a_partly_deleted_log() {
         replica.apply(&encode(&ShardCommand::Split(command)));
     }
     let shard = &replica.shard;
-    let find_start =
-        |(partition, log): &(u32, Log)| (*partition, shard.find_start_by_time(log, 0).start_offset);
+    let find_start = |&(partition, ref log): &(u32, Log)| {
+        (partition, shard.find_start_by_time(LogId { owner_id: 1, partition }, log, 0).start_offset)
+    };
     assert!(find_start(&shard.get_logs(1)[1]).1 > 0, "the release has deleted no chunk");
     assert_eq!(Vec::from_iter(shard.iter_unmoved_logs(1).map(find_start)), [(0, 0)]);
 }

@@ -57,7 +57,8 @@ pub(super) fn plan_pass(
         return None;
     }
     let find_older_end = |age_ms: i64| {
-        let offset = shard.find_start_by_time(log, now_ms.saturating_sub(age_ms)).start_offset;
+        let cutoff_ms = now_ms.saturating_sub(age_ms);
+        let offset = shard.skip_older_batches((log_id, log), dirty_offset, cutoff_ms).start_offset;
         offset.min(get_stable_offset(shard, log_id, log)).max(dirty_offset)
     };
     let horizon = find_older_end(config.get_min_compaction_lag_ms());
