@@ -2,14 +2,16 @@
 
 import asyncio
 import subprocess
+from pathlib import Path
 
 import aiokafka
 import kafka
 import pytest
 from confluent_kafka import KafkaError, KafkaException, TopicPartition
 
+from support.backups import back_up_cluster, restore_cluster
 from support.clients import ConfluentClient
-from support.cluster import Cluster
+from support.cluster import Cluster, run_cluster
 from support.java import build_java_command
 from support.transactions import open_consumer, read_committed, start_producer, write_value
 from support.waiting import TIMEOUT_S, wait_until
@@ -100,6 +102,28 @@ def test_fenced_producer_cannot_commit(
     with pytest.raises(KafkaException) as failure:
         zombie.commit_transaction(TIMEOUT_S)
     assert failure.value.args[0].code() == KafkaError._FENCED
+
+
+def test_restore_fences_a_producer_whose_later_records_are_lost(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, ["initial_shard_count=1"], node_count=1) as cluster:
+        cluster.create_topic("orders", 1)
+        producer = start_producer(cluster, "writer")
+        write_value(producer, "orders", b"saved")
+        cluster.stop_nodes(cluster.nodes)
+        backup = back_up_cluster(cluster.directory)
+        cluster.restart_nodes(cluster.nodes)
+        producer.produce("orders", b"lost")
+        assert producer.flush(TIMEOUT_S) == 0
+        cluster.stop_nodes(cluster.nodes)
+        restore_cluster(cluster.directory, backup)
+        cluster.restart_nodes(cluster.nodes)
+        with pytest.raises(KafkaException) as failure:
+            producer.commit_transaction(TIMEOUT_S)
+        assert failure.value.args[0].code() == KafkaError._FENCED
+        successor = start_producer(cluster, "writer")
+        write_value(successor, "orders", b"next")
+        successor.commit_transaction(TIMEOUT_S)
+        assert read_committed(cluster, "orders") == [b"next"]
 
 
 def test_timeout_above_the_limit_is_refused(cluster: Cluster, name: str) -> None:

@@ -5,7 +5,7 @@ use forklog_cluster::protocol::{CoordinateTransaction, CoordinatorReply};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::shard::{
     CoordinatorCommand, LogParticipant, Participant, ProducerEpoch, TransactionError,
-    TransactionKey,
+    TransactionKey, is_foreign_producer_id,
 };
 use forklog_core::{Feature, LogId, ShardId};
 use forklog_kafka::protocol::ResponseError;
@@ -43,6 +43,14 @@ pub(crate) async fn authorize_key(
     Ok(TransactionKey { namespace, transactional_id: transactional_id.to_owned() })
 }
 
+/// A restored cluster has only a prefix of what its predecessor's producers have written.
+pub(super) fn check_producer_cluster(cluster: &Cluster, producer: ProducerEpoch) -> Result<()> {
+    match is_foreign_producer_id(producer.producer_id, cluster.map.load().cluster_uid) {
+        true => Err(TransactionError::Fenced.into()),
+        false => Ok(()),
+    }
+}
+
 pub(super) fn find_shard(cluster: &Cluster, key: &TransactionKey) -> Result<ShardId> {
     let shard_id = cluster.map.load().find_coordinator_shard(key.compute_hash());
     shard_id.ok_or_else(|| RequestError::not_leader("the cluster has not formed yet; retry"))
@@ -73,6 +81,11 @@ pub(super) async fn call_coordinator(
 ) -> Result<Result<CoordinatorReply, TransactionError>> {
     check_route(client)?;
     let (cluster, class) = (&client.access.cluster, get_class(&key));
+    if let CoordinatorCommand::Add { producer, .. } | CoordinatorCommand::Decide { producer, .. } =
+        command
+    {
+        check_producer_cluster(cluster, producer)?;
+    }
     let shard_id = find_shard(cluster, &key)?;
     let request = CoordinateTransaction { shard_id, key, command };
     match cluster.config.is_replay_node() {
