@@ -23,6 +23,13 @@ We first believed that the only way to force an epoch was an error that fails th
 to send InitProducerId, and then completes `abort_transaction` without an error. The coordinator commits the abort first, so a client that dies in between blocks no reader. An abort takes one more Raft commit, and other
 transactions nothing. Safety does not rest on recognizing the client: one that keeps its epoch gets the refusal. The tests run both paths, the second with `client.software.version=1.9.2`.
 
+| Path of librdkafka 2.16 | Median of `abort_transaction` | Median of the next transaction's first append |
+| --- | --- | --- |
+| New epoch | 8.5, 5.1 and 5.2 ms | 8.3, 5.1 and 5.3 ms |
+| Refusal | 3.4, 3.3 and 3.2 ms | 112, 109 and 106 ms, by `retry.backoff.ms` |
+
+These are three alternating runs of 40 aborts on three nodes, with a development build on a busy 32-core machine. librdkafka's own test 0103 passes with the new epoch.
+
 The same record of the last abort stops a delayed `Begin`. That could reopen a committed transaction for the batch of a later, aborted one, which a delayed `End` would commit.
 The records are bounded by count, and not by time.
 
@@ -62,3 +69,17 @@ One producer still hung in that call, in 29 faults: it used a replay node, and a
 The call purges the queues once, and then waits for the batches in flight. One that fails afterwards returns to the queue, from which nothing is sent during an abort.
 The client has no request outstanding then, and has not told any node of the abort, so no response can end the wait. Only a Metadata response that denies the topic would fail the batch, and that would be a lie.
 A second call purges again, which `test_repeated_abort_purges_a_failed_batch` shows.
+
+## "Skipped sequence numbers"
+
+The fault test saw transactions fail with this error. It hides no fault of the log. An abort also purges the requests that wait behind the five in flight on a slow connection,
+and librdkafka does not take their sequences back. The next transaction's batch then follows a gap, which the log refuses. `test_abort_of_unsent_requests_leaves_no_sequence_gap` failed with
+that message, and passes since each abort starts an epoch. The fault test did not show the error again, also with the earlier build in two runs of 200 and 240 s, so its cases are not proven to be this one.
+
+`_DESTROY_BROKER` stays. The client fails the requests of a broker that Metadata omits with this code, which `rd_kafka_txn_handle_TxnOffsetCommit` does not retry. Listing
+silent nodes would avoid it, but consumers leave such a node by that omission.
+
+## Producers after a restore
+
+Only Produce checked the cluster's tag in the producer ID. So a producer of the old cluster could commit the restored part of its transaction, and got a success although its later records were lost.
+Additions, offsets and EndTxn now fence it.

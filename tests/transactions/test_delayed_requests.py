@@ -70,6 +70,8 @@ def abort_unanswered_batches(
     proxy.is_accepting = False
     link.close()
     assert proxy.has_refused.wait(TIMEOUT_S)
+    # An abort sends no batch, but needs a new connection if its coordinator has moved.
+    threading.Timer(1, setattr, [proxy, "is_accepting", True]).start()
     producer.abort_transaction(TIMEOUT_S)
     proxy.hooks, proxy.is_accepting = {}, True
     return link.target_address, requests
@@ -170,6 +172,36 @@ def test_repeated_abort_purges_a_failed_batch(
     write_value(producer, topic, b"next")
     producer.commit_transaction(TIMEOUT_S)
     assert read_committed(cluster, topic) == [b"first", b"next"]
+
+
+def test_abort_of_unsent_requests_leaves_no_sequence_gap(
+    cluster: Cluster, proxy: HookProxy, producer: confluent_kafka.Producer, topic: str
+) -> None:
+    """A connection has five requests in flight. The purge of a sixth keeps its sequences taken."""
+    partition_count, is_released, held_requests = 24, threading.Event(), []
+    cluster.create_topic(wide_topic := f"{topic}-wide", partition_count)
+
+    def write_partitions(value: bytes) -> None:
+        producer.begin_transaction()
+        for partition in range(partition_count):
+            producer.produce(wide_topic, value, partition=partition)
+
+    def hold_request(_: Link, request: bytes) -> bytes:
+        held_requests.append(request)
+        is_released.wait(TIMEOUT_S)
+        return request
+
+    write_partitions(b"first")
+    producer.commit_transaction(TIMEOUT_S)
+    proxy.hooks[PRODUCE] = hold_request
+    write_partitions(b"aborted")
+    wait_until(lambda: held_requests, "a Produce request")
+    assert producer.flush(0.5) == partition_count
+    threading.Timer(0.5, is_released.set).start()
+    producer.abort_transaction(TIMEOUT_S)
+    write_partitions(b"next")
+    producer.commit_transaction(TIMEOUT_S)
+    assert read_committed(cluster, wide_topic) == [b"first", b"next"]
 
 
 @pytest.mark.parametrize("case", ["only_request", "partition_follows", "second_offsets"])

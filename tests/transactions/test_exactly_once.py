@@ -95,6 +95,7 @@ def test_copy_is_exact_after_kills(library: str, tmp_path: Path) -> None:
         assert max(next_numbers) == end_number + PARTITION_COUNT - 1
         with contextlib.closing(RawClient(cluster)) as raw:
             fetched = raw.connect_leader("destination").fetch_partition("destination", 0)
-        # Each of the four copiers starts an epoch, and under KIP-890 each transaction does.
-        epochs = {batch.producer_epoch for batch in split_batches(fetched.records)}
-        assert (len(epochs) > 4) == (library == "java"), epochs
+        # Each of the four copiers and each abort starts an epoch. Under KIP-890, each commit does.
+        epochs = [b.producer_epoch for b in split_batches(fetched.records) if b.is_control_batch]
+        assert len(set(epochs)) > 4, epochs
+        assert (len(set(epochs)) == len(epochs)) == (library == "java"), epochs
