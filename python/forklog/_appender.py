@@ -35,6 +35,8 @@ _TOPIC_CONFIG = {
 _METADATA_ERROR_CODES = (KafkaError._UNKNOWN_TOPIC, KafkaError._UNKNOWN_PARTITION)
 # librdkafka's default `batch.size`.
 _DEFAULT_BATCH_BYTES = 1_000_000
+# The Java client's default, for a log whose `max.message.bytes` is not known yet.
+_SMALL_BATCH_BYTES = 16_384
 # librdkafka's name for each value of the config `partitioner`.
 _PARTITIONERS = {"murmur2": "murmur2_random", "crc32": "consistent_random", "fnv1a": "fnv1a_random"}
 
@@ -70,8 +72,9 @@ class Appender:
         self._producer: TrackedProducer | None = None
         self._log_configs: LogConfigs | None = None
         self._config_expiry_time = 0.0
-        # That of `_producer`.
+        # Those of `_producer`.
         self._partitioner: str | None = None
+        self._properties: dict[str, Any] = {}
         self._partition_count = 0
         self._metadata_time = 0.0
 
@@ -87,6 +90,9 @@ class Appender:
         while True:
             with self._lock:
                 producer = self._producer or self._start_producer()
+                if self._log_configs is None and time.monotonic() >= self._config_expiry_time:
+                    self._refresh_log_configs()
+                    producer = self._update_producer(producer, self._partitioner)
                 if fields["key"] is not None and fields["partition"] == -1:
                     producer, fields["partition"] = self._route_key(
                         producer, fields["key"], partitioner
@@ -136,9 +142,20 @@ class Appender:
         producer = self._create_producer({})
         self._refresh_log_configs()
         self._partitioner = self._log_configs.partitioner if self._log_configs else None
-        if overrides := self._select_properties(self._partitioner):
-            producer = self._create_producer(overrides)
-        self._producer = producer
+        self._properties = self._select_properties(self._partitioner)
+        self._producer = self._create_producer(self._properties) if self._properties else producer
+        return self._producer
+
+    def _update_producer(
+        self, producer: TrackedProducer, partitioner: str | None
+    ) -> TrackedProducer:
+        """Replaces `producer` if `partitioner` or the log's configs need other properties."""
+        properties = self._select_properties(partitioner)
+        if properties != self._properties:
+            # The earlier records stay first.
+            producer.wait_for_reports()
+            producer = self._producer = self._create_producer(properties)
+            self._partitioner, self._properties = partitioner, properties
         return producer
 
     def _refresh_log_configs(self) -> None:
@@ -155,7 +172,9 @@ class Appender:
         properties: dict[str, Any] = {}
         if partitioner:
             properties["partitioner"] = _PARTITIONERS[partitioner]
-        if self._log_configs and self._log_configs.max_batch_bytes < _DEFAULT_BATCH_BYTES:
+        if self._log_configs is None:
+            properties["batch.size"] = _SMALL_BATCH_BYTES
+        elif self._log_configs.max_batch_bytes < _DEFAULT_BATCH_BYTES:
             # librdkafka splits no refused batch. A tenth is left for a codec's expansion.
             properties["batch.size"] = max(1, self._log_configs.max_batch_bytes // 10 * 9)
         return properties
@@ -179,13 +198,8 @@ class Appender:
         partitioner = self._select_partitioner(producer, named_partitioner)
         # librdkafka would spread empty keys. Their CRC32 is 0.
         if partitioner is None or (partitioner == "crc32" and not key):
-            return producer, 0
-        if partitioner != self._partitioner:
-            # The earlier records stay first.
-            producer.wait_for_reports()
-            producer = self._create_producer(self._select_properties(partitioner))
-            self._producer, self._partitioner = producer, partitioner
-        return producer, -1
+            return self._update_producer(producer, self._partitioner), 0
+        return self._update_producer(producer, partitioner), -1
 
     def _select_partitioner(self, producer: TrackedProducer, named: str | None) -> str | None:
         """Returns `None` if the log has no partitioner and one partition."""

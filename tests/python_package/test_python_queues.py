@@ -1,10 +1,12 @@
 """Which queued records a flush of the `forklog` package waits for."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import forklog
 import pytest
+from kafka.protocol.admin import DescribeConfigsRequest
 
 from support.clients import TIMEOUT_S, ConfluentClient
 from support.cluster import Cluster
@@ -93,3 +95,23 @@ def test_batches_fit_the_limit_of_the_log(
             log.append_record(value)
         log.flush()
         assert [record.value for record in confluent.read_topic(log.name)] == values
+
+
+def test_batches_fit_a_limit_whose_description_has_timed_out(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    def delay_description(request: bytes) -> None:
+        if int.from_bytes(request[:2], "big") == DescribeConfigsRequest.API_KEY:
+            time.sleep(3)
+
+    confluent.create_topic(name, 1, {"max.message.bytes": "100000"})
+    values = [b"%01000d" % index for index in range(1000)]
+    with (
+        run_proxy(cluster, lambda request, forward: forward(request), delay_description) as address,
+        forklog.Client(address, client_id="app", kafka_config=LINGERING_CONFIG) as client,
+    ):
+        log = client.get_topic(name)
+        for value in values:
+            log.append_record(value)
+        log.flush()
+    assert [record.value for record in confluent.read_topic(name)] == values

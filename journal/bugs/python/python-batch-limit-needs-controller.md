@@ -7,6 +7,10 @@ failed with `MESSAGE_TOO_LARGE` on 6 and 7 of 18 handles in two runs, and on non
 
 **Cause, by reading.** `_fetch_batch_limit` returns `None` after its timeout of 2 s, and `Appender` calls it only in its constructor.
 
-**Fix.** None was attempted: it was found shortly before the release.
+**Fix.** While the limit is unknown, batches have 16 KiB, which is the Java client's default, and an append describes the log again at most once a minute.
+Once it is known, the handle replaces its producer. A retry alone would not have helped, since records are batched before its answer.
+One record for each batch would fit every limit, but allows only five records for each round trip; it was not measured.
 
-**Test.** `tests/known_bugs/python_batch_limit_needs_controller.py`, an expected failure.
+**Test.** `test_batches_fit_a_limit_whose_description_has_timed_out`. The script above failed on 0 of 18 handles.
+
+**Cost.** Without a controller, one append a minute waits 2 s. A limit below 16 KiB can refuse batches until it is known.
