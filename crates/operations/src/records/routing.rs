@@ -1,11 +1,13 @@
 //! Sends a request to the leader or the replay node of a partition, and again after a failure.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use forklog_access::{LogAccess, Principal};
 use forklog_cluster::protocol::{PartitionAddress, PartitionRequest, PeerRequest, RecordRequest};
-use forklog_cluster::{Result, TrafficClass};
+use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_logs::Target;
 use forklog_storage::STORE_READ_TIMEOUT;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::forks::retry_on_target;
 
@@ -55,6 +57,19 @@ impl TargetReader<'_> {
                 result => result,
             }
         };
-        retry_on_target(&access.directory, target, call).await
+        // Requests to a hung store fail at once for some seconds after a timeout. A retry that
+        // follows those gets only the rest of the store's timeout.
+        let (deadline, is_retry) = (Instant::now() + STORE_READ_TIMEOUT, AtomicBool::new(false));
+        let attempt = |target| {
+            let (call, is_retry) = (call(target), is_retry.swap(true, Ordering::Relaxed));
+            async move {
+                if !is_retry {
+                    return call.await;
+                }
+                let message = format!("the read of partition {partition} has timed out; retry");
+                timeout_at(deadline, call).await.map_err(|_| RequestError::timed_out(message))?
+            }
+        };
+        retry_on_target(&access.directory, target, attempt).await
     }
 }

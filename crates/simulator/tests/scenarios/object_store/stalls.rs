@@ -8,7 +8,7 @@ use forklog_api::{
 };
 use forklog_client::protocol::messages::FetchRequest;
 use forklog_client::protocol::messages::fetch_request::{FetchPartition, FetchTopic};
-use forklog_client::{Connection, FetchOptions};
+use forklog_client::{ClientConfig, Connection, FetchOptions};
 use forklog_simenv::ObjectStoreFaults;
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
@@ -54,6 +54,20 @@ async fn read_record(node: &Node, name: &str, offset: i64) -> Result<()> {
         AdminResponse::ReadRecords(page) => assert_eq!(page.records[0].offset, offset),
         response => panic!("expected a page, but got {response:?}"),
     }
+    Ok(())
+}
+
+/// `Node::execute_admin` and a default client would give up after 10 s themselves.
+async fn check_read_times_out(scenario: &Scenario, node: &Node) -> Result<()> {
+    let config = ClientConfig { request_timeout: TIMEOUT, ..ClientConfig::new("", "service") };
+    let (environment, address) = (scenario.client.get_environment(), &node.config.kafka_address);
+    let connection = Connection::open(environment, address, config.into()).await?;
+    let limits = PageLimits { record_count: 1, byte_count: 1000, max_value_bytes: None };
+    let request = ReadRequest { offset: Some(0), ..ReadRequest::new(TOPIC.into(), 0, limits) };
+    let start_time = Instant::now();
+    let error = connection.execute_admin(&AdminRequest::ReadRecords(request)).await.unwrap_err();
+    assert!(error.to_string().contains("timed out"), "{error}");
+    assert!(start_time.elapsed() < STORE_READ_TIMEOUT, "{:?}", start_time.elapsed());
     Ok(())
 }
 
@@ -134,9 +148,22 @@ fn a_replay_node_reports_a_hung_store_within_its_timeout() {
         let (connection, start_time) = (scenario.connect(node).await?, Instant::now());
         let partition = get_partition(TOPIC);
         let fetch = connection.fetch(&partition, 2000, FetchOptions::default());
-        let (fetched, read) = join(fetch, read_record(node, TOPIC, 0)).await;
-        assert!(fetched.is_err() && read.is_err());
+        let (fetched, read) = join(fetch, check_read_times_out(scenario, node)).await;
+        assert!(fetched.is_err());
+        read?;
         assert!(start_time.elapsed() < STORE_READ_TIMEOUT, "{:?}", start_time.elapsed());
+        Ok(())
+    });
+}
+
+#[test]
+fn repeated_reads_report_a_hung_store_within_its_timeout() {
+    run_store_scenario(async |scenario| {
+        let leader = prepare_outage(scenario).await?;
+        for delay_ms in [0, 0, 500, 2500] {
+            sleep(Duration::from_millis(delay_ms)).await;
+            check_read_times_out(scenario, leader).await?;
+        }
         Ok(())
     });
 }
