@@ -86,15 +86,19 @@ def test_state_survives_kills_and_continues_on_a_branch(
         cluster.create_topic("counts", 1)
         with run_processor("first", production):
             wait_for_counts(production, 10)
-            wait_for_stored_state(cluster)
             restart_each_node(cluster, lambda: send_events(production))
-            wait_for_counts(production, 40)
+            wait_for_counts(production, count := 40)
+            if processor == "quix":
+                # All of that can fit in one checkpoint, which leaves nothing to compact.
+                wait_for_stored_state(cluster)
+                send_events(production)
+                wait_for_counts(production, count := count + 10)
         topics = compact_topics(cluster)
         branch = cluster.run_command(
             "branch", "create", f"--topics={','.join(topics)}", "--copy-groups=counter"
         )["kafka_config"]
         with run_processor("branch", branch):
             send_events(branch)
-            wait_for_counts(branch, 60)
+            wait_for_counts(branch, count + 20)
             with run_processor("second", production):
-                wait_for_counts(production, 50)
+                wait_for_counts(production, count + 10)
