@@ -13,6 +13,6 @@ previous process are dropped on both. Two shards that send large entries at once
 
 **A wrong guess.** The script of the known issue was expected to pass now. It has one producer for all partitions, and still shows 13 or 14 of 48: Kafka answers a connection's
 requests in order, so those behind a request for the large batch's shard wait too.
-With broker aliases that producer has several connections to the leader, and the count varies: 1, 15 and 5 of 48 in three runs. So the script can pass although the cause remains.
+With broker aliases that producer has several connections to the leader, and the count varies: 1, 15 and 5 of 48 in three runs. Without aliases, which is the default, three runs gave 13, 14 and 16, so the script is a strict expected failure.
 
 **Test.** `scenarios::a_large_batch_on_a_slow_link_delays_no_other_shard`.

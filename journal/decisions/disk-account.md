@@ -50,3 +50,6 @@ The scenarios are in `capacity/disk_account.rs`. One run each, on real processes
 | 360 MB for a follower with `disk_limit_mb=128` | It uses 121 MiB. |
 | A volume of 120 MiB fills during an outage of the store | The follower is in sync, with 100 MiB free, 10 s after the store's return. |
 | Others leave 100 MiB of 1,024, and 270 MB are appended and deleted | The follower is in sync, and no longer full. Its WAL has 53 MiB. |
+
+The script of the last case first still ended with an exhausted pin budget. That was its own mistake: it put the other program's file into `data_dir`, where the file counts as used,
+so at most 10% of the limit could be free. With that file beside `data_dir`, the cluster becomes healthy, while release 0.3 stays full with 109 MiB of WAL (one run each).

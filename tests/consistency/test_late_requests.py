@@ -4,6 +4,7 @@ import collections
 import contextlib
 import http.client
 import itertools
+import json
 import os
 import re
 import select
@@ -164,6 +165,27 @@ def test_http_requests_in_the_backlog_do_not_run_after_their_retries(
         with contextlib.closing(connection):
             connection.getresponse()
     assert api.read_values(name) == api.read_values(f"{fork}-2") == ["reviewed"]
+
+
+@pytest.mark.parametrize("has_limits", [False, True])
+def test_delayed_promotion_takes_later_records_unless_it_has_limits(
+    cluster: Cluster,
+    api: HttpClient,
+    confluent: ConfluentClient,
+    name: str,
+    fork: str,
+    has_limits: bool,
+) -> None:
+    confluent.create_topic(name, 1, {"fork.promote.enable": "true"})
+    api.create_fork(fork, name)
+    api.append_values(fork, ["earlier"])
+    limits = api.fetch_json("GET", f"/v1/forks/{fork}")["record_limits"]
+    body = json.dumps({"record_limits": limits} if has_limits else {})
+    with contextlib.closing(open_idle_http_connection(cluster.get_node())) as connection:
+        api.append_values(fork, ["later"])
+        connection.request("POST", f"/v1/forks/{fork}/promote", body)
+        assert connection.getresponse().status == 200
+    assert api.read_values(name) == (["earlier"] if has_limits else ["earlier", "later"])
 
 
 def test_new_connections_that_reuse_a_name_are_refused_only_after_a_stall(

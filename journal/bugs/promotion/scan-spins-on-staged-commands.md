@@ -8,4 +8,4 @@
 
 **Fix.** Such a step submits the shard's staged commands, so the next one gets past them.
 
-**Test.** That seed hung before the fix and passes with it. It depends on the commit, and no directed test covers this.
+**Test.** That seed hung before the fix and passes with it. So does `scenarios::promotion_passes_large_appends_that_wait_for_their_round`.

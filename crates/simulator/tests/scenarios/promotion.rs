@@ -16,8 +16,9 @@ use forklog_client::{
     BatchBuilder, Client, ClientConfig, Compression, FetchOptions, ForkOptions, ProducerIdentity,
     TopicPartition, select_partition,
 };
+use forklog_simulator::ClusterSettings;
 use futures::StreamExt;
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use futures::stream::FuturesOrdered;
 use tokio::time::sleep;
 
@@ -236,6 +237,42 @@ fn promotion_into_a_parent_that_never_rests_finishes_and_misses_no_conflict() {
 #[test]
 fn promotion_into_a_continuous_fork_misses_no_conflict_that_it_inherits() {
     race_promotions_with_a_busy_topic(FORK);
+}
+
+/// Appends wait for the next round without an index, and these are too large for the check's last
+/// step. A check that lists them again and again stops virtual time.
+#[test]
+fn promotion_passes_large_appends_that_wait_for_their_round() {
+    // A delay of a task would let the round begin.
+    let mut settings = ClusterSettings::default();
+    settings.scheduling_profile.latency.delay_probability = 0.0;
+    settings.node_config.segment_size_kb = Some(1024);
+    settings.node_config.wal_file_size_kb = Some(1024);
+    run_scenario_with(&settings, async |scenario| {
+        scenario.enable_promotion(TOPIC).await?;
+        let leader = scenario.get_roles().await?.0;
+        let append_batches = async || -> Result<()> {
+            let writer = scenario.connect(leader).await?;
+            let producer = scenario.client.init_producer_id().await?;
+            for sequence in (0..).step_by(300) {
+                let batch = create_keyed_batch(producer, sequence, &[("other", 0); 300]);
+                writer.produce(&get_partition(TOPIC), batch).await?;
+            }
+            Ok(())
+        };
+        let promote_forks = async {
+            for name in (0..20).map(|index| format!("fork-{index}")) {
+                scenario.create_fork(&name, TOPIC).await?;
+                scenario.append_keyed(&name, &[(&name, 1)]).await?;
+                scenario
+                    .expect_status(&name, ConflictCheck::Keys, PromotionStatus::Promoted)
+                    .await?;
+            }
+            Ok(())
+        };
+        let appends = try_join_all((0..16).map(|_| append_batches()));
+        tokio::select! { biased; result = promote_forks => result, result = appends => result.map(drop) }
+    });
 }
 
 #[test]

@@ -89,6 +89,18 @@ fn wal_leaves_space_for_segments_on_a_volume_that_has_shrunk() {
 
 #[test]
 fn follower_that_an_outage_of_the_store_has_filled_evicts_after_it() {
+    check_eviction_after_outage(|_| ());
+}
+
+/// A known issue: the follower has no space for the checkpoint that records the uploads.
+#[test]
+#[should_panic(expected = "the replica of shard 0 is catching up")]
+fn follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage() {
+    check_eviction_after_outage(|follower| set_free_bytes(follower, 0));
+}
+
+/// Fills a follower during an outage of the store, and calls `change_disk` before the outage ends.
+fn check_eviction_after_outage(change_disk: impl Fn(&Node)) {
     let mut settings = create_settings(1);
     settings.node_config.segment_size_kb = Some(64);
     settings.node_config.object_store_url = Some(OBJECT_STORE_URL.into());
@@ -100,6 +112,7 @@ fn follower_that_an_outage_of_the_store_has_filled_evicts_after_it() {
         let (_, [follower, other]) = scenario.get_roles().await?;
         set_free_bytes(follower, 4 << 20);
         append_paced_records(scenario, 0..30_000).await?;
+        change_disk(follower);
         store.set_faults(Default::default());
         sleep(TIMEOUT).await;
         scenario.cluster.wait_until_healthy().await?;

@@ -241,6 +241,33 @@ fn stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows() {
     check_stream_of_severed_forks("retention.bytes", 2_000_000, 70);
 }
 
+/// A known issue: the fork was admitted for the earlier rate, and its prefix stays pinned.
+#[test]
+#[should_panic(expected = "production's append at offset")]
+fn severed_fork_leaves_space_for_ingest_that_rises_later() {
+    check_rising_ingest(&[FORK]);
+}
+
+#[test]
+fn topic_without_forks_has_space_for_ingest_that_rises() {
+    check_rising_ingest(&[]);
+}
+
+fn check_rising_ingest(fork_names: &[&str]) {
+    run_with_disk_limit(async |scenario| {
+        // At the full rate, the topic alone fills most of the limit.
+        scenario.set_topic_config("retention.ms", 28_000).await?;
+        for _ in 0..12 {
+            run_under_load(scenario, 1, async |_| Ok(())).await?;
+            sleep(Duration::from_millis(1400)).await;
+        }
+        for name in fork_names {
+            scenario.create_fork(name, TOPIC).await?;
+        }
+        run_under_load(scenario, 60, async |_| Ok(())).await
+    });
+}
+
 #[test]
 fn only_topics_that_have_forks_need_space_for_their_prefixes() {
     run_with_disk_limit(async |scenario| {
