@@ -1,10 +1,12 @@
 """Measures production's p99 in each 5 s around faults or operations, on a new local cluster.
 
 The load is the `freight` profile without agents. The first fault starts with the third interval.
-`cut`, `silence` and `slow-link` need root and an own network namespace, as from `unshare --net`.
+`cut`, `silence`, `slow-link` and `power-loss` need root and an own network namespace, as from
+`unshare --net`.
 """
 
 import argparse
+import atexit
 import collections
 import contextlib
 import functools
@@ -23,7 +25,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from support.cluster import Cluster
-from support.network import create_bridged_nodes, cut_links, run_shell
+from support.network import create_bridged_nodes, create_namespace, run_shell
 from support.node import get_binary
 from support.raw import (
     BATCH_HEADER_SIZE,
@@ -90,13 +92,19 @@ def pause_node(cluster: Cluster, duration_s: float) -> None:
     cluster.nodes[1].resume()
 
 
-def cut_off_node(cluster: Cluster, duration_s: float, is_cut_from_clients: bool = False) -> None:
-    cut_links(cluster, [1], list(cluster.nodes)[1:])
+def cut_off_node(_: Cluster, duration_s: float, is_cut_from_clients: bool = False) -> None:
+    """One command drops all packets of node 1, so the fault has one start time."""
+    matches = [("forward", "iifname"), ("forward", "oifname")]
     if is_cut_from_clients:
-        run_shell("nft add rule ip faults input drop", cluster.nodes[1].command_prefix)
+        matches += [("input", "iifname"), ("output", "oifname")]
+    rules = "".join(
+        f"add chain bridge faults {hook} {{ type filter hook {hook} priority 0; }};"
+        f"add rule bridge faults {hook} {interface} veth1 drop;"
+        for hook, interface in matches
+    )
+    run_shell(f"nft 'add table bridge faults; {rules}'")
     time.sleep(duration_s)
-    for node in cluster.nodes.values():
-        run_shell("nft flush chain ip faults input", node.command_prefix)
+    run_shell("nft delete table bridge faults")
 
 
 def kill_and_start(cluster: Cluster, node_ids: list[int], duration_s: float) -> None:
@@ -104,6 +112,18 @@ def kill_and_start(cluster: Cluster, node_ids: list[int], duration_s: float) -> 
     time.sleep(duration_s)
     print_status(cluster)
     cluster.start_nodes(node_ids)
+
+
+def cut_power(cluster: Cluster, _: float) -> None:
+    """All nodes restart at once. Their sockets vanish, and the clients get no packet about that."""
+    run_shell(";".join(f"ip link set veth{node_id} nomaster" for node_id in cluster.nodes))
+    cluster.kill_nodes(cluster.nodes)
+    for node_id, node in cluster.nodes.items():
+        run_shell(f"ip link delete veth{node_id}")
+        pid, node.command_prefix = create_namespace(node_id)
+        atexit.register(os.kill, pid, signal.SIGKILL)
+    run_shell("ip neighbour flush dev br0")
+    cluster.start_nodes(cluster.nodes)
 
 
 def restart_each_node(cluster: Cluster, _: float) -> None:
@@ -187,6 +207,7 @@ FAULTS: dict[str, Callable[[Cluster, float], None]] = {
     "zone": lambda cluster, duration_s: kill_and_start(
         cluster, list(cluster.nodes)[::ZONE_COUNT], duration_s
     ),
+    "power-loss": cut_power,
     "rolling-restart": restart_each_node,
     "drain": drain_node,
     "rebuild": rebuild_node,
@@ -254,6 +275,7 @@ def main() -> None:
     parser.add_argument("--fault-s", type=float, default=14)
     parser.add_argument("--phase-s", type=int, default=40)
     parser.add_argument("--set", action="append", default=[], help="KEY=VALUE for each node")
+    parser.add_argument("--server-binary", type=Path, help="for the nodes, such as a release")
     parser.add_argument("--clients", default="builtin", help="each has a load of its own")
     parser.add_argument("faults", type=lambda text: text.split(","), help=", ".join(FAULTS))
     parser.add_argument("bench_options", nargs=argparse.REMAINDER, help="for `forklog bench`")
@@ -262,10 +284,11 @@ def main() -> None:
         parser.error(f"unknown faults: {', '.join(sorted(unknown_faults))}")
     with contextlib.ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        cluster = Cluster(directory, {"memory_limit_mb": 1024, "production_threads": 2})
+        settings = {"memory_limit_mb": 1024, "production_threads": 2}
+        cluster = Cluster(directory, settings, arguments.server_binary)
         cleanup.callback(cluster.close)
         cluster.update_settings(**dict(setting.split("=", 1) for setting in arguments.set))
-        if {"cut", "silence", "slow-link"} & set(arguments.faults):
+        if {"cut", "silence", "slow-link", "power-loss"} & set(arguments.faults):
             for pid in create_bridged_nodes(cluster, arguments.nodes):
                 cleanup.callback(os.kill, pid, signal.SIGKILL)
         else:
