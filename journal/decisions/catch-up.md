@@ -45,3 +45,6 @@ the noise, so it stays until separate machines show otherwise. That leaves one d
 | --- | --- | --- |
 | 100 MB | 0.8, 0.7, 0.8 | 0.5, 0.5, 0.6 |
 | 1,000 MB | 3.6, 3.1, 3.9 | 0.6, 0.6, 0.5 |
+
+On a host with a load average of 300, an erased node once had 1 of 48 snapshots after 60 s. Reading the code found no state in which a copy stops. There, waiting for a CPU delays heartbeats by over 12 ms,
+which counts as congestion, and each source then sends as little as 2 MiB/s. All 48 copies share that, and so end together. That is the intended yielding to production, so nothing was changed. It was not reproduced.

@@ -34,9 +34,43 @@ Other producers keep a batch that is in flight until their request timeout, what
 
 ### Consumers of one node
 
-With [blocks of partitions](partition-locality.md), a group of 20 consecutive partitions often fetches from one node. In one run of `measure_faults.py` on 12 nodes, librdkafka's slowest delivery was 15 s
-for a silence of 9 s, and 3.7 s for a cut, against 1.0 s for the built-in client. The likely cause of the first is that no live node has a fetch of such a consumer to fail; that was not traced.
-Its coordinator could make it refresh, through an error in a heartbeat or a commit. That was not tried.
+With the first [blocks of partitions](partition-locality.md), a group of 20 consecutive partitions often fetched from one node. In one run of `measure_faults.py` on 12 nodes, librdkafka's slowest delivery was 15 s
+for a silence of 9 s, and 3.7 s for a cut, against 1.0 s for the built-in client. No live node has a fetch of such a consumer to fail, so it waits for the node's return or for 60 s.
+
+The first guess was that its coordinator could make it refresh. The sources of librdkafka and of Java's `NetworkClient` rule that out:
+
+| Option | Assessment |
+| --- | --- |
+| An error in a heartbeat or a commit | It causes FindCoordinator, and no Metadata. Not measured. |
+| The coordinator closes its connection | Both clients then send Metadata to a connected broker, and the coordinator's connection is none. librdkafka takes the one that it used last, which is the silent one. On its new connection it skips topics that it has cached. Not measured. |
+| A rebalance, in which the group's leader asks the coordinator for Metadata | It waits for a heartbeat of 3 s, stops every group of the cluster, and misses consumers without a group. Not measured. |
+| Keeping the coordinator off the partitions' leader | It gains nothing without one of the above. |
+| **Chosen:** [neighbouring partitions have different leaders](partition-locality.md#even-and-odd-partitions) | In one run with only that change, the slowest delivery was 1.5 s for the silence. For the cut it was 2.3 s, and 1.6 s once the script had stopped taking 0.5 s to cut all links. |
+
+`test_librdkafka_consumer_of_a_range_leaves_a_silent_node_without_a_timeout` times out after 60 s without it. A consumer whose partitions have one leader, as one partition does, still waits for its request timeout.
+
+### A power loss of all nodes
+
+After one [on 12 machines](../measurements/twelve-machines.md), half of the generators had a p99 of 8 to 11 s. A rebooted machine resets a lost connection only when data arrives, and a client whose fetch
+the kernel had acknowledged sends none. The built-in client asked other nodes, but those listed the node again. So it waited for its request timeout of 10 s.
+Killed processes hide that, since their kernel closes the sockets. The fault `power-loss` of `measure_faults.py` replaces the nodes' network namespaces instead.
+
+| Slowest delivery, s; 12 nodes on a busy host, alternately | Runs |
+| --- | --- |
+| Before | 10.5, 10.5 |
+| The client sends ApiVersions once a second behind a late fetch or append | 2.5, 4.2 |
+
+About 1.5 s of that is the restart. TCP keepalives would need no request, but each idle connection would send one a second. That was not measured.
+No server can do this for a stock client. librdkafka took 63 s and 2.5 s in two runs, and had not recovered when a third ended after 20 s. Its log showed appends that waited for `socket.timeout.ms`.
+
+### An admin client
+
+The independent test found that a librdkafka admin client failed with "Timed out waiting for controller" after `cluster remove`. Any stop of that node does it. A client without topics refreshes its metadata only on a new
+connection or after 5 minutes, and opens no connection while it has one. In release 0.3 each node named itself as the controller, so the client lost its only connection.
+Now all nodes name the same one, which keeps a client's changes on one connection.
+
+So a node closes an idle librdkafka connection that has never produced or consumed, once the controller that it named there is no longer a broker. Naming itself again would bring back the refusals of changes that
+look late. `test_librdkafka_admin_client_leaves_a_controller_that_has_stopped` fails without the close. If the controller is silent and connected, the client still waits for its timeout.
 
 ### Rebootstrapping
 

@@ -45,6 +45,12 @@ Clients and nodes took about 18 of the 32 cores, and the runs with more stolen C
 
 Release 0.3 ran alternately with those runs. Its worst intervals were 305, 258 and 300 ms for the built-in client, and 124, 122 and 145 ms for librdkafka, so one librdkafka run is worse than the release.
 
+## A silent leader
+
+A forwarded append held its connection's later responses until the call failed, after 2 s. It now gets REQUEST_TIMED_OUT once the leader counts as absent, which follows the election.
+The scenario `append_that_is_forwarded_to_a_silent_leader_ends_with_the_election` takes 2 s without that, and under 1.5 s with it. A fixed limit of some 100 ms would also fail appends that are only slow, and was not built.
+Across a cut link the leader stays live, and the call still takes 2 s.
+
 ## What remains
 
 - In two of three rolling restarts, a few records of the built-in client took 0.9 s. The cause was not traced. From the code, a transfer to a node that has just begun to stop blocks appends for an election timeout. A node that has just taken

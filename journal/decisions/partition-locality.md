@@ -19,3 +19,11 @@ also put each small topic there.
 
 An earlier experiment saw consumers fall behind at about 15 MB/s on one connection between machines. That was not repeated with this placement, since the
 test host has no `netem`.
+
+## Even and odd partitions
+
+A stock consumer with one leader [cannot learn that it is silent](client-failover.md#consumers-of-one-node). So the even partitions now fill the blocks of one half of the shards, and the odd ones those of the other half.
+A range of 20 has two to four leaders instead of one or two. What that costs of the gain above was not measured by itself.
+
+Consecutive blocks on different leaders would not do: with 2,000 partitions a block has 21 of them on 12 nodes. The two halves' leaders are half of the nodes apart, which is the same rack
+for 6, 12 or 60 nodes in three racks. So the second half is rotated by up to three leaders, and a silent zone also leaves each range a live leader. After failures or growth, two neighbours can share one.

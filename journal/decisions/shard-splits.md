@@ -66,8 +66,8 @@ p99 then stayed near 195 ms, as it did after ordinary moves before this change. 
 own, which held its backoff at 200 ms. It now applies new metadata to idle partitions. The table was not measured again.
 
 With few peers and partition blocks, one run at 0.3 MB/s ended with 31 to 36 led partitions on each node, and 4 to 6 peers. Its host was overloaded, so it shows no latency.
-On that host, the splits of three busy nodes once made no progress for 60 s, while all three counted as slow and their leaderships kept moving. The cause was not found.
-Any failed round starts the copy again at its lowest priority, which is a candidate.
+On that host, the splits of three busy nodes once made no progress for 60 s, while all three counted as slow and their leaderships kept moving.
+Each new leader of a child starts its rounds again, at the lowest priority. So the likely cause is that [the slow nodes displaced each other](slow-nodes.md#measurements) every 3 s. That is fixed, but the stall was not reproduced.
 
 Two later faults: a restart could make the import's checkpoint durable before it was evictable, and the split then waited for ever. And a chunk that retention
 deleted restarted the copy's rounds, so a split of 15 MB took over 77 s.

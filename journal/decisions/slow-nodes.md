@@ -35,6 +35,9 @@ One busy 32-core host, 12 nodes with their data in tmpfs, and `benchmarks/measur
 The status named the node and the resource. The detector is unchanged: it takes 3 s, and the [handovers](handover.md) no longer add to that.
 
 A host with a load average of 180 to 290 does make it flap. Nodes that were the only busy ones were named in turn, and leaderships moved every few seconds.
+The cause was the limit of a fifth: a slow node displaced a demoted one as soon as that had recovered, whatever its penalty. The released node took the load, and was slow again after 3 s.
+A node that has displaced another now keeps its position for 30 s, and so does one that a new controller leader finds slow. In a model of two nodes that are slow only while they lead, the demoted node
+changes 3 times a minute instead of 20. The price is that a further slow node can wait that long. No overloaded host was measured again.
 
 In the simulator, a node with 20 ms more on its link, its disk or its CPU leads nothing after 5 s, also if it led the controller.
 

@@ -58,4 +58,4 @@ These earlier runs of the built-in client at 25 MB/s a node are not in that tabl
   Not measured: blocks that end at a few MB/s, and Java's consumer, whose receive buffer is fixed at 64 KiB.
 - In the run with 271 ms, one node led nothing, and another lost its leaderships during the phase, with 1,785 refused appends. Both had lost CPU time, so they were probably demoted as slow. What that handover added is not separated.
 - A second production thread took 0.2 cores more, with the same p50.
-- After the power loss, the recorder's longest append gap was 2.3 s. Half of the generators had a p99 of 2.2 s, and the others of 8 to 11 s. That is not traced.
+- After the power loss, the recorder's longest append gap was 2.3 s. Half of the generators had a p99 of 2.2 s, and the others of 8 to 11 s. They [waited for a request timeout](../decisions/client-failover.md#a-power-loss-of-all-nodes).

@@ -142,3 +142,19 @@ for admission, which the light workload rarely causes.
 
 Three `NoStalePosition` failures were the workload's: it moved a production consumer from a storage node to a replay node, which
 no Metadata response does.
+
+## Follower reads, splits and forwarded appends
+
+No simulated client passed for librdkafka, so no node ever [forwarded](../decisions/handover.md) an append. The generator `forwarded-appends` does, and sends half of its pipelines to a random node.
+30 seeds with it and their own faults have no violation.
+
+| Bug | Exact change | Options | Failed seeds | First violations |
+| --- | --- | --- | --- | --- |
+| Duplicated forward | Batches without a producer ID are forwarded, and twice. | That generator, no fault | 4 of 4 | `DenseOffsets`, `NoDuplicate` |
+| Reordered forward | They are forwarded once, after up to 2 ms, and without waiting for the predecessor. | The same | 3 of 4 | `ProducerOrder` |
+| The same for idempotent batches only | | The same | **0** of 4 | |
+| Stale follower | `confirm_follower` reuses its first success. | No generator | 6 of 6 | `FreshHighWatermark`, `FreshEmptyFetch` |
+| Early export | A child imports an export from 50 ms before the freeze. | `--faults Split`, no generator | 6 of 6 | `TotalOrder`, `FreshContinuousFork`, and four panics |
+
+The third breaks no promise. A check was written for it, on the guess that the batch that passes gets OUT_OF_ORDER_SEQUENCE_NUMBER. It gets a retriable error instead, and its retry is stored in order.
+So that check could not fail, and the commit "Remove a check of forwarded appends that cannot fail" deletes it.

@@ -20,6 +20,9 @@ and no further one was queued until it was durable. A commit could therefore be 
 The creation, recycling and zero-filling of files carry no time either, so a kill after one of those and before the next commit has the same effect.
 Ignoring the change times of spare files would narrow that, and was not built. How often real file systems keep the time of a lost write was not measured.
 
+The one design that was found to keep restores detected is a file, exempt from the check, that records until when the node may write. A commit after a stall would first have to sync it, and
+on a slow disk extend it by a guess of the next stall. A restore within that time would go undetected, so it is a larger tolerance with a further sync. It was not built: the outage loses nothing, and a missed restore can.
+
 **Tests.** `scenarios::change_times`. Its `power_loss_on_slow_disks_needs_no_confirmation` is an expected failure. The tests with slow disks and a
 clock step fail without the fix. The one with a pause passes either way, since that window lasts only one commit.
 
