@@ -103,6 +103,11 @@ fn write_current_archive(has_store: bool) {
         expected["protocol_version"] =
             cluster.nodes[0].get_cluster_status().await?.protocol_version.into();
         expected["cluster"] = describe_cluster(scenario).await?;
+        // A coordinator stores no targets, and computes them again at a member's next heartbeat.
+        let groups = expected["cluster"]["groups"].as_array_mut().context("no list of groups")?;
+        for group in groups.iter_mut().filter(|group| group[1] == "consumer") {
+            group[2] = "CompletingRebalance".into();
+        }
         assert!(cluster.simulation.get_elapsed_time() < OPENING_TIME);
         let mut files = Files::from([(EXPECTED_ENTRY.into(), format!("{expected:#}\n").into())]);
         for node in cluster.list_members().into_iter().chain(&cluster.replay_nodes) {

@@ -146,9 +146,12 @@ impl DataSet<'_> {
     }
 
     pub async fn check_protocol_6_content(&self) -> Result<()> {
-        let expected_logs: [(_, &[_]); 6] = [
-            ("ledger", &[0, 1, 10, 11]),
-            ("ledger-fork", &[0, 1, 10, 11, 30, 31]),
+        self.scenario.check_committed(&self.get_name("ledger"), [0, 1, 10, 11]).await?;
+        self.scenario
+            .check_committed(&self.get_name("ledger-fork"), [0, 1, 10, 11, 30, 31])
+            .await?;
+        let expected_logs: [(_, &[_]); 5] = [
+            ("ledger", &[0, 1, 2, 3, 10, 11, 12, 13]),
             ("state", &[2, 3, 4]),
             ("uncompacted", &[0, 1, 2]),
             ("compacted", &[1, 2, 3, 4]),
@@ -178,7 +181,7 @@ impl DataSet<'_> {
         let creation = self.create_fork("middle", self.get_fork_options("orders"), 0..0).await;
         let error = creation.expect_err("the name is retired");
         ensure!(error.to_string().contains("retired"), "{error}");
-        let request = json!({"name": self.get_name("linked"), "partition": 0, "records": [{"value": "refused"}]});
+        let request = json!({"name": self.get_name("linked"), "partition": 0, "records": [{"value": "refused"}], "expected_offset": 55});
         let append = self.scenario.execute_json(json!({"append_records": request})).await;
         let error = append.expect_err("the topic is linked");
         ensure!(error.to_string().contains("link "), "{error}");
