@@ -1,6 +1,6 @@
 // Generates the load of `forklog bench node-load` with Kafka's Java client, on its defaults and linger.ms=1.
 // usage: forklog bench node-load --warmup-s 30 -- java -cp KAFKA_CLIENT_JARS StockClientDriver.java
-// "Drivers" in docs/measurements/benchmark.md describes its input and output.
+// "Drivers" in benchmarks/README.md describes its input and output.
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 

@@ -21,6 +21,7 @@ from support.cluster import Cluster
 from support.kafka_cluster import run_kafka
 
 RETENTION_MS = 10_000
+WARMUP_S = 3
 KAFKA_JAVA_OPTIONS = "-XX:ActiveProcessorCount=8 -XX:+UseParallelGC -XX:+UseTransparentHugePages"
 KAFKA_SETTINGS = {
     "num.replica.fetchers": 2,
@@ -51,6 +52,11 @@ def start_servers(system: str, settings: list[str]) -> Iterator[tuple[str, list[
                 cluster.create_nodes(3)
                 cluster.initialize()
                 yield cluster.bootstrap_servers, [node.pid for node in cluster.nodes.values()]
+
+
+def sum_written_bytes(process_ids: list[int]) -> int:
+    texts = (Path(f"/proc/{process_id}/io").read_text() for process_id in process_ids)
+    return sum(int(text.split("\nwrite_bytes: ")[1].split()[0]) for text in texts)
 
 
 def measure_rate(command: list[str], rate_mb_s: float, phase_s: float) -> str:
@@ -85,12 +91,21 @@ def main() -> None:
         command = [
             *(arguments.generator, "bench", "--profile=ingest", "--client=librdkafka", "--json"),
             *(f"--bootstrap-server={servers}", f"--server-pids={','.join(map(str, process_ids))}"),
-            *(f"--retention-ms={RETENTION_MS}", "--warmup-s=3", *shlex.split(arguments.flags)),
+            *(
+                f"--retention-ms={RETENTION_MS}",
+                f"--warmup-s={WARMUP_S}",
+                *shlex.split(arguments.flags),
+            ),
         ]
         if arguments.system == "kafka":
             measure_rate(command, 100, arguments.jit_warmup_s)
         for rate_mb_s in arguments.rates:
+            start_bytes = sum_written_bytes(process_ids)
             summary = measure_rate(command, rate_mb_s, arguments.phase_s)
+            ingest_bytes = rate_mb_s * 1e6 * (WARMUP_S + arguments.phase_s)
+            summary += (
+                f" writes={(sum_written_bytes(process_ids) - start_bytes) / ingest_bytes:.1f}x"
+            )
             print(f"[{arguments.system} {rate_mb_s:g} MB/s] {summary}", flush=True)
 
 

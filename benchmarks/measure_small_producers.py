@@ -1,6 +1,6 @@
 """Delivery latency of many small librdkafka producers that reconnect and send bursts.
 
-See "Small producers" in docs/measurements/benchmark.md.
+See "Small producers" in benchmarks/README.md.
 """
 
 import argparse

@@ -1,1 +1,1 @@
-"""Runs benchmarks on several machines. See "Several machines" in docs/measurements/benchmark.md."""
+"""Runs benchmarks on several machines. See "Plans" in benchmarks/README.md."""

@@ -30,7 +30,7 @@ A point depends on no other, so thinning only deletes. It has the end offsets as
 groups' names and partitions are half of the bytes, so they are stored once for each topic while they do not change. Deltas against
 the previous point would save about 2 of 5 bytes for each end offset, or 15% of a point, and nothing on the lags.
 
-[Measured](../../docs/measurements/forks-at-scale.md#branch-points) for 2,000 partitions and 8,000 group offsets, a point is 25.6 kB, and a day 37 MB.
+[Measured](../measurements/earlier-forks-at-scale.md#branch-points) for 2,000 partitions and 8,000 group offsets, a point is 25.6 kB, and a day 37 MB.
 Above the budget, the point that leaves the smallest gap for its age goes first, so the whole retention stays covered.
 
 Thinning keeps the last point of a minute and not the first, because an idle cluster records nothing, and the last point before

@@ -29,7 +29,7 @@ controller took 26 s and a window of 2 took 23 s. A zone's return at 110 MB/s to
 
 ## Full links
 
-That favoured deletion, but [the model of a zone's return](../../docs/measurements/scale.md#a-zones-return-on-full-links) did not. It ran with `memory_limit_mb=1024`
+That favoured deletion, but [the model of a zone's return](../measurements/earlier-scale.md#a-zones-return-on-full-links) did not. It ran with `memory_limit_mb=1024`
 on a host with a load average of 50 to 145. Two further runs, whose clusters gave no metrics, are left out.
 
 | Design | Slowest delivery, s | In sync, s | Leaderships gained, of 96 that are needed |

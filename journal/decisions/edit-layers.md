@@ -31,7 +31,7 @@ A replacement keeps the fields that its edit lacks. Otherwise the common edit, a
 
 ## Measurements
 
-[The manual](../../docs/measurements/performance.md#reruns-keyed-appends-and-queries) has a release build: 10,000 times the history adds at most 9 ms to a median. The rest is from the first version.
+[The manual](../measurements/earlier-performance.md#reruns-keyed-appends-and-queries) has a release build: 10,000 times the history adds at most 9 ms to a median. The rest is from the first version.
 
 Medians on three local nodes with the debug build, on a machine with a load of 55 to 185 on 32 cores. Each is of 5 rerun branches with one replaced record. The slowest took 56 ms.
 

@@ -48,7 +48,7 @@ So the leader stays. On a network that is not the limit, the third option deserv
 
 The guess above was that production waits on the generators' links. It is mostly wrong. To separate the places, `--agent-workers` gives
 agents their own machines, and an idle machine sent each other machine 50 ICMP echo requests a second, so that a round trip shows the queues of one link. The flags
-are those of [Performance](../../docs/measurements/performance.md#separate-machines). Each cell is without → with agents, as a range over machines and runs.
+are those of [Performance](../measurements/earlier-performance.md#separate-machines). Each cell is without → with agents, as a range over machines and runs.
 
 | Generators | Runs | Most cores lost by a server | Delivery p99, ms | Servers' mean append, ms | Servers' round trip p99, ms | Production generators' round trip p99, ms | A server's retransmissions a second |
 | --- | --- | --- | --- | --- | --- | --- | --- |

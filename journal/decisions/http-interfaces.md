@@ -34,7 +34,7 @@ delivery p99 was 23, 23 and 29 ms without the agents, and 49, 57 and 58 ms with 
 tasks a second. There was no run of Kafka agents beside it. Reading the code showed work that the pacer
 hardly saw: blocks read to build key filters were free, an examined byte cost an eighth of a sent one, and
 a query of all shards cost as much as any request. All three are now charged in full. That they were the
-cause is a guess; [Performance](../../docs/measurements/performance.md) has the later measurement.
+cause is a guess; [Performance](../measurements/earlier-performance.md) has the later measurement.
 
 ## What other clients found
 

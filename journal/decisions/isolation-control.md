@@ -85,7 +85,7 @@ and that no fixed depth fits both a node with its own disk, where it settled at 
 ## Abuse
 
 Each abusive behaviour, on `76248be`, raised p50 by 1.2 ms at most, and most raised p99 to 20 to 30 ms
-([the figures](../../docs/measurements/performance.md#abusive-agents)). A mean hardly sees a stall of 25 ms in 1% of the time. Two causes were found:
+([the figures](../measurements/earlier-performance.md#abusive-agents)). A mean hardly sees a stall of 25 ms in 1% of the time. Two causes were found:
 
 - **Windup.** Work that waited during a probe counted as demand, so a limit could rise far above the load. Probes then
   restrained nothing, and a decrease took long to matter. A limit now grows only while half of it is used.

@@ -39,7 +39,7 @@ These were decided by reasoning, and none of the alternatives was measured.
 
 ## Measurements
 
-[The manual](../../docs/measurements/performance.md#links) has the runs with Kafka as the source. The machine's load average was 50 to 90 throughout.
+[The manual](../measurements/earlier-performance.md#links) has the runs with Kafka as the source. The machine's load average was 50 to 90 throughout.
 
 The roofline on one host is the disk: `dd` with `oflag=direct,dsync` wrote 796 MB/s under that load, which is 265 MB/s for three replicas.
 So three processes are no faster than one. A process has one worker thread, and its 1.1 to 2.4 CPU seconds a GB limit it to 400 to 900 MB/s.

@@ -65,5 +65,5 @@ claim the prefix. The seventh had large clock jumps, so an entry that is queued 
 
 ## The soak
 
-2.5% of [its](../../docs/operations/object-store.md#measurements) tasks failed. The errors were `NotLeaderOrFollower` for an idle poll, replays so slow that retention passed the records with which the generator compares them, and the end of the run.
+2.5% of [its](../measurements/earlier-object-store.md#measurements) tasks failed. The errors were `NotLeaderOrFollower` for an idle poll, replays so slow that retention passed the records with which the generator compares them, and the end of the run.
 The host's load average was 35 to 95. Two runs of 4 minutes with a release build, two faults and no idle forks finished all 1,917 tasks, with and without a store. So the cause is open.

@@ -45,7 +45,7 @@ the parent, so its sequences mean nothing there. And 100,000 batches of one reco
 
 The first version sent a partition's records in the one entry that promotes them, expecting 3 MB to cost about
 5 ms. It cost about 35 ms, since three nodes share the disk and production's group commits wait behind it. The runs
-are the last row of [the measurements](../../docs/guide/continuous-forks.md#measurements).
+are the last row of [the measurements](../measurements/earlier-continuous-forks.md#measurements).
 
 | Option | Production p99 with promotions, and without | p99.9 with |
 | --- | --- | --- |

@@ -54,7 +54,7 @@ that limit, the medians of the four interfaces were:
 
 The guess that an aggregate fits in the small reservation was wrong for full pages, which all ran twice. SQLite sorts the *columns* that an aggregate names, so
 it sorted whole values, and parsed each again after the sort. A grouped fragment now computes its keys and arguments in a subquery first.
-[The manual's figures](../../docs/measurements/performance.md#reruns-keyed-appends-and-queries) precede that change.
+[The manual's figures](../measurements/earlier-performance.md#reruns-keyed-appends-and-queries) precede that change.
 
 In each run the first queries after the load took two to three times as long as the later ones. The cause was not found.
 

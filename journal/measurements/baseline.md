@@ -43,7 +43,7 @@ delivery's, so the tail is in the append path.
 | `a9eec32` | 4 to 6 | 22.0, 47.3, 16.3 | 15.8, 12.1, 15.2 | 8.3 to 8.4 |
 
 The changes between these two commits cost a core, and show no gain in p99 here.
-[Performance](../../docs/measurements/performance.md) has the baseline's figures for the other profiles.
+[Performance](earlier-performance.md) has the baseline's figures for the other profiles.
 
 ## What release 0.1 has not won back
 

@@ -1,6 +1,6 @@
 # The cost of a large cluster
 
-[Scale](../../docs/measurements/scale.md) has the machines and the final figures.
+[Scale](earlier-scale.md) has the machines and the final figures.
 
 ## Idle nodes
 
@@ -85,7 +85,7 @@ took up to three round trips. That explains the original run only if its fetches
 
 ## The return of a zone
 
-[The model](../../docs/measurements/scale.md#a-zones-return-on-full-links) has data in memory, `memory_limit_mb=384`, BBR and 50 ms of queue on each link. The old code
+[The model](earlier-scale.md#a-zones-return-on-full-links) has data in memory, `memory_limit_mb=384`, BBR and 50 ms of queue on each link. The old code
 is a release build and the others are development builds. Times are the longest append gap and the slowest delivery, in seconds.
 
 | Design, each with the earlier ones | On busy CPUs | On 6 or 8 reserved CPUs | In sync there after, s |

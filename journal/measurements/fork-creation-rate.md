@@ -45,6 +45,6 @@ limit, which stands in for it, gains 12%, 11% and -1%. The machine's speed drift
 
 ## What remains
 
-Alternating with release 0.1, the result is [35,000 against 46,000](../../docs/measurements/performance.md#forks-on-an-idle-cluster), so the goal is missed.
+Alternating with release 0.1, the result is [35,000 against 46,000](earlier-performance.md#forks-on-an-idle-cluster), so the goal is missed.
 A whole run takes 22.1 s of CPU time against 18.4 s. The rest was not bisected. A guess, not measured: each creation still computes several SHA-256
 keys, updates the history's eviction queue, and adds random keys to the checkpoint, all on the controller's one thread.

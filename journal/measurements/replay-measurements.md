@@ -1,7 +1,7 @@
 # Measuring replay nodes on separate machines
 
 **Problem.** Replay nodes exist to keep production's latency unchanged on real machines, with users' clients. The benchmark could not show that: each
-process wrote only to its own partitions, through a client that batches across partitions. [Replay nodes](../../docs/operations/replay-nodes.md#measurements) has the
+process wrote only to its own partitions, through a client that batches across partitions. [Replay nodes](earlier-replay-nodes.md#measurements) has the
 method and the summary. This entry has the decisions and all runs.
 
 ## The generator

@@ -4,7 +4,7 @@
 disk or memory, and without stalling production when thousands of forks come or go at once.
 
 **Result.** Creation does not depend on history, depth costs nothing, 300,000 forks work, and disk and memory are freed
-after a drop. The first two soaks had no steady state, because [a backlog of fork appends sustained itself](#why-a-node-never-caught-up). [Forks at scale](../../docs/measurements/forks-at-scale.md) has the current figures. Those below are of the first
+after a drop. The first two soaks had no steady state, because [a backlog of fork appends sustained itself](#why-a-node-never-caught-up). [Forks at scale](earlier-forks-at-scale.md) has the current figures. Those below are of the first
 round, which led to [the memory limit](../decisions/memory-limit.md) and [the backlog's trigger](../decisions/fork-append-backlog.md); later rounds are at the end.
 
 ## The workload
@@ -302,4 +302,4 @@ appends, and its peak was 550 MB of 537. That peak came with bursts of responses
 used was rejected: eviction frees pages too, so the caches would shrink without end (not measured). It also covers a peak of 436 MB of 419 during
 a preload, when the write cache kept 70 MB beyond its budget for a follower and the replay cache did not shrink for it; that was not measured again.
 
-The run was repeated with the same build and another machine. [Forks at scale](../../docs/measurements/forks-at-scale.md#the-30-minute-soak) has it.
+The run was repeated with the same build and another machine. [Forks at scale](earlier-forks-at-scale.md#the-30-minute-soak) has it.

@@ -1,7 +1,7 @@
 # Tail latency of production
 
 Figures marked "shared host" come from a 32-core machine that also compiled and ran tests. They show a
-direction and not a size. Those of a quiet machine are in `journal/measurements/baseline.md` and `docs/measurements/performance.md`.
+direction and not a size. Those of a quiet machine are in `journal/measurements/baseline.md` and `journal/measurements/earlier-performance.md`.
 
 ## One thread, or a thread for replication
 

@@ -39,7 +39,7 @@ In the last two rows one thread sent for 16 producers, and fell behind. [That wa
 **Question.** What are the figures after merged entries, four aliases and a sender thread for each producer, and does a power loss of all servers lose anything?
 The librdkafka clients of 25 MB/s a node need about 85 cores, so there are 20 generators.
 
-[Performance](../../docs/measurements/performance.md#twelve-machines) has the three alternating rounds. They had four aliases; the runs with one ID came afterwards, and led to [turning aliases off](../decisions/broker-aliases.md#off-by-default).
+[Performance](earlier-performance.md#twelve-machines) has the three alternating rounds. They had four aliases; the runs with one ID came afterwards, and led to [turning aliases off](../decisions/broker-aliases.md#off-by-default).
 In those rounds no server lost more than 0.2 cores. Before them, one generator that kept losing up to 3.4 cores was replaced. Others then did the same.
 
 These earlier runs of the built-in client at 25 MB/s a node are not in that table:

@@ -1,6 +1,6 @@
 //! A bare relay with a replicated log's bytes, hops, syncs and fan-out, and none of its logic.
 //! Its latency on a set of machines is the reference for forklog's on the same machines.
-//! "The relay" in `docs/measurements/benchmark.md` describes its use.
+//! "The relay" in `benchmarks/README.md` describes its use.
 
 mod generator;
 mod produce_queue;

@@ -1,5 +1,5 @@
 //! `forklog bench` and `forklog demo`: an open-loop load generator that speaks the Kafka protocol
-//! and checks every record. `docs/measurements/benchmark.md` describes the method.
+//! and checks every record. `docs/reference/benchmark.md` describes the method.
 //!
 //! The `coordinator` preloads the `history` and starts `worker` processes, which run `production`
 //! or `agents` through one of the `drivers`. They pass each record to a `checker`, and their

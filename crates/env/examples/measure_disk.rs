@@ -1,7 +1,7 @@
 //! Measures the latency that one disk alone gives a replicated append, without any server code.
 //!
 //! Each WAL thread syncs continuously. An append at a given time is durable when two of three WALs
-//! have completed a sync that started after it. See `docs/measurements/performance.md`.
+//! have completed a sync that started after it. See `journal/measurements/earlier-performance.md`.
 
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};

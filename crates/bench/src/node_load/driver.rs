@@ -1,5 +1,5 @@
 //! A program that generates the load with another Kafka client. "Drivers" in
-//! `docs/measurements/benchmark.md` describes the lines that it reads and writes.
+//! `benchmarks/README.md` describes the lines that it reads and writes.
 
 use std::fmt::Write;
 use std::process::Stdio;

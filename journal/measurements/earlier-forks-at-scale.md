@@ -1,4 +1,6 @@
-# Forks at scale
+# Earlier figures of forks at scale
+
+This text was in the manual before release 0.4, and its goals are those of that time. [Performance](../../docs/performance.md) has the current figures.
 
 With 30,000 live forks, a node uses no more idle CPU than without them, restarts in 3 s, and frees their disk and memory
 after the drop. In [the soak](#the-30-minute-soak), disk, memory and file descriptors reach a steady level. Fork creation misses its latency
@@ -8,12 +10,12 @@ goal, and so does production beside agents on these machines.
 
 Virtual machines with AMD EPYC cores and 4 GiB a core. Their speed differs by up to a factor of 2, and some lost up to 1.4 cores to other
 tenants. The network is tunneled, with a round trip of 2 ms and about 230 MB/s into a machine. So
-latencies do not compare with the goals, which are for one host: see [Performance](performance.md).
+latencies do not compare with the goals, which are for one host: see [Performance](earlier-performance.md).
 
 | Name | Machines |
 | --- | --- |
 | Single | Three nodes and the generator on one machine of 8 cores. Each node is a controller voter. |
-| Cluster | Six nodes with `memory_limit_mb=512` (537 MB) and three generators, each on a machine of 6 cores, running `freight` [from several machines](benchmark.md#several-machines). |
+| Cluster | Six nodes with `memory_limit_mb=512` (537 MB) and three generators, each on a machine of 6 cores, running `freight` [from several machines](../../docs/reference/benchmark.md#several-machines). |
 | Separate | Six such nodes on machines of 8 cores, two generators for production and four for agents (`--worker-count 6 --agent-workers 4`). |
 
 Figures are of `c5bc1ad` unless another commit is named. With three runs, they are the median, and the worst in parentheses.
@@ -89,7 +91,7 @@ Separate, one run with the changes of `1718c4f`: `--retention-ms 60000 --history
 `benchmarks/plot_soak.py` draws the plot from the report. A pin lasts two tasks of an agent and one lease, which is 13 minutes, so disk
 should stop growing in minute 15.
 
-![Disk, memory and file descriptors during the soak](../images/soak.svg)
+![Disk, memory and file descriptors during the soak](soak.svg)
 
 | Figure | Goal | Measured | Result |
 | --- | --- | --- | --- |
@@ -109,11 +111,11 @@ should stop growing in minute 15.
   forks. It had caught up by minute 23.
 - In the last six minutes one of production's two generators lost 1.5 of its 4 cores. The other's medians were 32 and 37 ms then.
 - The controller's leader was at its memory limit, and refused forks four times.
-- [An earlier run](../../journal/measurements/retention-at-scale.md#the-third-soak) of this build was stopped in minute 21, after a server had lost half of its cores.
+- [An earlier run](retention-at-scale.md#the-third-soak) of this build was stopped in minute 21, after a server had lost half of its cores.
 
 ## Full-scale metadata
 
-`crates/core/examples/measure_metadata` generates metadata without its data; [the journal](../../journal/measurements/metadata-scale.md) has the method. These
+`crates/core/examples/measure_metadata` generates metadata without its data; [the journal](metadata-scale.md) has the method. These
 runs are on the single machine, with the server's allocator options in `_RJEM_MALLOC_CONF`. Each of the 30,000 forks covers all 2,000
 partitions, five times `freight`'s share, of a 30-day-old topic.
 
@@ -124,7 +126,7 @@ partitions, five times `freight`'s share, of a 30-day-old topic.
 | 30,000 forks with 2 hours of history | 288 | 336 | 344 | 0.7 |
 | 30,000 mixed forks, a third with 1,550 inherited tails | 291 | 335 | 344 | 0.8 |
 | 300,000 forks of one partition | 263 | 268 | 293 | 2.1 |
-| A node's 6.5 TB of history, in 32 MiB segments, without an [object store](../operations/object-store.md#measurements) or those allocator options | 69 | 88 | 88 | 0.9 |
+| A node's 6.5 TB of history, in 32 MiB segments, without an [object store](earlier-object-store.md#measurements) or those allocator options | 69 | 88 | 88 | 0.9 |
 | 500,000 idle tails | 84 | 85 | 105 | 1.3 |
 
 The last row predates batch digests, which raise its heap to 100 MB. The heap meets the goal of 300 MB in each case. Resident memory is up to 12% above it in three.
@@ -132,7 +134,7 @@ The last row predates batch digests, which raise its heap to 100 MB. The heap me
 ## Branch points
 
 `cargo run -p forklog-core --example measure_metadata -- branch-points DAYS BUDGET_MIB` generates the
-[branch points](../guide/branches.md#branches-at-a-past-time) of 2,000 partitions that take 1.5 million records a second, and of 400 groups
+[branch points](../../docs/guide/branches.md#branches-at-a-past-time) of 2,000 partitions that take 1.5 million records a second, and of 400 groups
 with 20 partitions each. Each row is one run of the development profile, on the single machine while it was overloaded by other work.
 
 | Retention | Budget, MiB | Points | Widest spacing | Heap, MB | Resident after a restart, MB | Checkpoint, MB | Restart, s |

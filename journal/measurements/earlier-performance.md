@@ -1,7 +1,9 @@
-# Performance
+# Earlier figures of latency, isolation and forks
 
-[Benchmark](benchmark.md) describes the profiles and the method. Other figures are in [Replay nodes](../operations/replay-nodes.md#measurements) (separate machines), [Comparison](comparison.md) (Apache Kafka),
-[Scale](scale.md) (60 machines), [Forks at scale](forks-at-scale.md) (memory and the soak) and [Operations](../operations/operations.md#failover) (failover).
+This text was in the manual before release 0.4, and its goals are those of that time. [Performance](../../docs/performance.md) has the current figures.
+
+[Benchmark](../../docs/reference/benchmark.md) describes the profiles and the method. Other figures are in [Replay nodes](earlier-replay-nodes.md#measurements) (separate machines), [Comparison](earlier-comparison.md) (Apache Kafka),
+[Scale](earlier-scale.md) (60 machines), [Forks at scale](earlier-forks-at-scale.md) (memory and the soak) and [Operations](../../docs/operations/operations.md#failover) (failover).
 
 ## Twelve machines
 
@@ -13,9 +15,9 @@ a read fan-out of 4 and no agents. The cells list every run of 10 s, in ms. No r
 | forklog's; 25; 32 | 0.4 | 17, 16, 16 | 193, 38, 41 | 34, 31, 35 |
 | | 0.4 with TLS | 18, 18, 18 | 41, 48, 38 | 31, 32, 33 |
 | | 0.3.0 | 29, 28, 29 | 181, 66, 74 | 60, 64, 61 |
-| The relay's; 25; 40 | [Coalesced relay](benchmark.md#the-relay) | 21, 20, 21 | 827, 114, 46 | |
+| The relay's; 25; 40 | [Coalesced relay](../../benchmarks/README.md#the-relay) | 21, 20, 21 | 827, 114, 46 | |
 | librdkafka; 10; 32 | 0.4 | 12, 13, 13 | 28, 75, 58 | 23, 34, 26 |
-| | 0.4 with 4 [broker IDs](../guide/kafka-clients.md#broker-aliases) a node | 13, 13, 13 | 60, 49, 27 | 21, 22, 21 |
+| | 0.4 with 4 [broker IDs](../../docs/guide/kafka-clients.md#broker-aliases) a node | 13, 13, 13 | 60, 49, 27 | 21, 22, 21 |
 | | 0.3.0 | 30, 33, 30 | 125, 133, 139 | 105, 135, 141 |
 | librdkafka; 25; 160 | 0.4 | 36, 37, 39 | 157, 315, 289 | 132, 203, 180 |
 | | 0.4 with 4 broker IDs a node | 57, 63, 62 | 1,113, 1,448, 1,727 | 352, 619, 262 |
@@ -50,11 +52,11 @@ On one 32-vCPU machine, three runs of `forklog bench --profile freight --history
 The rest of this page was measured on earlier releases.
 
 In `freight`, production p99 beside 3,000 agents is 7 to 9 ms, and up to 13 ms while the host takes CPU time away. The
-[baseline](../../journal/measurements/baseline.md), `97618b1`, has 17 to 28 ms. Without agents it is about 4 ms, so the goals for the ratio to the
+[baseline](baseline.md), `97618b1`, has 17 to 28 ms. Without agents it is about 4 ms, so the goals for the ratio to the
 control are missed, as are those for 60 nodes on one machine and for the fork creation rate. That for CPU is met.
 
 All nodes and the generator share one virtual machine: 32 AMD EPYC vCPUs and one virtual disk. Its host has other tenants, and
-[stalls a vCPU](../../journal/decisions/thread-model.md#what-the-tail-is) for 20 to 60 ms now and then, which can set the p99 of a short phase. So the
+[stalls a vCPU](../decisions/thread-model.md#what-the-tail-is) for 20 to 60 ms now and then, which can set the p99 of a short phase. So the
 tables list every run. "Stolen" is the CPU time, in seconds, that the host took during a run. Every append is synced on three replicas.
 No run on this page had a failed check or a production error.
 
@@ -79,7 +81,7 @@ have synced an append, without server code and with evenly paced load. Three run
 | Sixty nodes with agents | `--wals 60 --write-mb-s 160 --read-mb-s 450` | 6.7, 6.5, 6.1 |
 
 With direct I/O, eight `dd` readers get 1.8 GB/s in blocks of 64 KiB and 2.4 GB/s in blocks of 1 MiB. One writer gets about 1.5 GB/s,
-and 0.36 GB/s for a few seconds after every 14 to 16 GiB. The device also has [periods of seconds](../../journal/decisions/isolation-control.md#what-the-abusive-tail-really-was)
+and 0.36 GB/s for a few seconds after every 14 to 16 GiB. The device also has [periods of seconds](../decisions/isolation-control.md#what-the-abusive-tail-really-was)
 in which single operations take 6 to 11 ms. They delay all replicas at once, and raise a phase's p99 to 12 ms or more.
 
 ## Production beside agents
@@ -108,7 +110,7 @@ Six nodes, 15 MB/s over 2,000 partitions, 400 groups, 3,000 agents and 30,000 fo
 
 When the host takes CPU time, nodes slow the agents to protect production. `max_fork_delay_us` sets that trade.
 
-![Delivery p99 over time, with agents starting at 15 s](../images/p99-over-time.svg)
+![Delivery p99 over time, with agents starting at 15 s](p99-over-time.svg)
 
 The plot is not of the runs in the table; it was drawn at `59dd549`.
 
@@ -149,7 +151,7 @@ In the undisturbed runs, TLS costs about 0.9 cores, a tenth, and 0.1 ms at p50.
 ## Abusive agents
 
 `$F $ABUSE --behavior NAME --forks-per-minute RATE`: three pairs of 5 s phases in one run. The goal is 1.25 times the control, and
-**most behaviours miss it**: the median phase has a p99 of 5 to 11 ms, and 19 ms in `scan`. [The journal](../../journal/decisions/isolation-control.md#what-the-abusive-tail-really-was)
+**most behaviours miss it**: the median phase has a p99 of 5 to 11 ms, and 19 ms in `scan`. [The journal](../decisions/isolation-control.md#what-the-abusive-tail-really-was)
 has the causes. The code is `d8ea65c`. The last column is one phase of `76248be` with the isolation mechanisms removed: no pacer, 64 reads in flight,
 unbounded fork appends, and fork work on the production thread.
 
@@ -203,11 +205,11 @@ $O --control-s 3 --phase-s 20 --ramp-s 4 --drain-s 2 --ingest-mb-s 0.001 --recor
 | Server cores | | 17.4, 17.2, 17.8 | |
 | Stolen | | 73, 5, 1 | |
 
-Sixty WALs [saturate the one disk](../../journal/decisions/thread-model.md#60-processes-on-one-host) before any fork reads.
+Sixty WALs [saturate the one disk](../decisions/thread-model.md#60-processes-on-one-host) before any fork reads.
 
 ## Separate machines
 
-[Replay nodes](../operations/replay-nodes.md#measurements) has `freight` with and without replay nodes. At 25 MB/s a node without them, the
+[Replay nodes](earlier-replay-nodes.md#measurements) has `freight` with and without replay nodes. At 25 MB/s a node without them, the
 goal of 1.1 times is missed on virtual machines whose tunneled network runs on their own cores. These are six runs of the `node` profile
 (`1718c4f`) on three 8-core servers, with five generator machines for production and four for agents:
 
@@ -226,8 +228,8 @@ forklog bench --profile node --history-mb 2000 --control-s 15 --phase-s 25 --war
 | Tasks done within the drain, % | 54, 14, 37, 38, 35, 53 |
 
 In each run a server lost 1.3 to 1.8 cores to other tenants. The added delay arises on the servers' links, which send 190 to 310 MB/s each with
-agents and then lose packets, which [a node does not measure](../operations/isolation.md#limits).
-[The journal](../../journal/decisions/fork-serving.md#where-the-delay-arises) has the measurements. [The soak](forks-at-scale.md#the-30-minute-soak) has `freight` on such machines.
+agents and then lose packets, which [a node does not measure](../../docs/operations/isolation.md#limits).
+[The journal](../decisions/fork-serving.md#where-the-delay-arises) has the measurements. [The soak](earlier-forks-at-scale.md#the-30-minute-soak) has `freight` on such machines.
 
 ## Three nodes without agents
 
@@ -242,9 +244,9 @@ alternately with the baseline.
 
 Three replicas on one disk reach [its slow period](#the-disks-limits) after about 13 s, so a sustained 300 MB/s is not shown.
 
-![Delivery p99 against ingest, for forklog and Apache Kafka on one 8-core machine](../images/p99-by-ingest.svg)
+![Delivery p99 against ingest, for forklog and Apache Kafka on one 8-core machine](p99-by-ingest.svg)
 
-The plot shows the medians of [the comparison](comparison.md#highest-ingest).
+The plot shows the medians of [the comparison](earlier-comparison.md#highest-ingest).
 
 ## Forks on an idle cluster
 
@@ -259,9 +261,9 @@ The plot shows the medians of [the comparison](comparison.md#highest-ingest).
 | Read time at depth 64 over depth 1 | 1.05 | 0.96, 1.01, 0.88 | 1.00, 0.98, 1.02 |
 | One reader of cached history, MB/s | | 750, 711, 649 | 1,316, 1,254, 901 |
 
-The cause of the slower read [is not established](../../journal/measurements/baseline.md#what-release-01-has-not-won-back).
+The cause of the slower read [is not established](baseline.md#what-release-01-has-not-won-back).
 
-`forklog bench forks --only rate`, on `68ae800` alternately with release 0.1. The goal [is missed](../../journal/measurements/fork-creation-rate.md).
+`forklog bench forks --only rate`, on `68ae800` alternately with release 0.1. The goal [is missed](fork-creation-rate.md).
 
 | Figure | Goal | Current | Release 0.1 |
 | --- | --- | --- | --- |
@@ -325,3 +327,21 @@ python benchmarks/measure_links.py latency --processes 1 1 1 --partitions 12
 | The same with 2,000 partitions | 100 ms | 10.0, 10.8 and 10.2 ms | Unknown: a consumer of the broker itself had over 10 s |
 
 All three replicas write to the one disk, which bounds the rate.
+
+## One node at full scale
+
+`forklog bench node-load`, during the work on release 0.4. These runs have `--nodes 60 --warmup-s 2 --phase-s 3 --set memory_limit_mb=512`, and `--generator-threads 8` from 50,000 records a second, on 32 idle AMD EPYC vCPUs.
+They held fetch responses for 5 ms at each of these loads. The journal has the [comparisons](../decisions/replication-rounds.md#on-an-idle-host), and [runs with the Java driver](node-load.md).
+
+| Records a second | Data directory | WAL commits on | Delivery p99, ms | CPU a record, µs | Replication thread, % |
+| --- | --- | --- | --- | --- | --- |
+| 25,000, for 2 s | tmpfs | Links thread | 11, 11 | 122, 122 | 49, 49 |
+| 25,000, for 2 s, `production_threads=2` | tmpfs | Replication thread | 11, 11 | 106, 107 | 54, 54 |
+| 25,000 | Disk | Replication thread | 41, 17 | 116, 121 | 56, 58 |
+| 50,000 | tmpfs | Replication thread | 14, 13, 14 | 85, 85, 87 | 74, 73, 76 |
+| 50,000 | Disk | Replication thread | 32 | 87 | 77 |
+| 75,000 | tmpfs | Links thread | 22, 20, 24 | 71, 71, 71 | 80, 80, 80 |
+
+At 75,000 records a second on the disk, the nodes must write 1.4 GB/s to that one device, and fall behind. At 500 a second on three nodes and the disk, p99 is 2.1, 2.0 and 2.0 ms.
+
+With zstd, one of its records takes 622 B in a batch of its own, and 143 B in one of 128 (LZ4: 242 B).

@@ -1,4 +1,6 @@
-# Scale
+# The first runs on 60 machines and 200 nodes
+
+This text was in the manual before release 0.4, and its goals are those of that time. [Performance](../../docs/performance.md) has the current figures.
 
 Sixty machines take 1.5 GB/s with a fan-out of 4 and 30,000 forks. On their tunnelled network the latency goals are
 missed: p99 is 130 to 200 ms, not 15 ms, and a bare round trip under that load takes 13 to 22 ms. Each figure is
@@ -22,7 +24,7 @@ forklog bench --profile full --producers 50 --zipf-exponent 0.5 --retention-ms 3
     --history-mb 10000 --replay-mb 50 --worker-count 50 --worker-index N ...
 ```
 
-That differs from [the profile](benchmark.md#profiles) in its 160 producers, its history and replay, and its exponent of 0.9,
+That differs from [the profile](../../docs/reference/benchmark.md#profiles) in its 160 producers, its history and replay, and its exponent of 0.9,
 with which the busiest key alone would exceed a machine's network.
 
 One generator lost half of its CPU to other tenants. Its groups fell more than the retention of 30 s behind, so its
@@ -42,7 +44,7 @@ delivery checks failed with `OFFSET_OUT_OF_RANGE`. Rows marked * leave out its 2
 At 1.5 GB/s the median server sends 138 MB/s, and uses 1.3 cores; its tunnel uses 1.8. A WAL sync takes 0.5 ms.
 In the third run the groups of one partition, of about 5 MB/s, fell behind retention, and two checks failed.
 A consumer gets at most `max.partition.fetch.bytes` (1 MiB) of a partition in each round trip. In a model, that loses to 5 MB/s
-from a round trip of 150 ms. [Whether it was the cause here is not established](../../journal/measurements/cluster-scale.md#a-consumer-that-fell-behind).
+from a round trip of 150 ms. [Whether it was the cause here is not established](cluster-scale.md#a-consumer-that-fell-behind).
 
 | Nodes | Acknowledged of 25 MB/s a node | p99, ms | Acknowledged of 50 MB/s a node | p99, ms |
 | --- | --- | --- | --- | --- |
@@ -77,7 +79,7 @@ all partitions would pin more than the disks hold. The slowest delivery bounds t
 
 ### A zone's return on full links
 
-Those runs predate the [limits on catch-up](../operations/membership.md#catching-up), which were measured only on one host: nine nodes in network
+Those runs predate the [limits on catch-up](../../docs/operations/membership.md#catching-up), which were measured only on one host: nine nodes in network
 namespaces, each limited by `tc` to 30 MB/s. A node sends 20 MB/s, and about 25 without a zone. The zone restarts after 10 s.
 
 ```sh
@@ -113,4 +115,4 @@ Twenty processes on each of ten machines of 8 vCPUs, with 1,600 shards. CPU and 
 | After a kill of the controller's leader: new leaders of its shards; of the controller | 0.49 s; 0.58 s |
 
 An idle node of 60 costs the same 0.045 cores. Sixty processes on one 32-vCPU machine with a load average of 164 had no
-election in 40 s of traffic. [The journal](../../journal/measurements/cluster-scale.md#what-limits-the-design-next) says what limits the design next.
+election in 40 s of traffic. [The journal](cluster-scale.md#what-limits-the-design-next) says what limits the design next.

@@ -1,9 +1,11 @@
-# Comparison with Apache Kafka
+# The first comparison with Apache Kafka
+
+This text was in the manual before release 0.4, and its goals are those of that time. [Performance](../../docs/performance.md) has the current figures.
 
 On the same machines, forklog takes about three times Kafka's ingest rate within a p99 of 30 ms. At 15 MB/s
 without agents it has a tenth of Kafka's p99 and uses a third of its CPU. With 3,000 agents on one client machine, both miss by seconds.
 forklog syncs every append, and Kafka does not unless stated.
-These are small, shared virtual machines, so compare the two systems here and not with [Performance](performance.md).
+These are small, shared virtual machines, so compare the two systems here and not with [Performance](earlier-performance.md).
 
 ## Method
 
@@ -13,7 +15,7 @@ These are small, shared virtual machines, so compare the two systems here and no
 | Machines | 8 AMD EPYC vCPUs and one ext4 disk each. Separate machines are about 2 ms apart, through a tunnel that uses their cores. |
 | Cluster | Three nodes, three replicas, `acks=all` and idempotent producers. |
 | Memory | Each node has a cgroup of 2 GiB, page cache included. forklog has `memory_limit_mb=1800`, and Kafka a 1 GiB heap. |
-| Generator | [`forklog bench --bootstrap-server`](benchmark.md#the-cluster), or Kafka's Java clients. No run had a failed check. |
+| Generator | [`forklog bench --bootstrap-server`](../../docs/reference/benchmark.md#the-cluster), or Kafka's Java clients. No run had a failed check. |
 | Figures | Latency is from the scheduled send to the consumer. Each figure is the median of three runs, with the worst in parentheses. Cores are those of all three nodes. |
 
 ## Highest ingest
