@@ -132,6 +132,15 @@ def run_writer(name: str, stop: ProcessEvent, session: Session, generator: rando
             writer.run_transaction(driver, writer.choose_ending())
 
 
+def extend_ledger(session: Session) -> None:
+    """A branch lowers a copied offset to the end of its partition, so that must stay ahead."""
+    writer = Writer(session, random.Random(0), "setup")
+    writer.partitions, writer.fixed_partitions = [("ledger", 0)], []
+    writer.initialize_producer(driver := LibrdkafkaDriver(build_config(session), writer.name))
+    for _ in range(30):
+        writer.run_transaction(driver, "commit")
+
+
 def abandon_transactions(stop: ProcessEvent, session: Session, generator: random.Random) -> None:
     config = build_config(session) | {"transaction.timeout.ms": ABANDONED_TIMEOUT_MS}
     while not stop.wait(generator.uniform(5, 20)):
@@ -284,6 +293,7 @@ def run_transaction_workload(target: Target, directory: Path, seed: int) -> Iter
     for name, parent in [("follower", "ledger"), ("draft", "promoted")]:
         body = {"name": name, "parent": parent, "mode": "continuous"}
         assert send_request(session, "/v1/forks", body), f"cannot create the fork {name}"
+    extend_ledger(session)
     stop, replay_target = SPAWNER.Event(), target.select_replay_nodes()
     with contextlib.closing(ProcessGroup(directory, seed)) as group:
         for name in WRITERS:
