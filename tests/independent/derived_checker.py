@@ -15,6 +15,8 @@ from independent.history import Event, Violations, collect_violations
 BRANCH_POINT_DURATION_S = 15
 # Append times are those of the cluster's clock.
 CLOCK_ERROR_S = 1
+# The controller learns within this time that a disk has space again.
+STOP_DELAY_S = 5
 # A creation can be refused for these reasons, which the manual lists.
 REFUSAL_REASONS = ("compact", "no branch point", "pin budget", "memory", "after the edited offset")
 FIELD_INDEXES = {"key": 1, "headers": 2, "value": 3, "timestamp_ms": 4}
@@ -68,8 +70,11 @@ def select_edits(edits: list[dict[str, Any]], partition: int) -> list[dict[str, 
 class Model:
     def __init__(self, events: list[Event]) -> None:
         self.events = defaultdict(list)
+        self.disk_faults = [event for event in events if event["kind"] == "full_disk"]
         for event in events:
-            self.events[event["kind"]].append(event)
+            start = event.get("sequence_start")
+            if start is None or not self.may_have_stopped(start, event["end"]):
+                self.events[event["kind"]].append(event)
         # By ID, the rows of each read of a severed fork.
         self.reads = {e["id"]: e["logs"][0]["rows"] for e in self.events["view"] if "id" in e}
         self.reads |= {event["id"]: event["rows"] for event in self.events["copy"]}
@@ -97,6 +102,10 @@ class Model:
             self.records[key] = {record.row[0]: record for record in records}
             for record in records:
                 self.key_records[key].setdefault(record.row[1], []).append(record)
+
+    def may_have_stopped(self, start: float, end: float) -> bool:
+        """Whether a full disk can have stopped a continuous fork that existed in that time."""
+        return any(e["start"] < end and start < e["end"] + STOP_DELAY_S for e in self.disk_faults)
 
     def find_record(self, topic: str, partition: int, offset: int) -> Written | None:
         return self.records[topic, partition].get(offset)
@@ -159,6 +168,11 @@ def build_requirement(
 ) -> Callable[[Written], bool]:
     """Returns whether a partition that ends at `end` must have a record, apart from compaction."""
     point, is_linked = view["point"], log["topic"] == "remote"
+    is_continuous = log.get("is_from_follower") or (point == "live" and "id" in view)
+    start = 0 if log.get("is_from_follower") else view["start"]
+    if is_continuous and model.may_have_stopped(start, view["end"]):
+        # A stop acts as a fork point.
+        point, is_linked = "offsets", False
     if point == "final":
         return lambda record: bool(record.write["is_committed"])
     if is_linked or point in ("link", "live"):

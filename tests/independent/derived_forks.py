@@ -60,6 +60,7 @@ def read_log(
     """`topic` is a key of `ROOTS`, or a service's output."""
     starts = starts or select_starts(session, name, topic)
     log = {"name": name, "topic": ROOTS.get(topic, topic), "starts": starts, "edits": []}
+    log["is_from_follower"] = topic == "follower"
     log |= {"is_compacted": topic in COMPACTED_TOPICS, "interface": interface}
     return log | {"rows": READERS[interface](session, name, starts)}
 

@@ -307,6 +307,7 @@ def run_sequences(stop: ProcessEvent, session: Session, generator: random.Random
     """A transaction's error ends its sequence, since the model does not know the outcome."""
     while not stop.is_set():
         producers = [open_producer(session, f"{session.recorder.process}-{i}") for i in range(2)]
+        session.recorder = session.recorder.add_fields(sequence_start=time.monotonic())
         sequence = Sequence(session, generator, producers)
         try:
             sequence.run_operations(stop)
