@@ -41,7 +41,7 @@ starts an epoch. Accepting the batch would spare that abort, but the log cannot 
 The wake-up for a discarded group coordinator missed the most common order of calls. Without a flush before `send_offsets_to_transaction`, AddPartitionsToTxn follows AddOffsetsToTxn,
 and cancelled the check. One of four producers hung for good in the first run of the fault test, after six faults. Earlier offsets of the same transaction satisfied the check too.
 
-The timeout of 1 s stays, since `rdkafka_coord.c` leaves no cheap deterministic way:
+The timeout stays, since `rdkafka_coord.c` leaves no cheap deterministic way:
 
 | Fact | Consequence |
 | --- | --- |
@@ -62,7 +62,11 @@ One producer still hung in that call, in 29 faults: it used a replay node, and a
 | --- | --- |
 | Name the answering node while no coordinator is known | TxnOffsetCommit would fail, and that has a timer. But every other client would spend its retries on a wrong node. Not measured. |
 | Answer with `CONCURRENT_TRANSACTIONS`, which fails the lookup and is retried by its caller | A consumer sends the same request, and would report the error. Not measured. |
-| **Close a librdkafka connection that has not fetched at its third unsuccessful lookup** | Chosen. It needs no timer. The wake-up after 1 s now also waits until the group's leader answers, so that it is not spent during the fault. |
+| **Close a librdkafka connection that has not fetched at its third unsuccessful lookup** | Chosen. It needs no timer. The wake-up now also waits until the group's leader answers, so that it is not spent during the fault. |
+
+A proxy that dropped the connections of 6% of the requests then hung 3 of 12 producers with short backoffs within 25 s. The client makes at most one lookup a second, also when it has no connection to send it on.
+A disconnection just after AddOffsetsToTxn spent that lookup, so the client ignored the wake-up at 1 s. The timeout is now 2 s, and 1 of 24 producers hung within 40 s, against 18 of 24 in another run at 1 s. A disconnection in the second before the wake-up still hangs the call:
+a repeated wake-up would need a connection that names the producer, and the client sends nothing on its new one.
 
 ## The block of `abort_transaction`
 

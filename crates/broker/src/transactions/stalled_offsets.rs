@@ -13,8 +13,9 @@ use forklog_cluster::{TrafficClass, find_group_shard};
 use forklog_groups::GroupKey;
 use tokio::time::sleep;
 
-/// TxnOffsetCommit usually follows within milliseconds.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// TxnOffsetCommit usually follows within milliseconds. The client ignores a wake-up within 1 s of its
+/// last lookup, and that often follows AddOffsetsToTxn.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The TxnOffsetCommit that follows a connection's last AddOffsetsToTxn, on another connection.
 pub(crate) struct ExpectedOffsets {
