@@ -2,7 +2,8 @@
 
     PYTHONPATH=tests python benchmarks/measure_replay.py [--replay-nodes 1] [BINARY ...]
 
-The nodes are restarted with each binary in turn, and with an empty cache.
+The nodes are restarted with each binary in turn, and with an empty cache. The first one writes the
+data, and $FORKLOG_BINARY generates it.
 """
 
 import argparse
@@ -294,7 +295,7 @@ def main() -> None:
         )
         for node in cluster.replay_nodes.values() if arguments.cache_mb else []:
             node.command.append(f"--set=disk_limit_mb={arguments.cache_mb}")
-        values = generate_values(cluster, binaries[0], arguments.content)
+        values = generate_values(cluster, get_binary(), arguments.content)
         for topic in topics:
             fill_topic(cluster, topic, values, arguments.compression)
         if proxy:
