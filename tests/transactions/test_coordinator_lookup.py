@@ -96,11 +96,20 @@ def test_offsets_commit_through_a_replay_node_after_a_partition(
 
 @pytest.mark.xfail(strict=True, raises=KafkaException, reason=KNOWN_ISSUE)
 def test_offsets_commit_after_their_coordinator_leaves_the_broker_list(tmp_path: Path) -> None:
+    def write_partitions() -> None:
+        for partition in range(48):
+            producer.produce("orders", b"value", partition=partition)
+
     def pause_coordinator(link: Link, _: bytes) -> None:
         proxy.hooks = {}
         [node] = [n for n in cluster.nodes.values() if n.kafka_address == link.target_address]
         node.pause()
         stack.callback(node.resume)
+        # Metadata goes to the connection with the latest request, which must be to another node.
+        for other in proxy.links.copy():
+            if other.target_address != link.target_address:
+                other.close()
+        write_partitions()
 
         def is_unlisted() -> bool:
             with contextlib.suppress(KafkaException):
@@ -117,9 +126,7 @@ def test_offsets_commit_after_their_coordinator_leaves_the_broker_list(tmp_path:
         producer, consumer = confluent_kafka.Producer(config), open_consumer(cluster, "billing")
         producer.init_transactions(TIMEOUT_S)
         producer.begin_transaction()
-        # The client needs a connection to another node, from which it gets Metadata.
-        for partition in range(48):
-            producer.produce("orders", b"first", partition=partition)
+        write_partitions()
         assert producer.flush(TIMEOUT_S) == 0
         proxy.hooks[TXN_OFFSET_COMMIT] = pause_coordinator
         try:
