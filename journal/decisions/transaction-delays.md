@@ -74,6 +74,14 @@ The call purges the queues once, and then waits for the batches in flight. One t
 The client has no request outstanding then, and has not told any node of the abort, so no response can end the wait. Only a Metadata response that denies the topic would fail the batch, and that would be a lie.
 A second call purges again, which `test_repeated_abort_purges_a_failed_batch` shows.
 
+## An abort after a lost AddPartitionsToTxn
+
+librdkafka 2.16 sends EndTxn once it has sent AddPartitionsToTxn, whatever became of that. If it was lost, the coordinator's latest transaction is the previous one. After a commit, the abort gets the
+fatal `INVALID_TXN_STATE`, as 0.3% of the transactions did behind a proxy that dropped connections. `test_abort_succeeds_after_a_lost_addition` shows it.
+
+The refusal stays. A client that has missed the response to its commit, and then aborts, sends the same request on a new connection. A success would make its application repeat committed records.
+librdkafka does that only after a permanent error of the repeated commit, but the outcome would then rest on recognizing the client. The changelog of librdkafka 2.17 has a fix (#5678), which we have not tested.
+
 ## "Skipped sequence numbers"
 
 The fault test saw transactions fail with this error. It hides no fault of the log. An abort also purges the requests that wait behind the five in flight on a slow connection,

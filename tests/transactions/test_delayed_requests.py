@@ -17,7 +17,7 @@ from support.tcp_proxy import Link
 from support.transactions import open_consumer, read_committed, send_offset, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
-PRODUCE, ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT = 0, 25, 28
+PRODUCE, ADD_PARTITIONS_TO_TXN, ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT = 0, 24, 25, 28
 ABORTED_TIME_MS = 1_700_000_000_000
 KNOWN_ISSUE = "see docs/known-issues.md"
 
@@ -169,6 +169,37 @@ def test_repeated_abort_purges_a_failed_batch(
         producer.abort_transaction(2)
     assert failure.value.args[0].retriable()
     producer.abort_transaction(20)
+    write_value(producer, topic, b"next")
+    producer.commit_transaction(TIMEOUT_S)
+    assert read_committed(cluster, topic) == [b"first", b"next"]
+
+
+@pytest.mark.parametrize(
+    "is_flushed",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=KafkaException, reason=KNOWN_ISSUE)
+        ),
+    ],
+)
+def test_abort_succeeds_after_a_lost_addition(
+    cluster: Cluster,
+    proxy: HookProxy,
+    producer: confluent_kafka.Producer,
+    topic: str,
+    is_flushed: bool,
+) -> None:
+    """Without the addition, the coordinator's latest transaction is the committed one."""
+    links: queue.SimpleQueue[Link] = queue.SimpleQueue()
+    proxy.hooks[ADD_PARTITIONS_TO_TXN] = lambda link, _: links.put(link)
+    producer.begin_transaction()
+    producer.produce(topic, b"aborted")
+    link, proxy.hooks = links.get(timeout=TIMEOUT_S), {}
+    threading.Timer(0.5, link.close).start()
+    if is_flushed:
+        assert producer.flush(TIMEOUT_S) == 0
+    producer.abort_transaction(TIMEOUT_S)
     write_value(producer, topic, b"next")
     producer.commit_transaction(TIMEOUT_S)
     assert read_committed(cluster, topic) == [b"first", b"next"]
