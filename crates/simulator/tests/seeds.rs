@@ -92,7 +92,7 @@ fn forwarded_appends_cause_no_violation() {
 #[test]
 fn seed_replays_exactly() {
     let options = RunOptions { faults: Some(Fault::list_all().collect()), ..RunOptions::default() };
-    for seed in 2000..2003 {
+    check_in_parallel(2000..2003, |seed| {
         assert_eq!(check_seed(seed, &options), check_seed(seed, &options));
-    }
+    });
 }
