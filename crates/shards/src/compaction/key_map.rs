@@ -29,25 +29,10 @@ impl KeyMap {
         self.key_count
     }
 
-    #[inline]
-    fn get_first_index(&self, hash: u128) -> usize {
-        ((u128::from(hash as u64) * self.slots.len() as u128) >> 64) as usize
-    }
-
-    /// Loads the first slot of each of `hashes` into the CPU's cache. No branch depends on these
-    /// loads, so their misses overlap. The store spares an unused page its second fault.
-    pub fn prefetch_slots(&mut self, hashes: impl Iterator<Item = u128>) {
-        let zero = std::hint::black_box(0);
-        for hash in hashes {
-            let index = self.get_first_index(hash);
-            self.slots[index] |= zero;
-        }
-    }
-
     /// The index of the slot of `hash`, or of the empty one that it would take.
     #[inline]
     fn find_slot(&self, hash: u128) -> usize {
-        let mut index = self.get_first_index(hash);
+        let mut index = ((u128::from(hash as u64) * self.slots.len() as u128) >> 64) as usize;
         while self.slots[index] != 0 && self.slots[index] & !VALUE_MASK != hash << VALUE_BITS {
             index = if index + 1 == self.slots.len() { 0 } else { index + 1 };
         }

@@ -19,7 +19,7 @@ const MAX_ROUND_COUNT: usize = 32;
 const HASH_RANGE_END: u64 = 1 << 32;
 /// These keep the time between two yields near a millisecond.
 pub(super) const DECODED_BYTES_PER_STEP: usize = 512 << 10;
-const OFFSETS_PER_STEP: usize = 32_768;
+const OFFSETS_PER_STEP: usize = 16_384;
 
 pub(super) trait BatchSource: Sync {
     /// Reads from the start of `unread`, which it advances, and returns the offsets that it has read.
@@ -118,9 +118,7 @@ impl<S: BatchSource> Selector<'_, S> {
             (KeyMap::new(capacity, dirty_offset), dirty_offset..horizon);
         survivors.input_record_count = 0;
         while !unread.is_empty() {
-            let records = self.read_keys(&mut unread, hashes, survivors).await?;
-            key_map.prefetch_slots(records.iter().map(|record| record.hash));
-            for record in records {
+            for record in self.read_keys(&mut unread, hashes, survivors).await? {
                 if !key_map.insert_key(record.hash, record.offset, record.is_tombstone) {
                     return Ok(None);
                 }
@@ -131,23 +129,18 @@ impl<S: BatchSource> Selector<'_, S> {
         let purged_offset = purged_offset.min(horizon - 1);
         while !unread.is_empty() {
             let mut records = self.read_keys(&mut unread, hashes, survivors).await?;
-            key_map.prefetch_slots(records.iter().map(|record| record.hash));
             records.retain(|record| {
                 let is_expired = record.is_tombstone && record.offset < purged_offset;
                 !is_expired && !key_map.contains_key(record.hash)
             });
             survivors.offsets.extend(records.iter().map(|record| record.offset as u64));
         }
-        let (mut records, mut offsets) = (key_map.iter_records().peekable(), Vec::new());
-        while records.peek().is_some() {
-            for (offset, is_tombstone) in records.by_ref().take(OFFSETS_PER_STEP) {
-                offsets.push(offset as u64);
-                survivors.has_new_tombstones |= is_tombstone;
+        for (index, (offset, is_tombstone)) in key_map.iter_records().enumerate() {
+            survivors.offsets.insert(offset as u64);
+            survivors.has_new_tombstones |= is_tombstone;
+            if index % OFFSETS_PER_STEP == 0 {
+                yield_now().await;
             }
-            offsets.sort_unstable();
-            survivors.offsets |= RoaringTreemap::from_sorted_iter(offsets.drain(..))
-                .expect("each key has its own offset");
-            yield_now().await;
         }
         Ok(Some(key_map.get_key_count()))
     }
