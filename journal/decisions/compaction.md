@@ -24,8 +24,13 @@ One run of an optimized debug build, with assertions, on one node of a 32-core h
 | --- | --- | --- | --- | --- |
 | 828 MB | 690 MB | 7.6 s | 7.8 s | 1.6 GB |
 
-That is 106 MB/s, or 1.5 million records a second, for each core, with the WAL and segment writes. The goal is 200 MB/s. A release build, larger
-records, and the effect on production's p99 are not measured. Next to try: insert the survivors into the bitmap in sorted order.
+That is 106 MB/s, or 1.5 million records a second, for each core, with the WAL and segment writes. The goal is 200 MB/s.
+[Performance](../../docs/performance.md) has the figures of a release build.
+
+The profile is flat. The key map's cache misses take 10% of the node's time, the bitmap's insertions 9%, and the search summaries of the new segments 8%.
+`bbbf60b5` loaded the slots of a whole read before the insertions, and added the survivors in sorted groups of 32,768. In three alternating runs of
+release builds on a busy host, it had 114, 105 and 101 MB/s a core against 109, 106 and 93. The loads took as long as the misses had, and the sort
+as long as the insertions. The commit "Remove the key map's prefetch and the sorted insertion" reverts it. Huge pages for the map are not measured.
 
 librdkafka's test 0077 passes, on nodes with `producer.idempotence.required=false`.
 
