@@ -26,6 +26,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// While no node is known to have a backlog, one of this many samples is exchanged.
 const IDLE_SAMPLE_COUNT: u64 = 10;
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Without a newer exchange, backlogs refuse forks for this long.
+const MAX_BACKLOG_AGE: Duration = MAX_DRAIN_TIME;
 /// A backlog is long if it has more replays than this and than the node's limit of turns, and takes
 /// more than [`MAX_DRAIN_TIME`]. It must keep the node busy until the next forks start to read.
 const MAX_SHORT_BACKLOG: usize = 8;
@@ -61,6 +63,8 @@ struct Recovery {
     long_backlogs: BTreeMap<NodeId, (ReplayBacklog, Instant)>,
     forks_per_second: f64,
     update_time: Option<Instant>,
+    /// Of the last exchange that succeeded.
+    exchange_time: Option<Instant>,
 }
 
 impl Recovery {
@@ -194,6 +198,21 @@ impl ReplayBacklogs {
         self.by_node.store(Arc::new(backlogs));
     }
 
+    /// `backlogs` is `None` after a failure, which overload makes likely, so the known ones stay for a time.
+    fn accept_exchange(
+        &self,
+        recovery: &mut Recovery,
+        backlogs: Option<BTreeMap<NodeId, ReplayBacklog>>,
+    ) {
+        let is_recent = |time: Instant| time.elapsed() < MAX_BACKLOG_AGE;
+        if backlogs.is_some() {
+            recovery.exchange_time = Some(Instant::now());
+        } else if recovery.exchange_time.is_some_and(is_recent) {
+            return;
+        }
+        self.accept_backlogs(recovery, backlogs.unwrap_or_default());
+    }
+
     /// Runs forever. Call it on the fork pool.
     pub(crate) async fn exchange_samples(&self, cluster: &Cluster, queue: &ReplayQueue) {
         let mut recovery = Recovery::default();
@@ -208,7 +227,7 @@ impl ReplayBacklogs {
                 let request = ExchangeBacklogs { node_id: cluster.config.node_id, backlog };
                 let call = cluster.call_controller(TrafficClass::Fork, request);
                 let backlogs = timeout(EXCHANGE_TIMEOUT, call).await.ok().and_then(Result::ok);
-                self.accept_backlogs(&mut recovery, backlogs.unwrap_or_default());
+                self.accept_exchange(&mut recovery, backlogs);
             }
         }
     }
@@ -269,6 +288,25 @@ mod tests {
             sleep(RECOVERY_DURATION).await;
             backlogs.accept_backlogs(&mut recovery, BTreeMap::new());
             assert_eq!(count_admissions(1), 50);
+        });
+    }
+
+    #[test]
+    fn failed_exchange_keeps_the_known_backlogs_for_a_time() {
+        forklog_simenv::run_test(1, async |_| {
+            let (backlogs, mut recovery) = (ReplayBacklogs::default(), Recovery::default());
+            let backlog = ReplayBacklog {
+                replay_count: 20,
+                refuses_all: true,
+                refused_principal_keys: Default::default(),
+            };
+            backlogs.accept_exchange(&mut recovery, Some([(1, backlog)].into()));
+            sleep(EXCHANGE_TIMEOUT).await;
+            backlogs.accept_exchange(&mut recovery, None);
+            assert!(backlogs.admit_fork(7, list_partitions(&[1])).is_err());
+            sleep(MAX_BACKLOG_AGE).await;
+            backlogs.accept_exchange(&mut recovery, None);
+            assert!(backlogs.admit_fork(7, list_partitions(&[1])).is_ok());
         });
     }
 
