@@ -222,6 +222,10 @@ impl ChunkSource for PeerChunk {
         self.reader.cluster.has_object_store()
     }
 
+    fn is_of_fork(&self) -> bool {
+        self.reader.cluster.map.load().get_topic_by_id(self.address.log_id.owner_id).is_none()
+    }
+
     fn get_byte_count(&self) -> Option<u32> {
         Some(self.address.chunk.byte_count)
     }

@@ -262,6 +262,10 @@ impl ChunkSource for RebuiltChunk {
         self.peer.may_need_store()
     }
 
+    fn is_of_fork(&self) -> bool {
+        self.peer.is_of_fork()
+    }
+
     fn get_byte_count(&self) -> Option<u32> {
         self.peer.get_byte_count()
     }

@@ -51,6 +51,10 @@ impl ChunkSource for ProvisionalChunk {
         get_provisional_key(self.history_id, self.peer.address)
     }
 
+    fn is_of_fork(&self) -> bool {
+        self.peer.is_of_fork()
+    }
+
     fn get_byte_count(&self) -> Option<u32> {
         self.peer.get_byte_count()
     }

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_env::{HashMap, Pool};
+use forklog_isolation::KeyedSemaphore;
 use futures::FutureExt;
-use futures::future::{RemoteHandle, Shared};
+use futures::future::{OptionFuture, RemoteHandle, Shared};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -32,6 +33,9 @@ const MIN_RESERVED_BYTES: usize = 16 << 10;
 const MAX_RESERVED_BYTES: usize = MAX_PART_LENGTH;
 /// At least this many of the largest fills run at once.
 const MIN_CONCURRENT_FILL_COUNT: usize = 16;
+/// A read of a wide fork misses thousands of tails, and each fill takes about 12 KB on a storage node
+/// while it is paced there. A fill keeps this permit while it waits for the store.
+const MAX_FILLS_PER_FORK: u32 = 32;
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -123,6 +127,8 @@ pub(super) struct Fills {
     /// In bytes. By [`Lifetime`], since the origin of a persistent chunk can wait for a temporary one.
     permits: [Semaphore; 2],
     permit_count: usize,
+    /// By owner ID, and by [`Lifetime`] as above.
+    fork_permits: KeyedSemaphore<(u64, usize)>,
     pub missed_bytes: AtomicU64,
     pub prefetched_bytes: AtomicU64,
 }
@@ -136,6 +142,7 @@ impl Fills {
             active,
             permits,
             permit_count,
+            fork_permits: KeyedSemaphore::new(MAX_FILLS_PER_FORK),
             missed_bytes: 0.into(),
             prefetched_bytes: 0.into(),
         }
@@ -178,6 +185,10 @@ impl Fills {
     }
 
     async fn run_fill(self: Arc<Self>, fill: Fill) -> FillResult {
+        let acquire_fork_permit =
+            || self.fork_permits.acquire_permits((fill.owner_id, fill.lifetime as usize), 1);
+        let _fork_permit =
+            OptionFuture::from(fill.origin.is_of_fork().then(acquire_fork_permit)).await;
         let permit =
             self.permits[fill.lifetime as usize].acquire_many(fill.compute_reserved_bytes()).await;
         let (key, may_need_store) = (fill.get_entry_key(), fill.origin.may_need_store());

@@ -96,6 +96,11 @@ pub trait ChunkSource: Send + Sync {
         false
     }
 
+    /// Whether it has a fork's own records.
+    fn is_of_fork(&self) -> bool {
+        false
+    }
+
     /// The length of all blocks, if that is known without the index.
     fn get_byte_count(&self) -> Option<u32> {
         None

@@ -27,6 +27,7 @@ struct Origin {
     sent_bytes: AtomicUsize,
     is_down: AtomicBool,
     is_slow: AtomicBool,
+    is_of_fork: AtomicBool,
 }
 
 #[async_trait]
@@ -51,6 +52,10 @@ impl ChunkSource for Origin {
         Ok(self.blocks[block_range].to_vec())
     }
 
+    fn is_of_fork(&self) -> bool {
+        self.is_of_fork.load(Relaxed)
+    }
+
     fn get_byte_count(&self) -> Option<u32> {
         Some(self.index.count_bytes(0..self.blocks.len()) as u32)
     }
@@ -60,7 +65,7 @@ fn create_origins(shapes: &[(i64, usize)]) -> Vec<Arc<Origin>> {
     let create_origin = |(seed, &(batch_count, batch_length))| {
         let batches = build_chunk(seed, batch_count, batch_length);
         let (index, blocks) = encode_chunk(&batches);
-        let (sent_bytes, is_down, is_slow) = Default::default();
+        let (sent_bytes, is_down, is_slow, is_of_fork) = Default::default();
         Arc::new(Origin {
             seed,
             batches,
@@ -69,6 +74,7 @@ fn create_origins(shapes: &[(i64, usize)]) -> Vec<Arc<Origin>> {
             sent_bytes,
             is_down,
             is_slow,
+            is_of_fork,
         })
     };
     (0..).zip(shapes).map(create_origin).collect()
@@ -214,6 +220,27 @@ fn slow_misses_of_tiny_chunks_do_not_delay_a_large_one() {
         };
         let tiny_reads = try_join_all(origins.iter().map(|origin| cache.check_chunk(origin, 1)));
         tokio::join!(tiny_reads, read_large_chunk).0.unwrap();
+    });
+}
+
+#[test]
+fn one_fork_has_few_misses_in_flight() {
+    run_test(8, async |simulation| {
+        let origins = create_origins(&[(1, 900); 400]);
+        for origin in &origins {
+            origin.is_slow.store(true, Relaxed);
+            origin.is_of_fork.store(true, Relaxed);
+        }
+        let cache = TestCache::open(&simulation.add_host("node").start_process(), 64 << 20).await;
+        let count_first_fills = async {
+            // A fill takes two calls of 200 ms.
+            sleep_ms(500).await;
+            origins.iter().filter(|origin| origin.sent_bytes.load(Relaxed) > 0).count()
+        };
+        let reads = try_join_all(origins.iter().map(|origin| cache.check_chunk(origin, 1)));
+        let (result, fill_count) = tokio::join!(reads, count_first_fills);
+        result.unwrap();
+        assert_eq!(fill_count, 32);
     });
 }
 
