@@ -14,6 +14,7 @@ use forklog_core::catalog::{ClusterMap, User};
 use forklog_env::Environment;
 use forklog_replication::{Dialer, LocalProcess, ProcessIdentity, RpcHandler, VersionRange};
 use forklog_security::NodeTls;
+use forklog_storage::SlowStoreReads;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
 
@@ -37,6 +38,7 @@ pub struct Cluster {
     pub map: ArcSwap<ClusterMap>,
     pub gossip: Gossip,
     pub peers: Peers,
+    pub slow_store_reads: SlowStoreReads,
     /// The user of `admin_password_hash`, who is not in the catalog.
     pub(crate) config_admin: Option<Arc<User>>,
     pub(crate) gained_leaderships: Counter,
@@ -100,6 +102,7 @@ impl Cluster {
             freshness: FreshnessState::new(&map),
             map: ArcSwap::from_pointee(map),
             gossip: Gossip::new(&environment),
+            slow_store_reads: SlowStoreReads::default(),
             config_admin: config.admin_password_hash.clone().map(create_config_admin),
             gained_leaderships: Counter::default(),
             last_split_time: parking_lot::Mutex::default(),

@@ -166,7 +166,15 @@ impl ReadPlan {
         Ok(plan)
     }
 
-    /// Whether reading it can wait for the object store. A shard cache does not know of every upload.
+    /// Such a chunk is read from the store if its local copy fails. After a restart, the shard also
+    /// lists copies that were evicted before.
+    pub fn has_uploaded_chunk(&self) -> bool {
+        self.pieces.iter().any(|piece| {
+            matches!(&piece.location, Location::Sealed { chunk, .. } if chunk.object.is_some())
+        })
+    }
+
+    /// Whether reading it is expected to need the object store. A shard cache does not know of every upload.
     pub fn may_need_store(&self, cluster: &Cluster) -> bool {
         let is_sealed = |piece: &Piece| {
             matches!(&piece.location, Location::Sealed { chunk, .. }

@@ -180,8 +180,8 @@ impl StoreClient {
         range: Option<Range<u64>>,
     ) -> io::Result<Bytes> {
         let key = self.get_key(shard_id, object_id);
-        let bytes =
-            self.send_request(RequestKind::Get, self.store.read_object(&key, range)).await?;
+        let read = self.send_request(RequestKind::Get, self.store.read_object(&key, range));
+        let bytes = self.cluster.slow_store_reads.track_read(read).await?;
         self.metrics.read_bytes.inc_by(bytes.len() as u64);
         Ok(bytes)
     }

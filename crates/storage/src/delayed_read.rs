@@ -3,6 +3,7 @@
 //! blocks go to a cache.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
@@ -11,6 +12,28 @@ use tokio::time::timeout;
 pub const DELAYED_READ_THRESHOLD: Duration = Duration::from_millis(250);
 /// A read of records that only the store has fails after this long without its response.
 pub const STORE_READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Counts a node's slow reads of the store. A local copy can turn out to be missing or corrupt, and
+/// readers share one read of a block, so no reader knows whether it waits for the store.
+#[derive(Default)]
+pub struct SlowStoreReads(Arc<()>);
+
+impl SlowStoreReads {
+    pub async fn track_read<T>(&self, read: impl Future<Output = T>) -> T {
+        let mut read = pin!(read);
+        // It counts before the reader's own threshold has passed.
+        if let Ok(result) = timeout(DELAYED_READ_THRESHOLD * 4 / 5, &mut read).await {
+            return result;
+        }
+        let _token = self.0.clone();
+        read.await
+    }
+
+    /// Takes no lock.
+    pub fn is_empty(&self) -> bool {
+        Arc::strong_count(&self.0) == 1
+    }
+}
 
 /// Awaits `read`, and returns `permit` too unless `may_need_store` and the read was delayed.
 pub async fn release_permit_if_delayed<P, T>(

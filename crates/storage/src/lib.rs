@@ -19,7 +19,8 @@ pub use blob::{Blob, BlobLocation, BlobOptions, BlobStore};
 pub use checkpoint::{Change, Checkpoint, CheckpointFile, CheckpointRecovery};
 pub use chunk_cache::{CachedChunk, ChunkCache, ChunkCacheOptions, ChunkCacheStatistics, Lifetime};
 pub use delayed_read::{
-    DELAYED_READ_THRESHOLD, STORE_READ_TIMEOUT, read_with_permit, release_permit_if_delayed,
+    DELAYED_READ_THRESHOLD, STORE_READ_TIMEOUT, SlowStoreReads, read_with_permit,
+    release_permit_if_delayed,
 };
 pub use files::{
     raise_checked_file_version, read_checked_file, retry_while_full, write_checked_file,

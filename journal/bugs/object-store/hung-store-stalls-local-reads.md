@@ -17,3 +17,15 @@ local reads there. Failing early at the store's client refuses reads of a store 
 fetches. The comparison of a producer's resend with an evicted batch reads the store.
 
 **Tests.** `object_store::stalls`. **Cost:** no format or protocol change. A delayed read is done twice, the second time from the block cache. Not measured.
+
+## It came back after a restart
+
+The reproduction later showed its 10 s stall in one of two runs. Two guesses were wrong: the new budget for large responses, and the queue of 250 ms waits, which costs 1.5 s at most.
+
+**Cause.** A fetch took a read for local if the shard listed a local copy. That list is not stored, so a restarted replica lists the evicted chunks of each segment that it still has,
+until the store confirms their objects again. If the store hung before that, the read fell back to it and kept its response memory. The repetition of a delayed read could do the same.
+
+**Fix.** The node counts its slow reads of the store. While there is one, any slow read of an uploaded chunk is delayed, and a repetition gives up its memory.
+With the store hung from the restart on, the reproduction took 10.1 s before and 1.4 s after, in one run each.
+
+**Rejected, not measured.** Delaying every slow read of an uploaded chunk would lift the memory bound whenever the disk is slow. A flag that the fallback sets misses the readers that share its read of a block.

@@ -6,17 +6,18 @@ use std::sync::Arc;
 use forklog_admission::MemoryPermit;
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::shard::LogSource;
+use forklog_kafka::records::StoredBatch;
 use forklog_logs::{PartitionReader, ReadPlan};
 use forklog_storage::DELAYED_READ_THRESHOLD;
 use futures::future::RemoteHandle;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::admission::{admit_fork_contents, admit_production_reads};
 use super::delayed_reads::ReadTask;
 use super::pass::{Content, Pass, count_bytes};
 use super::session::FetchSession;
 use crate::client::Client;
-use crate::deadlines::{FORK_ADMISSION_TIMEOUT, finish_fork_work};
+use crate::deadlines::{FORK_ADMISSION_TIMEOUT, create_delay_error, finish_fork_work};
 
 pub(super) const MAX_CONCURRENT_READS: usize = 16;
 
@@ -56,26 +57,60 @@ pub(super) fn spawn_reader<T: Send + 'static>(
     (class, client.access.cluster.environment.spawn_with_handle(class.get_worker_pool(), task))
 }
 
-/// Also returns whether the read can be delayed. It returns `None` if the slot needs no read in
+/// What a fetch does about a read that takes longer than [`DELAYED_READ_THRESHOLD`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SlowReadPolicy {
+    Wait,
+    Delay,
+    /// For local copies of uploaded chunks.
+    DelayIfStoreIsSlow,
+    /// For the repetition of a delayed read, which must make progress if its blocks are no longer cached.
+    ReleaseMemoryIfStoreIsSlow,
+}
+
+/// Returns `None` once the read counts as waiting for the store, which is not before `delay_time`.
+async fn join_unless_delayed(
+    client: &Client,
+    (class, task): &mut ReadTask,
+    policy: SlowReadPolicy,
+    delay_time: Instant,
+    fork_deadline: Instant,
+) -> Option<Result<Vec<StoredBatch>>> {
+    if let Ok(result) = timeout_at(delay_time, &mut *task).await {
+        return Some(result);
+    }
+    while policy != SlowReadPolicy::Delay && client.access.cluster.slow_store_reads.is_empty() {
+        if *class == TrafficClass::Fork && Instant::now() >= fork_deadline {
+            return Some(Err(create_delay_error()));
+        }
+        if let Ok(result) = timeout(DELAYED_READ_THRESHOLD, &mut *task).await {
+            return Some(result);
+        }
+    }
+    None
+}
+
+/// Returns `None` if the slot needs no read in
 /// this pass: its delayed read has failed, or it is delayed at once.
 fn start_planned_read(
     client: &Client,
     session: &mut FetchSession,
     (slot_index, content): &mut (u32, Content),
     mut plan: ReadPlan,
-) -> Option<(ReadTask, bool)> {
-    let may_need_store = match session.take_delayed_outcome(*slot_index) {
+) -> Option<(ReadTask, SlowReadPolicy)> {
+    let policy = match session.take_delayed_outcome(*slot_index) {
         Some(Err(error)) => {
             *content = Content::Failed(error);
             return None;
         }
-        // Its blocks are cached, and it must make progress if they no longer are.
-        Some(Ok(_)) => false,
-        None => plan.may_need_store(&client.access.cluster),
+        Some(Ok(_)) => SlowReadPolicy::ReleaseMemoryIfStoreIsSlow,
+        None if plan.may_need_store(&client.access.cluster) => SlowReadPolicy::Delay,
+        None if plan.has_uploaded_chunk() => SlowReadPolicy::DelayIfStoreIsSlow,
+        None => SlowReadPolicy::Wait,
     };
     // Further reads would each hold the fetch up, and together overflow the block cache.
-    let is_delayed =
-        may_need_store && session.delayed_reads.has_pending_count(MAX_CONCURRENT_READS);
+    let is_delayed = policy == SlowReadPolicy::Delay
+        && session.delayed_reads.has_pending_count(MAX_CONCURRENT_READS);
     if is_delayed {
         plan.limit_to_first_batch();
     }
@@ -90,7 +125,7 @@ fn start_planned_read(
         session.delay_read(&client.access.cluster.environment, *slot_index, task, true);
         return None;
     }
-    Some((task, may_need_store && !is_shared))
+    Some((task, if is_shared { SlowReadPolicy::Wait } else { policy }))
 }
 
 /// A plan only estimates sealed bytes, and a batch is never split. So reads run in windows, and
@@ -130,6 +165,7 @@ pub(super) async fn read_planned_batches(
         fork_deadline = client.get_fork_deadline();
     }
     *max_read_batch_bytes = None;
+    let mut released_memory_use = None;
     while !plans.is_empty() && (byte_count == 0 || byte_count < max_bytes) {
         let (mut reads, delay_time) = (Vec::new(), Instant::now() + DELAYED_READ_THRESHOLD);
         for (position, plan) in plans.drain(..plans.len().min(MAX_CONCURRENT_READS)) {
@@ -138,11 +174,18 @@ pub(super) async fn read_planned_batches(
                 None => pass.has_delayed_read = true,
             }
         }
-        for (position, (mut task, can_be_delayed)) in reads {
-            let result = if !can_be_delayed {
+        for (position, (mut task, policy)) in reads {
+            let result = if policy == SlowReadPolicy::Wait {
                 join_reader(client, task, fork_deadline).await
-            } else if let Ok(result) = timeout_at(delay_time, &mut task.1).await {
+            } else if let Some(result) =
+                join_unless_delayed(client, &mut task, policy, delay_time, fork_deadline).await
+            {
                 result
+            } else if policy == SlowReadPolicy::ReleaseMemoryIfStoreIsSlow {
+                if let Some(permit) = response_permit.take() {
+                    released_memory_use = Some(permit.memory_use);
+                }
+                join_reader(client, task, fork_deadline).await
             } else {
                 session.delay_read(
                     &client.access.cluster.environment,
@@ -166,5 +209,10 @@ pub(super) async fn read_planned_batches(
                 Err(error) => pass.contents[position].1 = Content::Failed(error),
             }
         }
+    }
+    if let Some(memory_use) = released_memory_use {
+        let (access, principal) = (&client.access, &client.principal);
+        *response_permit =
+            Box::pin(access.reserve_memory_if_large(principal, memory_use, byte_count)).await;
     }
 }

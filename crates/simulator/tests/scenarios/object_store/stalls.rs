@@ -101,6 +101,37 @@ fn a_hung_store_delays_no_local_partition_of_a_fetch() {
     });
 }
 
+/// A restarted replica lists the evicted chunks of its remaining segments as local copies, until the
+/// store confirms their objects again.
+#[test]
+fn evicted_records_delay_no_local_reader_after_a_restart_during_an_outage() {
+    // Only whole pages of a segment are freed.
+    let settings = create_settings(|config| config.segment_size_kb = Some(64));
+    run_scenario_with(&settings, async |scenario| {
+        scenario.client.create_topic(LOCAL_TOPIC, 1, &[]).await?;
+        let config = [(LOCAL_RETENTION_MS.into(), Some("-1".into()))];
+        scenario.client.alter_configs(LOCAL_TOPIC, &config).await?;
+        for first_id in (0..4000).step_by(100) {
+            scenario.append_records(TOPIC, first_id..first_id + 100).await?;
+            scenario.append_records(LOCAL_TOPIC, first_id..first_id + 100).await?;
+        }
+        scenario.wait_until_uploaded().await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        let faults = ObjectStoreFaults { hang_probability: 1.0, ..Default::default() };
+        scenario.get_store().set_faults(faults);
+        scenario.restart_cluster().await?;
+        let (leader, _) = scenario.get_roles().await?;
+        let fetch_local_records = async |_| {
+            let connection = scenario.connect(leader).await?;
+            timeout(LOCAL_READ_TIMEOUT, fetch_both_topics(&connection, 8 << 20)).await?
+        };
+        for byte_count in join_all((0..12).map(fetch_local_records)).await {
+            assert!(byte_count? > 0);
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn a_slow_store_still_serves_a_fetch() {
     run_store_scenario(async |scenario| {
