@@ -19,6 +19,9 @@ use tokio::time::{Instant, sleep_until};
 const MIN_RATE: f64 = 16e6;
 const INITIAL_RATE: f64 = 240e6;
 const MAX_RATE: f64 = 12.5e9;
+/// 18 MB of appends a second. Their segments are written later, also during probes, so a flood would
+/// raise the baseline that limits it. See `journal/measurements/agents-on-one-host.md`.
+const MAX_APPEND_RATE: f64 = 360e6;
 /// Covers a fork's creation and its first response.
 const CREDIT: u64 = 512 << 10;
 const REQUEST_COST: usize = 16 << 10;
@@ -113,6 +116,16 @@ impl ForkWork {
             // To two followers.
             Self::Append { byte_count } => 2 * byte_count as u64,
             _ => 0,
+        }
+    }
+
+    /// The shortest share of the pacer's time that it takes, whatever the limit is.
+    fn get_min_interval(self) -> Duration {
+        match self {
+            Self::Append { byte_count } => {
+                compute_interval((byte_count * APPENDED_BYTE_COST) as u64, MAX_APPEND_RATE)
+            }
+            _ => Duration::ZERO,
         }
     }
 
@@ -245,7 +258,8 @@ impl WorkPacer {
         let try_start_early = || {
             let (now, Pacing { rate, link, pacer }) = (Instant::now(), &mut *self.pacing.lock());
             let interval = compute_interval(cost, rate.get_limit())
-                .max(compute_interval(link_bytes, link.get_limit(now)));
+                .max(compute_interval(link_bytes, link.get_limit(now)))
+                .max(work.get_min_interval());
             // The pause after a large append can be much longer than the wait for an early start.
             early_start_time =
                 pacer.reserve_early_start(now, pacer.get_next_start_time(), interval);
@@ -263,7 +277,7 @@ impl WorkPacer {
         let charged_cost = self.get_charges(principal_key).swap(0, Ordering::Relaxed);
         let cost = cost + charged_cost.min(MAX_CHARGED_COST);
         let _turn = self.turns.wait_for_turn(principal_key, cost).await;
-        while let Some(start_time) = self.try_start(cost, link_bytes) {
+        while let Some(start_time) = self.try_start(cost, work) {
             self.delay_us
                 .fetch_add((start_time - Instant::now()).as_micros() as u64, Ordering::Relaxed);
             sleep_until(start_time).await;
@@ -271,7 +285,8 @@ impl WorkPacer {
     }
 
     /// Returns the time at which to try again, if the work cannot start.
-    fn try_start(&self, cost: u64, link_bytes: u64) -> Option<Instant> {
+    fn try_start(&self, cost: u64, work: ForkWork) -> Option<Instant> {
+        let link_bytes = work.count_link_bytes();
         let (now, Pacing { rate, link, pacer }) = (Instant::now(), &mut *self.pacing.lock());
         if now < pacer.get_next_start_time() {
             return Some(pacer.get_next_start_time());
@@ -282,7 +297,7 @@ impl WorkPacer {
             Some(_) if rate.is_nearly_idle() => rate.get_limit() * IDLE_UTILIZATION,
             probe_end => return probe_end,
         };
-        let interval = compute_interval(cost, limit);
+        let interval = compute_interval(cost, limit).max(work.get_min_interval());
         self.rate.store(rate.get_limit() as u64, Ordering::Relaxed);
         rate.record_usage(cost as f64);
         link.record_bytes(now, link_bytes, &self.pace_traffic);
@@ -325,6 +340,21 @@ mod tests {
                 _ = append_batches(3) => {}
                 max_delay = send_small_requests => assert_eq!(max_delay, Duration::ZERO),
             }
+        });
+    }
+
+    #[test]
+    fn appends_stay_limited_while_production_shows_no_delay() {
+        forklog_simenv::run_test(1, async |_| {
+            let pacer =
+                WorkPacer::new(Arc::default(), ProbeSchedule::new(500), |_| BulkTraffic::default());
+            let (start_time, mut appended_bytes) = (Instant::now(), 0);
+            while start_time.elapsed() < Duration::from_secs(5) {
+                pacer.record_production_append(Instant::now(), Duration::from_millis(1));
+                pacer.admit_work(1, ForkWork::Append { byte_count: 100_000 }).await;
+                appended_bytes += 100_000;
+            }
+            assert!((60_000_000..=91_000_000).contains(&appended_bytes), "{appended_bytes}");
         });
     }
 
