@@ -167,7 +167,7 @@ fn run_profile(arguments: &BenchArguments) -> anyhow::Result<()> {
         );
         ensure!(
             options.workload.client == workload::ClientLibrary::Builtin || !target.is_secure(),
-            "--client librdkafka cannot run with TLS or authentication"
+            "only --client builtin can run with TLS or authentication"
         );
         let indexes =
             shares.agents.iter().flat_map(|share| share.select_items(options.workload.agents));

@@ -77,6 +77,8 @@ pub enum ClientLibrary {
     Builtin,
     /// librdkafka on its defaults; needs a build with `--features librdkafka`.
     Librdkafka,
+    /// Kafka's Java client on its defaults, for production only; needs JDK 17, and its jars in CLASSPATH.
+    Java,
 }
 
 /// What the values of the records contain.

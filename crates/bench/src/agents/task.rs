@@ -159,7 +159,7 @@ impl Agent {
             };
             // Only the built-in client can fetch one batch before the fork point is known.
             let mut first_records = None;
-            if workload.client == ClientLibrary::Builtin {
+            if workload.client != ClientLibrary::Librdkafka {
                 let partition =
                     TopicPartition::new(&request.fork.name, request.fork.log.partition as i32);
                 first_records = Some(fetch_first_batch(client, &partition, start_offset).await?);

@@ -1,8 +1,7 @@
 //! Traffic through librdkafka. Every property that this file does not set has its default.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::{Deref, Range};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
@@ -11,7 +10,6 @@ use forklog_client::{
     Client, Compression, ForkOptions, OffsetQuery, ResponseError, TopicPartition,
 };
 use forklog_kafka::records::Record;
-use parking_lot::Mutex;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::consumer::{CommitMode, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -23,9 +21,9 @@ use rdkafka::producer::{
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 use tokio::task::spawn_blocking;
 
+use super::outcome_sorter::OutcomeSorter;
 use super::{
     Driver, GroupMember, GroupOptions, ProducerOptions, ReceiveError, RecordSender, RecordVisitor,
-    SendOutcome,
 };
 use crate::checker::{ReplayChecker, Violation};
 use crate::operations::{LogEnd, ReadProgress, classify_creation_error, create_client};
@@ -168,7 +166,7 @@ impl Driver for LibrdkafkaDriver {
         let mut config =
             configure_producer(create_config(&plan.bootstrap_servers, &client_id), compression);
         config.set("linger.ms", plan.workload.linger_ms.to_string());
-        let context = OutcomeSorter { partitions: Mutex::default(), on_outcome };
+        let context = OutcomeSorter::new(on_outcome);
         let topic = plan.topic.clone();
         let producer = Handle::create(move || {
             let producer: ThreadedProducer<_> = config.create_with_context(context)?;
@@ -315,31 +313,6 @@ impl Driver for LibrdkafkaDriver {
     }
 }
 
-/// Reports each partition's outcomes in the order of the sends. librdkafka can report the timeout
-/// of a queued record before the outcome of an earlier one that is in flight.
-struct OutcomeSorter {
-    partitions: Mutex<HashMap<u32, PartitionOutcomes>>,
-    on_outcome: Arc<dyn Fn(SendOutcome) + Send + Sync>,
-}
-
-#[derive(Default)]
-struct PartitionOutcomes {
-    next_sequence: usize,
-    results_by_sequence: BTreeMap<usize, Result<i64, String>>,
-}
-
-impl OutcomeSorter {
-    fn add_result(&self, partition: u32, sequence: usize, result: Result<i64, String>) {
-        let mut partitions = self.partitions.lock();
-        let outcomes = partitions.entry(partition).or_default();
-        outcomes.results_by_sequence.insert(sequence, result);
-        while let Some(result) = outcomes.results_by_sequence.remove(&outcomes.next_sequence) {
-            outcomes.next_sequence += 1;
-            (self.on_outcome)(SendOutcome { partition, record_count: 1, result });
-        }
-    }
-}
-
 impl ClientContext for OutcomeSorter {}
 
 impl ProducerContext for OutcomeSorter {
@@ -408,24 +381,5 @@ impl GroupMember for Member {
             Err(KafkaError::ConsumerCommit(RDKafkaErrorCode::NoOffset)) => Ok(()),
             result => Ok(result?),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn early_outcome_waits_for_the_earlier_records_of_its_partition() {
-        let outcomes = Arc::new(Mutex::new(Vec::new()));
-        let output = outcomes.clone();
-        let sorter = OutcomeSorter {
-            partitions: Mutex::default(),
-            on_outcome: Arc::new(move |outcome| output.lock().push(outcome.result)),
-        };
-        sorter.add_result(0, 1, Err("timeout".into()));
-        sorter.add_result(1, 0, Ok(5));
-        sorter.add_result(0, 0, Ok(7));
-        assert_eq!(*outcomes.lock(), [Ok(5), Ok(7), Err("timeout".into())]);
     }
 }

@@ -3,8 +3,10 @@
 //! built-in client.
 
 mod builtin;
+mod java;
 #[cfg(feature = "librdkafka")]
 mod librdkafka;
+mod outcome_sorter;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,6 +29,7 @@ use crate::workload::ClientLibrary;
 pub fn select_driver(library: ClientLibrary) -> anyhow::Result<&'static dyn Driver> {
     match library {
         ClientLibrary::Builtin => Ok(&BuiltinDriver),
+        ClientLibrary::Java => Ok(&java::JavaDriver),
         #[cfg(feature = "librdkafka")]
         ClientLibrary::Librdkafka => Ok(&librdkafka::LibrdkafkaDriver),
         #[cfg(not(feature = "librdkafka"))]

@@ -127,7 +127,7 @@ impl Senders {
         let mean_record_size = plan.get_record_format().get_mean_size();
         let mut producers = producers.context("cannot start a producer")?.into_iter();
         let producers_per_thread = match workload.client {
-            ClientLibrary::Builtin => set.local_ids.len(),
+            ClientLibrary::Builtin | ClientLibrary::Java => set.local_ids.len(),
             // Its send waits for a lock that its own threads hold, which must not delay other producers.
             ClientLibrary::Librdkafka => 1,
         };
