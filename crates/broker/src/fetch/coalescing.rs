@@ -38,12 +38,6 @@ impl Sample {
         let excess = self.response_count as f64 / duration_s / TARGET_RESPONSES_PER_S;
         let interval = self.interval.max(MIN_INTERVAL).mul_f64(excess);
         let interval = interval.min(MAX_INTERVAL.mul_f64(load.clamp(0.0, 1.0)));
-        let interval = {
-            static VALUE: std::sync::LazyLock<Option<Duration>> = std::sync::LazyLock::new(|| {
-                Some(Duration::from_micros(std::env::var("EXP_FETCH_US").ok()?.parse().ok()?))
-            });
-            VALUE.unwrap_or(interval)
-        };
         if interval < MIN_INTERVAL { Duration::ZERO } else { interval }
     }
 }

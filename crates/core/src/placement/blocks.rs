@@ -49,11 +49,7 @@ impl Blocks {
                 .filter(|&position| get_leader(position - 1) != get_leader(position))
                 .count()
         };
-        let blocks = match std::env::var("EXP_BLOCKS").as_deref() {
-            Ok("none") => return Self::default(),
-            Ok("shard") => candidates.max_by_key(count_leader_changes).unwrap_or_default(),
-            _ => candidates.min_by_key(count_leader_changes).unwrap_or_default(),
-        };
+        let blocks = candidates.min_by_key(count_leader_changes).unwrap_or_default();
         let half_count = shard_count / 2;
         let candidates = (0..ROTATION_CANDIDATE_COUNT).map(|run_count| Self {
             rotation: (run_count * u32::from(blocks.run_length) % half_count) as u16,

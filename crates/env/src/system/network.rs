@@ -18,24 +18,12 @@ const BULK_PRIORITY: u32 = 2;
 /// Bounds the kernel memory of a stalled fork reader, which otherwise grows to megabytes.
 const MAX_UNSENT_BULK_BYTES: u32 = 256 << 10;
 
-fn create_socket(address: std::net::SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    if let Ok(name) = std::env::var("EXP_CONGESTION") {
-        socket2::SockRef::from(&socket).set_tcp_congestion(name.as_bytes())?;
-    }
-    if let Some(size) = std::env::var("EXP_MSS").ok().and_then(|text| text.parse().ok()) {
-        socket2::SockRef::from(&socket).set_tcp_mss(size)?;
-    }
-    Ok(socket)
-}
-
 pub(super) struct TcpNetwork;
 
 #[async_trait]
 impl Network for TcpNetwork {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let stream = create_socket(address)?.connect(address).await?;
+        let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         Ok(Box::new(stream))
     }
@@ -46,7 +34,7 @@ impl Network for TcpNetwork {
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = create_socket(address)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         Ok(Box::new(socket.listen(LISTEN_BACKLOG)?))

@@ -115,13 +115,7 @@ impl ProductionPool {
 fn compute_wake_interval(polls_per_s: f64) -> Duration {
     let load =
         (polls_per_s - MAX_LIGHT_POLLS_PER_S) / (MIN_HEAVY_POLLS_PER_S - MAX_LIGHT_POLLS_PER_S);
-    let max_interval = {
-        static VALUE: std::sync::LazyLock<Option<Duration>> = std::sync::LazyLock::new(|| {
-            Some(Duration::from_micros(std::env::var("EXP_WAKE_US").ok()?.parse().ok()?))
-        });
-        VALUE.unwrap_or(MAX_WAKE_INTERVAL)
-    };
-    max_interval.mul_f64(load.clamp(0.0, 1.0))
+    MAX_WAKE_INTERVAL.mul_f64(load.clamp(0.0, 1.0))
 }
 
 /// Blocks the thread for what remains of `interval`. The runtime takes it for busy, so an event that

@@ -107,16 +107,7 @@ impl RoundPacer {
             let rate = std::mem::take(&mut self.sampled_count) as f64 / duration.as_secs_f64();
             let load = (rate - MAX_LIGHT_PROPOSALS_PER_S)
                 / (MIN_HEAVY_PROPOSALS_PER_S - MAX_LIGHT_PROPOSALS_PER_S);
-            let max_interval = {
-                static VALUE: std::sync::LazyLock<Option<Duration>> =
-                    std::sync::LazyLock::new(|| {
-                        Some(Duration::from_micros(
-                            std::env::var("EXP_ROUND_US").ok()?.parse().ok()?,
-                        ))
-                    });
-                VALUE.unwrap_or(MAX_LOAD_INTERVAL)
-            };
-            self.load_interval = max_interval.mul_f64(load.clamp(0.0, 1.0));
+            self.load_interval = MAX_LOAD_INTERVAL.mul_f64(load.clamp(0.0, 1.0));
             self.sample_start_time = now;
         }
     }
