@@ -17,7 +17,6 @@ const TARGET_RESPONSES_PER_S: f64 = 8_000.0;
 const MIN_INTERVAL: Duration = Duration::from_micros(250);
 const MAX_INTERVAL: Duration = Duration::from_millis(5);
 
-static EXP: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("EXP_FETCH_MS").map_or(MAX_INTERVAL.as_millis() as u64, |text| text.parse().unwrap()));
 struct Sample {
     start_time: Instant,
     response_count: usize,
@@ -38,7 +37,7 @@ impl Sample {
             / (MIN_HEAVY_BATCHES_PER_S - MAX_LIGHT_BATCHES_PER_S);
         let excess = self.response_count as f64 / duration_s / TARGET_RESPONSES_PER_S;
         let interval = self.interval.max(MIN_INTERVAL).mul_f64(excess);
-        let interval = interval.min(Duration::from_millis(*EXP).mul_f64(load.clamp(0.0, 1.0)));
+        let interval = interval.min(MAX_INTERVAL.mul_f64(load.clamp(0.0, 1.0)));
         if interval < MIN_INTERVAL { Duration::ZERO } else { interval }
     }
 }

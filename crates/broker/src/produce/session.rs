@@ -186,8 +186,6 @@ fn wait_for_commits(
         for proposal in proposals {
             proposal.collect_results((&access, principal_key), &mut outcome, time_limits).await;
         }
-        static EXP: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("EXP_ACK_MS").map_or(0, |text| text.parse().unwrap()));
-        if *EXP > 0 { let time = outcome.start_time + Duration::from_millis(*EXP); tokio::time::sleep_until(time).await; }
         outcome
     }
 }
