@@ -55,6 +55,25 @@ def test_group_listing_ends_the_aliases_of_its_producer(
     assert fill_window(raw, connect_as_librdkafka(raw, name), name) == {1, 2, 3}
 
 
+def test_loaded_node_shows_no_aliases(
+    confluent: ConfluentClient, raw: RawClient, name: str
+) -> None:
+    confluent.create_topic(name, PARTITION_COUNT)
+    producer = connect_as_librdkafka(raw, name)
+    wait_until(lambda: fill_window(raw, producer, name) == ALIAS_IDS, "aliases")
+    batch = build_batch([b"value"] * 20_000, raw.allocate_producer_id())
+
+    def count_brokers() -> int:
+        return len(producer.call(build_metadata(name)).brokers)
+
+    def count_brokers_under_load() -> int:
+        producer.call(build_produce(name, batch, 0))
+        return count_brokers()
+
+    wait_until(lambda: count_brokers_under_load() == 3, "metadata without aliases", interval_s=0)
+    wait_until(lambda: count_brokers() == len(ALIAS_IDS), "aliases after the load")
+
+
 def test_producer_keeps_its_order_while_aliases_come_and_go(
     cluster: Cluster, confluent: ConfluentClient, raw: RawClient, name: str
 ) -> None:

@@ -32,6 +32,12 @@ const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(256);
 /// A client that has listed groups gets no aliases for this long.
 const LISTING_EXCLUSION_DURATION: Duration = Duration::from_secs(600);
 const MAX_CLIENT_COUNT: usize = 4096;
+/// With aliases, nearly every record of these producers is a request and a packet. A node that gets more
+/// offers none: a full window then saves more time in the network than it costs in the client.
+const MAX_RECORDS_PER_S: f64 = 15_000.0;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// One sample above the limit counts for this long, so that a rate near it does not switch aliases on and off.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) fn get_alias_id(node_id: i32, alias_index: i32) -> i32 {
     node_id + alias_index * ALIAS_ID_STEP
@@ -61,10 +67,39 @@ fn count_aliases(cluster: &Cluster) -> i32 {
     (MAX_BROKER_COUNT / node_ids().count().max(1)).clamp(1, max_count) as i32
 }
 
-/// The clients that have filled their window, each with the time at which it last listed groups.
-/// Processes can share a key, so a connection must also have produced. Only production's threads take the lock.
+/// Measures the records that a node gets from all producers that can use aliases.
 #[derive(Default)]
-pub(crate) struct AliasClients(Mutex<IndexMap<[u8; 8], Option<Instant>>>);
+struct RecordMeter {
+    sample_start_time: Option<Instant>,
+    sampled_count: u32,
+    /// When a sample last exceeded [`MAX_RECORDS_PER_S`].
+    overload_time: Option<Instant>,
+}
+
+impl RecordMeter {
+    fn add_records(&mut self, record_count: u32, now: Instant) {
+        if self.sample_start_time.is_none_or(|time| now >= time + SAMPLE_INTERVAL) {
+            (self.sample_start_time, self.sampled_count) = (Some(now), 0);
+        }
+        self.sampled_count = self.sampled_count.saturating_add(record_count);
+        if f64::from(self.sampled_count) > MAX_RECORDS_PER_S * SAMPLE_INTERVAL.as_secs_f64() {
+            self.overload_time = Some(now);
+        }
+    }
+
+    fn has_headroom(&self, now: Instant) -> bool {
+        self.overload_time.is_none_or(|time| now >= time + OVERLOAD_DURATION)
+    }
+}
+
+/// Only production's threads take its locks.
+#[derive(Default)]
+pub(crate) struct AliasClients {
+    /// The clients that have filled their window, each with the time at which it last listed groups.
+    /// Processes can share a key, so a connection must also have produced.
+    listing_times: Mutex<IndexMap<[u8; 8], Option<Instant>>>,
+    meter: Mutex<RecordMeter>,
+}
 
 /// Returns `None` for a connection that never gets aliases. They would count against a quota.
 fn compute_client_key(client: &Client) -> Option<[u8; 8]> {
@@ -80,9 +115,12 @@ fn is_excluded(listing_time: Option<Instant>) -> bool {
 
 /// The aliases of each node in a Metadata response to `client`.
 pub(crate) fn get_alias_count(client: &Client) -> i32 {
-    let find_entry = |key| client.broker.alias_clients.0.lock().get(&key).copied();
+    let find_entry = |key| client.broker.alias_clients.listing_times.lock().get(&key).copied();
+    let has_headroom = || client.broker.alias_clients.meter.lock().has_headroom(Instant::now());
     match compute_client_key(client).and_then(find_entry) {
-        Some(listing_time) if !is_excluded(listing_time) => count_aliases(&client.access.cluster),
+        Some(listing_time) if !is_excluded(listing_time) && has_headroom() => {
+            count_aliases(&client.access.cluster)
+        }
         _ => 1,
     }
 }
@@ -91,7 +129,7 @@ pub(crate) fn get_alias_count(client: &Client) -> i32 {
 /// node's groups. The end of the connection makes it refresh its metadata, which then has none.
 pub(crate) fn check_group_listing(client: &Client) -> io::Result<()> {
     if let Some(key) = compute_client_key(client)
-        && let Some(listing_time) = client.broker.alias_clients.0.lock().get_mut(&key)
+        && let Some(listing_time) = client.broker.alias_clients.listing_times.lock().get_mut(&key)
     {
         let previous_time = listing_time.filter(|&time| is_excluded(Some(time)));
         if *listing_time.insert(previous_time.unwrap_or_else(Instant::now)) >= client.accept_time {
@@ -99,6 +137,13 @@ pub(crate) fn check_group_listing(client: &Client) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// A batch for a topic that has a producer ID.
+pub(crate) struct IdempotentBatch {
+    pub topic_id: TopicId,
+    pub partition: i32,
+    pub record_count: u32,
 }
 
 /// Counts how often a connection's window is full of requests that aliases would separate.
@@ -113,21 +158,22 @@ pub(crate) struct WindowTracker {
 }
 
 impl WindowTracker {
-    /// `partition` is that of an idempotent batch for a topic, if the request starts with one. Returns
-    /// the error that makes the client refresh its metadata, if that is due.
+    /// `batch` is present if the request starts with such a one. Returns the error that makes the client
+    /// refresh its metadata, if that is due.
     pub fn record_request(
         &mut self,
         client: &mut Client,
-        partition: Option<(TopicId, i32)>,
+        batch: Option<IdempotentBatch>,
     ) -> Result<()> {
         self.in_flight_count += 1;
         let is_eligible = client.profile.accepts_broker_aliases()
             && client.get_class() == TrafficClass::Production
             && !client.access.cluster.config.is_replay_node();
-        let Some(partition) = partition.filter(|_| is_eligible) else { return Ok(()) };
+        let Some(batch) = batch.filter(|_| is_eligible) else { return Ok(()) };
+        client.broker.alias_clients.meter.lock().add_records(batch.record_count, Instant::now());
         client.can_use_aliases = true;
         self.recent_partitions.rotate_right(1);
-        self.recent_partitions[0] = partition;
+        self.recent_partitions[0] = (batch.topic_id, batch.partition);
         if self.in_flight_count < FULL_WINDOW_SIZE {
             return Ok(());
         }
@@ -145,7 +191,7 @@ impl WindowTracker {
         if self.full_window_count == MIN_FULL_WINDOWS_FOR_ALIASES
             && let Some(key) = compute_client_key(client)
         {
-            let mut clients = client.broker.alias_clients.0.lock();
+            let mut clients = client.broker.alias_clients.listing_times.lock();
             if clients.len() >= MAX_CLIENT_COUNT {
                 clients.drain(..MAX_CLIENT_COUNT / 4);
             }
@@ -169,5 +215,24 @@ impl WindowTracker {
 
     pub fn record_response(&mut self) {
         self.in_flight_count -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn headroom_returns_only_after_a_lasting_low_rate() {
+        let (mut meter, mut now) = (RecordMeter::default(), Instant::now());
+        for (records_per_ms, duration_ms, expected) in
+            [(14, 2000, true), (16, 500, false), (14, 4000, false), (14, 1500, true)]
+        {
+            for _ in 0..duration_ms {
+                now += Duration::from_millis(1);
+                meter.add_records(records_per_ms, now);
+            }
+            assert_eq!(meter.has_headroom(now), expected, "{records_per_ms} a millisecond");
+        }
     }
 }

@@ -86,9 +86,8 @@ pub struct NodeConfig {
     pub local_retention_ms: i64,
     pub production_threads: usize,
     pub fork_threads: usize,
-    /// For a librdkafka producer that fills its request window. With commits of 15 ms, 4 took its p99 from
-    /// 72 to 5 ms. It is 1 because the additional requests multiplied p99 on a saturated network. Raise it if
-    /// commits are slow, and the network and the clients have headroom: `journal/decisions/broker-aliases.md`.
+    /// For a librdkafka producer that fills its request window. 8 saves it up to 2 ms more than 4, but its threads
+    /// then slow a client that lacks CPU time: see `journal/decisions/broker-aliases.md`.
     pub max_broker_ids_per_node: usize,
     /// How much fork work may add to the mean latency of production appends.
     pub max_fork_delay_us: u64,
@@ -170,7 +169,7 @@ impl Default for NodeConfig {
             local_retention_ms: HOUR_MS as i64,
             production_threads: 1,
             fork_threads: 2,
-            max_broker_ids_per_node: 1,
+            max_broker_ids_per_node: 4,
             initial_shard_count: None,
             segment_size_kb: None,
             wal_file_size_kb: None,

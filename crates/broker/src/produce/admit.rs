@@ -2,13 +2,12 @@
 //! records. A fork's entries are admitted by their size when they are proposed.
 
 use forklog_cluster::{RequestError, Result};
-use forklog_core::TopicId;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::ProduceRequest;
 use forklog_kafka::records::BatchHeader;
 
 use super::outcome::ResolvedTopic;
-use crate::broker_aliases::WindowTracker;
+use crate::broker_aliases::{IdempotentBatch, WindowTracker};
 use crate::client::Client;
 use crate::discovery::{check_metadata_age, check_route};
 
@@ -27,8 +26,7 @@ impl Admission {
         window: &mut WindowTracker,
     ) -> Self {
         client.discovery.has_produced = true;
-        let window_check =
-            window.record_request(client, find_idempotent_partition(request, topics));
+        let window_check = window.record_request(client, find_idempotent_batch(request, topics));
         let request_check = check_acks(request.acks);
         // Without a response, a refusal would lose the records.
         if request.acks == 0 {
@@ -48,15 +46,19 @@ impl Admission {
     }
 }
 
-/// The destination of the request's first batch, if that is a topic and the batch has a producer ID.
-fn find_idempotent_partition(
+/// Looks only at the request's first batch.
+fn find_idempotent_batch(
     request: &ProduceRequest,
     topics: &[ResolvedTopic],
-) -> Option<(TopicId, i32)> {
+) -> Option<IdempotentBatch> {
     let target = topics.first()?.1.as_ref().ok().filter(|target| !target.is_fork())?;
     let data = request.topic_data.first()?.partition_data.first()?;
     let header = BatchHeader::parse(data.records.as_ref()?).ok()?;
-    (header.producer_id >= 0).then(|| (target.get_id(), data.index))
+    (header.producer_id >= 0).then(|| IdempotentBatch {
+        topic_id: target.get_id(),
+        partition: data.index,
+        record_count: header.record_count.max(0) as u32,
+    })
 }
 
 fn check_acks(acks: i16) -> Result<()> {
