@@ -54,7 +54,8 @@ The generator's own delay rose with aliases. The cause is not traced: it may be 
 ## Four instead of eight
 
 On machines, eight aliases made 160 producers [fall behind by seconds](../measurements/twelve-machines.md#the-first-set-of-machines). One host reproduced that with 12 nodes in tmpfs, 400 partitions, and
-a patch that held each acknowledgement for 15 ms. Deliveries were not held, so they show the wait for the window. The clients had a sending thread each, and reserved cores. Each cell is the delivery p99 of one run of 4 to 6 s, in ms.
+a patch that held each acknowledgement for 15 ms. The commit "Hold acknowledgements and limit the fetch interval through variables" has it, and "Remove the variables for acknowledgements and the fetch interval" reverts it.
+Deliveries were not held, so they show the wait for the window. The clients had a sending thread each, and reserved cores. Each cell is the delivery p99 of one run of 4 to 6 s, in ms.
 
 | Producers; MB/s | Clients' cores, of those needed | 1 ID | 2 | 4 | 8 |
 | --- | --- | --- | --- | --- | --- |
@@ -80,3 +81,26 @@ The [second set of machines](../measurements/twelve-machines.md#the-second-set-o
 The counts did not alternate. Commits now take 6 ms at 10 MB/s a node, so the window rarely limits a producer, and aliases gain a few milliseconds. At the user's load they are five times worse.
 The longer round trip suggests why: a full window makes the client put several records into a request, and without it the network gets a packet for each record, and another for its response.
 A node cannot tell a slow commit that needs a wider window from a slow network that needs fewer packets. So the default is 1. Not measured: aliases that are withdrawn when the round trip rises.
+
+## On while a node has headroom
+
+[Six servers with idle generators](../measurements/stock-clients-on-machines.md#what-sets-p99) showed that the window does limit a producer at 10 MB/s a node, as soon as one server commits 3 ms later than the others.
+Delivery p99 in ms, with the mean commit of the slowest server. The counts alternated, except in the first two runs with one ID.
+
+| MB/s a node; producers | 1 ID | 2 | 4 |
+| --- | --- | --- | --- |
+| 10; 32 | 160 (14), 57 (11), 73 (12), 48 (10) | 63 (18), 31 (11) | **35 (17), 38 (13)** |
+| 25; 160 | 159 (22), 213 (25) | 308 (54) | |
+| 25; 32 | 230 (10) | 215 (17) | |
+
+So aliases help where the network can carry a packet for each record, and hurt where it cannot.
+
+| Signal | Assessment |
+| --- | --- |
+| The connection's round trip, against its minimum | It was about 3 times the minimum at 10 MB/s, and 8 times at 25. Stolen time raises it too, and that is when aliases help most. Not built. |
+| The node's requests a second | A full window keeps that rate low, so aliases would be granted and then withdrawn. Not built. |
+| **Chosen:** the node's records a second from producers that can use aliases | It bounds the requests that aliases can cause, and does not change with them. |
+
+The default is 4 again, and a node shows aliases only while it gets at most 15,000 such records a second. One sample of 250 ms above that counts for 5 s.
+The limit lies between the two measured rates on this tunnelled network, and a real network card probably allows more. Producers of large batches reach it early, and keep one ID as before.
+A producer that has aliases keeps them until its next metadata refresh, at most 5 minutes after the load rises. Making it refresh at once was not built.

@@ -22,6 +22,7 @@ at 14 µs each instead of 17. The profile is flat, and consists of cache misses:
 | One, which is 97% busy | 39.0 | 79 | 13.5, and 33 in another run |
 
 On an [idle host](replication-rounds.md#on-an-idle-host), separate runtimes alone saved only 1 to 2 µs, and the interval that they allow saved 13.
+The patch for the row on the replication and link threads preceded the chosen design, no longer applies, and is in no commit.
 Transparent huge pages for the heap changed nothing: 56.2 µs against 57.0.
 
 - A thread polls at intervals only above 8,000 task polls a second, so a synchronous client never waits for it.
