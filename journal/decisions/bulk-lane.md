@@ -13,6 +13,7 @@ previous process are dropped on both. Two shards that send large entries at once
 
 **A wrong guess.** The script of the known issue was expected to pass now. It has one producer for all partitions, and still shows 13 or 14 of 48: Kafka answers a connection's
 requests in order, so those behind a request for the large batch's shard wait too.
-With broker aliases that producer has several connections to the leader, and the count varies: 1, 15 and 5 of 48 in three runs. Without aliases, which is the default, three runs gave 13, 14 and 16, so the script is a strict expected failure.
+With broker aliases that producer has several connections to the leader, and the count varies: 1, 15 and 5 of 48 in three runs. It also depends on the placement, which decides where the large batch's shard comes among the requests: 13 to 16, and later 2.
+The script therefore turns aliases off and writes to that shard first, and is a strict expected failure.
 
 **Test.** `scenarios::a_large_batch_on_a_slow_link_delays_no_other_shard`.

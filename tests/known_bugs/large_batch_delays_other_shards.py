@@ -61,12 +61,16 @@ def run_test(cluster: Cluster, is_control: bool) -> Verdict:
             small_producer.produce("other", b"x", None, partition, record_latency)
         assert small_producer.flush(30) == 0, "small records are undelivered"
 
+    small_producer.produce("large", b"x")
     append_small_records()
-    latencies.clear()
+    latencies = dict.fromkeys(latencies, 0)
     for _ in range(record_count):
         large_producer.produce("large", os.urandom(record_bytes))
         while large_producer.flush(0.05):
-            append_small_records()
+            # The other requests follow once this one waits for the large batch.
+            small_producer.produce("large", b"x")
+            if small_producer.flush(0.3) or is_control:
+                append_small_records()
     delayed_count = sum(latency > LATENCY_LIMIT_S for latency in latencies.values())
     # The large batch's own shard has at most a sixth of the partitions.
     return delayed_count > PARTITION_COUNT // 6, (
@@ -75,4 +79,11 @@ def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     )
 
 
-run_scenario(run_test, is_started=False, memory_limit_mb=1024, initial_shard_count=None)
+# With aliases, the number of connections to a leader would vary between runs.
+run_scenario(
+    run_test,
+    is_started=False,
+    memory_limit_mb=1024,
+    initial_shard_count=None,
+    max_broker_ids_per_node=1,
+)
