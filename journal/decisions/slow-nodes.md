@@ -39,6 +39,12 @@ The cause was the limit of a fifth: a slow node displaced a demoted one as soon 
 A node that has displaced another now keeps its position for 30 s, and so does one that a new controller leader finds slow. In a model of two nodes that are slow only while they lead, the demoted node
 changes 3 times a minute instead of 20. The price is that a further slow node can wait that long. No overloaded host was measured again.
 
+On 60 shared machines, about 20 were slow at any time, and that set kept changing. Two assumptions failed:
+
+- A turn for each of the 12 positions still moved 13 to 15 leaderships a second, at every rate. The cluster now has one displacement in 30 s.
+- "The others take at most a quarter more" dates from before each node had few peers. When both peers of a node were demoted, it led 24 shards against a mean of 8, and sent 360 MB/s.
+  Its quorum needed a slow peer anyway. Now no two voters of a shard are demoted, nor one beside a voter that is down.
+
 In the simulator, a node with 20 ms more on its link, its disk or its CPU leads nothing after 5 s, also if it led the controller.
 
 On 12 machines at 12 MB/s, one server got 20 ms more on what it sent (one run). The p99 of each 5 s was 159, 72 and 91 ms before, and 244, 231, 88, 96 and 76 ms

@@ -50,8 +50,10 @@ pub(crate) async fn find_slow_nodes(
         let detector = detector.get_or_insert_with(|| SlownessDetector::new(&map.slow_nodes));
         let up_ids = BTreeSet::from_iter(cluster.gossip.get_view().live_nodes.keys().copied());
         detector.add_round(&collect_reports(cluster, &up_ids).await);
-        let selected_ids =
-            detector.select_demoted_nodes(&up_ids, map.topology.iter_members().count());
+        let shards = map.topology.shards.iter();
+        let voter_sets = Vec::from_iter(shards.map(|shard| &shard.configuration.voters[..]));
+        let member_count = map.topology.iter_members().count();
+        let selected_ids = detector.select_demoted_nodes(&up_ids, member_count, &voter_sets);
         demoted_nodes.send_replace(Some(selected_ids.clone()));
         let slow_nodes = detector.list_slow_nodes();
         if slow_nodes != map.slow_nodes {

@@ -18,10 +18,10 @@ const MIN_SLOW_SAMPLES: u32 = 5;
 /// cause, so the number doubles with each recurrence.
 const MIN_PENALTY_ROUNDS: u64 = 60;
 const MAX_PENALTY_ROUNDS: u64 = 7200;
-/// A node that has displaced another stays demoted for this many rounds. Nodes that their leaderships
-/// make slow would otherwise take turns every few seconds, whatever their penalties.
+/// One node at most displaces another in this many rounds. Nodes that their leaderships make slow
+/// would otherwise take turns every few seconds, whatever their penalties.
 const MIN_TURN_ROUNDS: u64 = 60;
-/// At most one of this many nodes is demoted or down, so the others take at most a quarter more load.
+/// At most one of this many nodes is demoted or down.
 const NODES_PER_DEMOTION: usize = 5;
 
 /// What a node has measured since its previous report.
@@ -83,8 +83,6 @@ struct History {
     excess: Duration,
     penalty_rounds: u64,
     penalty_end_round: u64,
-    /// Before this round, no node displaces it.
-    turn_end_round: u64,
 }
 
 impl History {
@@ -103,6 +101,8 @@ pub struct SlownessDetector {
     round: u64,
     histories: BTreeMap<NodeId, History>,
     demoted_ids: BTreeSet<NodeId>,
+    /// Before this round, no node displaces a demoted one.
+    turn_end_round: u64,
 }
 
 impl SlownessDetector {
@@ -110,11 +110,12 @@ impl SlownessDetector {
     pub fn new(slow_nodes: &BTreeMap<NodeId, SlowResource>) -> Self {
         let create_history = |(&node_id, &resource)| {
             let (samples, resource) = ((1 << SAMPLE_COUNT) - 1, Some(resource));
-            // A displacement can have moved the controller's leadership too.
-            let turn_end_round = MIN_TURN_ROUNDS;
-            (node_id, History { samples, resource, turn_end_round, ..History::default() })
+            (node_id, History { samples, resource, ..History::default() })
         };
-        Self { histories: slow_nodes.iter().map(create_history).collect(), ..Self::default() }
+        // A displacement can have moved the controller's leadership too.
+        let turn_end_round = if slow_nodes.is_empty() { 0 } else { MIN_TURN_ROUNDS };
+        let histories = slow_nodes.iter().map(create_history).collect();
+        Self { histories, turn_end_round, ..Self::default() }
     }
 
     /// Takes the reports of the nodes that have answered.
@@ -154,32 +155,55 @@ impl SlownessDetector {
         self.histories.iter().filter_map(|(&id, history)| Some((id, history.resource?))).collect()
     }
 
-    /// Returns the nodes that must not lead. `up_ids` are those of the `member_count` nodes that are up.
+    /// Returns the nodes that must not lead. `up_ids` are those of the `member_count` nodes that are up,
+    /// and `voter_sets` has the voters of each shard.
+    ///
+    /// Two voters of each shard stay able to lead. With one, that node would take up to three times its
+    /// share, and its quorum would still need a slow node.
     pub fn select_demoted_nodes(
         &mut self,
         up_ids: &BTreeSet<NodeId>,
         member_count: usize,
+        voter_sets: &[&[NodeId]],
     ) -> &BTreeSet<NodeId> {
         let down_count = member_count.saturating_sub(up_ids.len());
         let max_count = (member_count / NODES_PER_DEMOTION).max(1).saturating_sub(down_count);
-        let mut candidates = Vec::from_iter(self.histories.iter().filter(|(node_id, history)| {
-            up_ids.contains(node_id) && self.round < history.penalty_end_round
+        let select_in_order = |ordered_ids: &[NodeId]| {
+            let mut selected_ids = BTreeSet::new();
+            for node_id in ordered_ids {
+                let mut peer_ids =
+                    voter_sets.iter().filter(|voters| voters.contains(node_id)).copied().flatten();
+                if selected_ids.len() < max_count
+                    && peer_ids.all(|id| up_ids.contains(id) && !selected_ids.contains(id))
+                {
+                    selected_ids.insert(*node_id);
+                }
+            }
+            selected_ids
+        };
+        let is_demoted = |node_id: &NodeId| self.demoted_ids.contains(node_id);
+        let mut candidate_ids = Vec::from_iter(up_ids.iter().copied().filter(|node_id| {
+            self.histories
+                .get(node_id)
+                .is_some_and(|history| self.round < history.penalty_end_round)
         }));
         // A node displaces a demoted one that has recovered, or whose excess is half of its own.
-        candidates.sort_by_key(|(node_id, history)| {
-            let is_demoted = self.demoted_ids.contains(node_id);
-            let weight = if is_demoted { 2 } else { 1 };
-            let has_turn = is_demoted && self.round < history.turn_end_round;
-            Reverse((has_turn, history.resource.is_some(), history.excess * weight))
+        candidate_ids.sort_by_key(|node_id| {
+            let (history, weight) = (&self.histories[node_id], 1 + u32::from(is_demoted(node_id)));
+            Reverse((history.resource.is_some(), history.excess * weight))
         });
-        let has_displacement =
-            candidates.iter().skip(max_count).any(|(id, _)| self.demoted_ids.contains(id));
-        let selected_ids = candidates.into_iter().take(max_count).map(|(&id, _)| id).collect();
-        let previous_ids = std::mem::replace(&mut self.demoted_ids, selected_ids);
-        for node_id in self.demoted_ids.difference(&previous_ids).filter(|_| has_displacement) {
-            self.histories.entry(*node_id).or_default().turn_end_round =
-                self.round + MIN_TURN_ROUNDS;
+        let (best_ids, mut ordered_ids) = (select_in_order(&candidate_ids), candidate_ids.clone());
+        ordered_ids.sort_by_key(|node_id| !is_demoted(node_id));
+        let mut selected_ids = select_in_order(&ordered_ids);
+        let is_excluded = |id: &NodeId| best_ids.contains(id) && !selected_ids.contains(id);
+        if let Some(displacing_id) = candidate_ids.into_iter().find(is_excluded)
+            && self.round >= self.turn_end_round
+        {
+            ordered_ids.sort_by_key(|node_id| *node_id != displacing_id);
+            selected_ids = select_in_order(&ordered_ids);
+            self.turn_end_round = self.round + MIN_TURN_ROUNDS;
         }
+        self.demoted_ids = selected_ids;
         &self.demoted_ids
     }
 }

@@ -8,6 +8,15 @@ use forklog_core::membership::{LatencyReport, SlowResource, SlownessDetector};
 
 /// Returns the demoted nodes after rounds in which the disk of node `i + 1` takes `latencies_ms[i]`.
 fn add_rounds(detector: &mut SlownessDetector, count: u32, latencies_ms: &[u64]) -> Vec<NodeId> {
+    add_rounds_with_shards(detector, count, latencies_ms, &[])
+}
+
+fn add_rounds_with_shards(
+    detector: &mut SlownessDetector,
+    count: u32,
+    latencies_ms: &[u64],
+    voter_sets: &[&[NodeId]],
+) -> Vec<NodeId> {
     let create_report = |&latency_ms| LatencyReport {
         mean_sync_latency: Duration::from_millis(latency_ms),
         ..LatencyReport::default()
@@ -16,7 +25,7 @@ fn add_rounds(detector: &mut SlownessDetector, count: u32, latencies_ms: &[u64])
     let (up_ids, mut demoted_ids) = (BTreeSet::from_iter(reports.keys().copied()), BTreeSet::new());
     for _ in 0..count {
         detector.add_round(&reports);
-        demoted_ids = detector.select_demoted_nodes(&up_ids, up_ids.len()).clone();
+        demoted_ids = detector.select_demoted_nodes(&up_ids, up_ids.len(), voter_sets).clone();
     }
     Vec::from_iter(demoted_ids)
 }
@@ -60,9 +69,10 @@ fn at_most_a_fifth_of_the_nodes_are_demoted_or_down() {
     assert_eq!(detector.list_slow_nodes().len(), 4);
     assert_eq!(add_rounds(detector, 9, &[60, 50, 40, 20, 1, 1, 1, 1, 1, 1]), [2, 3], "no flapping");
     assert_eq!(add_rounds(detector, 1, &[200, 50, 40, 20, 1, 1, 1, 1, 1, 1]), [1, 2]);
-    assert_eq!(add_rounds(detector, 6, &[200, 1, 40, 20, 1, 1, 1, 1, 1, 1]), [1, 3]);
-    assert_eq!(*detector.select_demoted_nodes(&(1..=9).collect(), 10), [1].into());
-    assert_eq!(*detector.select_demoted_nodes(&(1..=7).collect(), 10), [].into());
+    assert_eq!(add_rounds(detector, 59, &[200, 1, 40, 20, 1, 1, 1, 1, 1, 1]), [1, 2], "one turn");
+    assert_eq!(add_rounds(detector, 1, &[200, 1, 40, 20, 1, 1, 1, 1, 1, 1]), [1, 3]);
+    assert_eq!(*detector.select_demoted_nodes(&(1..=9).collect(), 10, &[]), [1].into());
+    assert_eq!(*detector.select_demoted_nodes(&(1..=7).collect(), 10, &[]), [].into());
 }
 
 #[test]
@@ -77,6 +87,34 @@ fn nodes_that_their_leaderships_make_slow_rarely_take_turns() {
         change_count += u32::from(previous_ids != demoted_ids);
     }
     assert_eq!(change_count, 3);
+}
+
+#[test]
+fn two_voters_of_each_shard_stay_able_to_lead() {
+    let (detector, mut latencies_ms) = (&mut SlownessDetector::default(), [1; 15]);
+    let voter_sets: &[&[NodeId]] = &[&[1, 2, 3], &[4, 5, 6]];
+    latencies_ms[..4].copy_from_slice(&[50, 40, 1, 30]);
+    assert_eq!(add_rounds_with_shards(detector, 5, &latencies_ms, voter_sets), [1, 4]);
+    latencies_ms[1] = 200;
+    assert_eq!(add_rounds_with_shards(detector, 1, &latencies_ms, voter_sets), [2, 4]);
+    let up_ids = (1..=15).filter(|node_id| *node_id != 3).collect();
+    assert_eq!(*detector.select_demoted_nodes(&up_ids, 15, voter_sets), [4].into());
+}
+
+#[test]
+fn large_cluster_whose_slow_nodes_keep_changing_displaces_one_in_each_turn() {
+    let (detector, mut latencies_ms) = (&mut SlownessDetector::default(), [1; 60]);
+    latencies_ms[..20].fill(50);
+    let mut demoted_ids = add_rounds(detector, 5, &latencies_ms);
+    let mut demotion_count = 0;
+    // In each round of a minute, one node becomes slow and another recovers.
+    for _ in 0..120 {
+        latencies_ms.rotate_right(1);
+        let previous_ids =
+            std::mem::replace(&mut demoted_ids, add_rounds(detector, 1, &latencies_ms));
+        demotion_count += demoted_ids.iter().filter(|id| !previous_ids.contains(id)).count();
+    }
+    assert_eq!(demotion_count, 2);
 }
 
 #[test]
