@@ -30,8 +30,8 @@ struct ComparedRanges {
     partition: u32,
     fork: Range<i64>,
     parent: Range<i64>,
-    /// A transaction of a continuous fork hides records that are visible in the parent.
-    is_delayed: bool,
+    /// The side whose open transaction hides records that both have, and that the other side shows.
+    delayed_side: Option<&'static str>,
 }
 
 #[derive(Clone, Copy)]
@@ -97,10 +97,17 @@ impl Sides<'_> {
                     )));
                 }
             }
-            let is_delayed =
-                divergence.has_own_transaction && target.get_source(partition).prefix.is_continuous;
+            let is_continuous = target.get_source(partition).prefix.is_continuous;
+            let parent_point = descriptor.get_parent_offset(partition, fork_offset);
+            let delayed_side = if divergence.has_own_transaction && is_continuous {
+                Some("continuous fork")
+            } else if offset.max(parent.end) < parent_point && fork.end >= fork_offset {
+                Some("parent")
+            } else {
+                None
+            };
             let (fork, parent) = (offset..fork.end, offset..parent.end);
-            ranges.push(ComparedRanges { partition, fork, parent, is_delayed });
+            ranges.push(ComparedRanges { partition, fork, parent, delayed_side });
         }
         Ok(ranges)
     }
@@ -122,9 +129,10 @@ impl Sides<'_> {
 
     async fn compare_records(self, listed_count: usize, memory_bytes: usize) -> Result<Summary> {
         let ranges = self.list_ranges().await?;
-        if let Some(ComparedRanges { partition, .. }) = ranges.iter().find(|item| item.is_delayed) {
+        let delay = ranges.iter().find_map(|item| Some((item.delayed_side?, item.partition)));
+        if let Some((side, partition)) = delay {
             return Err(RequestError::timed_out(format!(
-                "the continuous fork has an open transaction in partition {partition}, which hides what it has inherited since; retry after that transaction"
+                "the {side} has an open transaction in partition {partition}, which hides records that both sides have; retry after that transaction"
             )));
         }
         let (mut summary, mut next_key_hash) = (Summary::default(), Some(0));
