@@ -225,6 +225,7 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 
 ## Reads
 
+- [Retention moved the start over recently compacted offsets](reads/retention-passes-recent-holes.md)
 - [Retention deleted all compacted records](reads/retention-deletes-base.md)
 - [Compaction and transactions gave diffs and queries wrong answers](reads/compaction-overtakes-analyses.md)
 - [`topic list` omitted an acknowledged topic](reads/topic-list-from-old-map.md)

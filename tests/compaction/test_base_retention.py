@@ -3,11 +3,13 @@
 import json
 import random
 from collections.abc import Iterator
+from functools import partial
 
 import pytest
 
 from support.cluster import Cluster, run_cluster
-from support.waiting import wait_until
+from support.transactions import start_producer, write_value
+from support.waiting import TIMEOUT_S, wait_until
 
 VALUE_BYTES = 40_000
 
@@ -77,3 +79,35 @@ def test_retention_by_size_counts_the_base_and_not_what_it_replaced(
         keys = read_keys(small_cluster, name)
         # A chunk has up to two records, and the later one of each log can be in another.
         assert "abcdefghzyy".endswith(keys) and record_count <= len(keys) <= record_count + 3, keys
+
+
+def test_offsets_of_removed_records_stay_in_range_until_they_expire(
+    small_cluster: Cluster, name: str
+) -> None:
+    """A consumer whose offset is out of range skips to the end by default."""
+    api, topics = small_cluster.open_failover_http(), [f"{name}-large", f"{name}-aborted"]
+    for topic in topics:
+        small_cluster.create_topic(topic, 1)
+    append_keys(small_cluster, topics[0], "a")
+    api.append_records(topics[0], [{"key": "a", "value": random.randbytes(1_200_000).hex()}])
+    producer = start_producer(small_cluster, name)
+    write_value(producer, topics[1], b"aborted")
+    producer.abort_transaction(TIMEOUT_S)
+
+    def is_compacted(topic: str) -> bool:
+        body = {"parent": topic, "offsets": {0: 1}}
+        return api.send_request("POST", "/v1/forks", body).status == 400
+
+    def list_starts() -> list[int]:
+        descriptions = (api.fetch_json("GET", f"/v1/topics/{topic}") for topic in topics)
+        return [item["partitions"][0]["start_offset"] for item in descriptions]
+
+    for topic in topics:
+        options = ["--config=cleanup.policy=compact,delete", "--config=max.compaction.lag.ms=100"]
+        small_cluster.run_command("topic", "alter", topic, *options)
+        wait_until(partial(is_compacted, topic), "a pass", interval_s=0.3)
+    wait_for_retention(small_cluster, name)
+    assert list_starts() == [0, 0]
+    for topic in topics:
+        small_cluster.run_command("topic", "alter", topic, "--config=retention.ms=1")
+    wait_until(lambda: list_starts() == [2, 2], "the expiry")

@@ -41,6 +41,8 @@ pub(super) struct Rewriter<I: Iterator<Item = u64>> {
     /// The offset after its last record.
     next_offset: i64,
     append_time_ms: i64,
+    /// The append time of the latest input batch, with or without survivors.
+    input_time_ms: i64,
     /// Finished batches, with their append times.
     pub output: Vec<(StoredBatch, i64)>,
 }
@@ -59,6 +61,7 @@ impl<I: Iterator<Item = u64>> Rewriter<I> {
             base_offset: start_offset,
             next_offset: start_offset,
             append_time_ms: 0,
+            input_time_ms: 0,
             output: Vec::new(),
         }
     }
@@ -80,8 +83,11 @@ impl<I: Iterator<Item = u64>> Rewriter<I> {
                 self.kind.log_append_time_ms.into_iter().fold(bytes, stamp_append_time),
             );
         }
-        create_gap_batches(self.base_offset..end_offset, 0)
-            .for_each(|gap| self.push_batch(gap.bytes));
+        for gap in create_gap_batches(self.base_offset..end_offset, 0) {
+            // A consumer's offset in the gap must stay in range until the replaced records expire.
+            self.append_time_ms = self.input_time_ms;
+            self.push_batch(gap.bytes);
+        }
     }
 
     fn add_record(&mut self, record: Record, mut kind: BatchKind, append_time_ms: i64) {
@@ -110,6 +116,7 @@ impl<I: Iterator<Item = u64>> Rewriter<I> {
 
     /// Batches are added in order. Returns the bytes that it has decoded.
     pub fn add_batch(&mut self, batch: StoredBatch, time_ms: i64) -> Result<usize, BatchError> {
+        self.input_time_ms = self.input_time_ms.max(time_ms);
         // Retention has deleted the survivors below the batch.
         while self.survivors.next_if(|&offset| offset < batch.base_offset as u64).is_some() {}
         let end_offset = batch.get_end_offset() as u64;
