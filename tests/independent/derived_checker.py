@@ -71,9 +71,15 @@ class Model:
     def __init__(self, events: list[Event]) -> None:
         self.events = defaultdict(list)
         self.disk_faults = [event for event in events if event["kind"] == "full_disk"]
+        # The model of a sequence has no stopped forks.
+        stopped_sequences = {
+            event["sequence_start"]
+            for event in events
+            if event["kind"] == "stop"
+            and self.may_have_stopped(event["sequence_start"], event["end"])
+        }
         for event in events:
-            start = event.get("sequence_start")
-            if start is None or not self.may_have_stopped(start, event["end"]):
+            if event.get("sequence_start") not in stopped_sequences:
                 self.events[event["kind"]].append(event)
         # By ID, the rows of each read of a severed fork.
         self.reads = {e["id"]: e["logs"][0]["rows"] for e in self.events["view"] if "id" in e}
@@ -168,9 +174,9 @@ def build_requirement(
 ) -> Callable[[Written], bool]:
     """Returns whether a partition that ends at `end` must have a record, apart from compaction."""
     point, is_linked = view["point"], log["topic"] == "remote"
-    is_continuous = log.get("is_from_follower") or (point == "live" and "id" in view)
-    start = 0 if log.get("is_from_follower") else view["start"]
-    if is_continuous and model.may_have_stopped(start, view["end"]):
+    is_stopped = log.get("is_follower_stopped") or log.get("is_stopped")
+    start = 0 if log.get("is_follower_stopped") else view["start"]
+    if is_stopped and model.may_have_stopped(start, view["end"]):
         # A stop acts as a fork point.
         point, is_linked = "offsets", False
     if point == "final":

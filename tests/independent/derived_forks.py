@@ -54,15 +54,19 @@ def select_starts(session: Session, name: str, topic: str) -> list[int]:
     return [max(request_body(session, page)["end_offset"] - WINDOW_SIZE, 0) for page in pages]
 
 
+def is_stopped(session: Session, fork: str) -> bool:
+    return bool(request_body(session, f"/v1/forks/{fork}").get("is_stopped"))
+
+
 def read_log(
     session: Session, name: str, topic: str, interface: str, starts: list[int] | None = None
 ) -> dict[str, Any]:
     """`topic` is a key of `ROOTS`, or a service's output."""
     starts = starts or select_starts(session, name, topic)
     log = {"name": name, "topic": ROOTS.get(topic, topic), "starts": starts, "edits": []}
-    log["is_from_follower"] = topic == "follower"
     log |= {"is_compacted": topic in COMPACTED_TOPICS, "interface": interface}
-    return log | {"rows": READERS[interface](session, name, starts)}
+    log["rows"] = READERS[interface](session, name, starts)
+    return log | {"is_follower_stopped": topic == "follower" and is_stopped(session, "follower")}
 
 
 def choose_interface(generator: random.Random, is_compacting: bool = False) -> str:
@@ -144,6 +148,7 @@ class ForkReader:
             "edits": edits,
             "ends": None if point == "live" else list_end_offsets(session, name),
         }
+        log["is_stopped"] = point == "live" and is_stopped(session, name)
         self.recorder.write_event("view", logs=[log], **fields)
         if point == "live":
             drop_log(session, f"/v1/forks/{name}")

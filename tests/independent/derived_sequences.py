@@ -14,7 +14,13 @@ from typing import Any
 from confluent_kafka import KafkaException, Producer, TopicPartition
 
 from independent.clients import Session
-from independent.derived_forks import build_record, choose_interface, create_log, drop_log
+from independent.derived_forks import (
+    build_record,
+    choose_interface,
+    create_log,
+    drop_log,
+    is_stopped,
+)
 from independent.derived_readers import READERS, Row, convert_record, request_body
 from independent.derived_writers import CALL_TIMEOUT_S, open_producer
 from independent.target import get_records_path, retry_query
@@ -247,6 +253,8 @@ class Sequence:
 
     def remove_log(self, log: Log) -> None:
         if log.parent:
+            if is_stopped(self.session, log.name):
+                self.session.recorder.write_event("stop", name=log.name)
             drop_log(self.session, f"/v1/forks/{log.name}")
         else:
             self.session.target.run_command("topic", "drop", log.name, done_error="does not exist")
