@@ -348,11 +348,23 @@ mod tests {
         forklog_simenv::run_test(1, async |_| {
             let pacer =
                 WorkPacer::new(Arc::default(), ProbeSchedule::new(500), |_| BulkTraffic::default());
-            let (start_time, mut appended_bytes) = (Instant::now(), 0);
-            while start_time.elapsed() < Duration::from_secs(5) {
-                pacer.record_production_append(Instant::now(), Duration::from_millis(1));
-                pacer.admit_work(1, ForkWork::Append { byte_count: 100_000 }).await;
-                appended_bytes += 100_000;
+            let record_fast_appends = async {
+                for _ in 0..5000 {
+                    pacer.record_production_append(Instant::now(), Duration::from_millis(1));
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let mut appended_bytes = 0;
+            let append_batches = async {
+                loop {
+                    pacer.admit_work(1, ForkWork::Append { byte_count: 100_000 }).await;
+                    appended_bytes += 100_000;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = record_fast_appends => {}
+                _ = append_batches => {}
             }
             assert!((60_000_000..=91_000_000).contains(&appended_bytes), "{appended_bytes}");
         });
