@@ -9,6 +9,7 @@ mod eviction;
 mod fills;
 mod format;
 mod merged;
+mod read_depth;
 mod store;
 mod writer;
 
