@@ -99,7 +99,7 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
         production: config.production_threads,
         background: BACKGROUND_THREAD_COUNT,
         fork: config.fork_threads,
-        is_fork_priority_idle: true,
+        is_fork_priority_idle: !config.is_replay_node(),
     };
     let clock_offset_ms = config.clock_offset_ms.unwrap_or(0).into();
     let environment = create_node_environment(thread_counts, ALLOCATOR_CONTROL, clock_offset_ms)

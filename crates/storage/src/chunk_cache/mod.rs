@@ -9,7 +9,6 @@ mod eviction;
 mod fills;
 mod format;
 mod merged;
-mod read_depth;
 mod store;
 mod writer;
 

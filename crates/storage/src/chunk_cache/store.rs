@@ -10,14 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_env::{Environment, File, Pool};
-use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout};
 
 use super::entries::{Entries, Location, count_bytes};
 use super::format::pad_to_page;
-use super::read_depth::ReadDepth;
 use super::writer::Writer;
 use super::{ChunkCacheOptions, Lifetime};
 use crate::files::{OPEN_DIRECT, read_unaligned};
@@ -27,6 +25,7 @@ pub(super) const DATA_EXTENSION: &str = "data";
 pub(super) const TABLE_EXTENSION: &str = "table";
 const MAX_OPEN_FILE_COUNT: u64 = 256;
 const MAX_BLOCK_TABLE_COUNT: u64 = 4096;
+const MAX_CONCURRENT_READS: usize = 32;
 /// After an operation that takes this long, the disk is bypassed for as long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -56,7 +55,7 @@ pub(super) struct EntryStore {
     pub work_added: Notify,
     pub write_finished: Notify,
     max_unwritten_bytes: usize,
-    read_depth: ReadDepth,
+    read_permits: Semaphore,
     stall_end: Mutex<Option<Instant>>,
     /// Until then, the cache takes only what readers ask for.
     pub write_failure_end: Mutex<Option<Instant>>,
@@ -78,7 +77,7 @@ impl EntryStore {
             work_added: Notify::new(),
             write_finished: Notify::new(),
             max_unwritten_bytes,
-            read_depth: ReadDepth::new(),
+            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             stall_end: Mutex::default(),
             write_failure_end: Mutex::default(),
         });
@@ -228,12 +227,13 @@ impl EntryStore {
         byte_count: usize,
         read: impl FnOnce(Arc<dyn File>) -> F,
     ) -> Option<T> {
+        let _permit = self.read_permits.acquire().await;
         let open_file = async {
             self.environment.disk.open(&self.get_path(region_id, DATA_EXTENSION), OPEN_DIRECT).await
         };
         let operation =
             async { read(self.open_files.get_or_insert_async(&region_id, open_file).await?).await };
-        let result = self.read_depth.run_read(self.run_unless_stalled(operation)).await?;
+        let result = self.run_unless_stalled(operation).await?;
         self.counters.disk_read_bytes.fetch_add(byte_count as u64, Relaxed);
         if !self.entries.lock().regions.contains_key(&region_id) {
             // An open handle would keep the space of the evicted file.
@@ -273,22 +273,16 @@ impl EntryStore {
             Found::Written(location) => location,
         };
         let skipped_bytes: usize = skipped_lengths.iter().copied().map(pad_to_page).sum();
-        let mut next_position = u64::from(location.position) + skipped_bytes as u64;
-        let reads = read_lengths.chunks(self.read_depth.get_max_block_count()).map(|lengths| {
-            let padded_lengths = Vec::from_iter(lengths.iter().copied().map(pad_to_page));
-            let position = next_position;
-            next_position += padded_lengths.iter().sum::<usize>() as u64;
-            let read = move |file: Arc<dyn File>| async move {
-                if let [length] = lengths {
-                    return Ok(vec![read_unaligned(&*file, position, *length).await?]);
-                }
-                let mut pieces = file.read_vectored_at(position, padded_lengths).await?;
-                pieces.iter_mut().zip(lengths).for_each(|(piece, &length)| piece.truncate(length));
-                Ok(pieces)
-            };
-            self.read_file((key, location.region_id), lengths.iter().sum(), read)
-        });
-        let runs: Option<Vec<_>> = join_all(reads).await.into_iter().collect();
-        Some(runs?.concat())
+        let position = u64::from(location.position) + skipped_bytes as u64;
+        let read = |file: Arc<dyn File>| async move {
+            if let [length] = read_lengths {
+                return Ok(vec![read_unaligned(&*file, position, *length).await?]);
+            }
+            let padded_lengths = read_lengths.iter().copied().map(pad_to_page).collect();
+            let mut pieces = file.read_vectored_at(position, padded_lengths).await?;
+            pieces.iter_mut().zip(read_lengths).for_each(|(piece, &length)| piece.truncate(length));
+            Ok(pieces)
+        };
+        self.read_file((key, location.region_id), byte_count, read).await
     }
 }
