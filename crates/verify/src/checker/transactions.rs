@@ -136,8 +136,11 @@ impl<'a> Model<'a> {
             }
             (&TransactionalRequest::Read { partition, is_committed, .. }, Some(read)) => {
                 let log = self.logs.get_mut(&*operation.topic).expect("the log was created");
-                let end_offset = log.end_offsets.entry(partition).or_default();
-                *end_offset = read.high_watermark.unwrap_or(0).max(*end_offset);
+                // A page of the administration API has only the last stable offset.
+                if let Some(high_watermark) = read.high_watermark {
+                    let end_offset = log.end_offsets.entry(partition).or_default();
+                    *end_offset = high_watermark.max(*end_offset);
+                }
                 if is_committed {
                     Ok(())
                 } else {
