@@ -86,7 +86,8 @@ async fn measure_groups(
     groups: Vec<(String, CommittedOffsets)>,
 ) -> Vec<TopicLag> {
     let mut offsets_by_topic = BTreeMap::<TopicId, BTreeMap<String, Vec<(u32, i64)>>>::new();
-    for (group_id, offsets) in groups {
+    // A split's parent and child both have a group for a while. The child is listed later, and is current.
+    for (group_id, offsets) in BTreeMap::from_iter(groups) {
         for (partition, offset) in offsets {
             let groups = offsets_by_topic.entry(partition.topic_id).or_default();
             groups.entry(group_id.clone()).or_default().push((partition.index, offset));
