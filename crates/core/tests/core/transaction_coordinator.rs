@@ -236,3 +236,20 @@ fn delayed_begin_reopens_no_transaction_after_an_abort() {
         assert_eq!(cluster.shards[0][1].shard.iter_open_transaction_ids().count(), 0);
     }
 }
+
+#[test]
+fn begin_that_its_abort_has_overtaken_opens_no_transaction() {
+    let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
+    let producer = cluster.initialize(key, None).unwrap();
+    for _ in 0..2 {
+        let transaction = get_transaction(&cluster.add_logs(key, producer, 1).unwrap());
+        let (id, outcome) = (transaction.id, Outcome::Aborted);
+        let target = EndTarget::Number(Some(id.number));
+        cluster.coordinate(key, CoordinatorCommand::Decide { producer, outcome, target }).unwrap();
+        cluster.commit_step(TransactionCommand::End { id, outcome, participants: list_logs(1) });
+        cluster.coordinate(key, CoordinatorCommand::Complete { id }).unwrap();
+        cluster.restart();
+        cluster.commit_step(TransactionCommand::Begin { transaction, participants: list_logs(1) });
+        assert_eq!(cluster.shards[0][1].shard.iter_open_transaction_ids().count(), 0);
+    }
+}

@@ -7,12 +7,13 @@ use forklog_encoding::wire_format;
 use forklog_kafka::records::BatchHeader;
 
 use super::{OpenTransaction, TransactionId};
-use crate::LogId;
 use crate::shard::producer::ProducedBatch;
 use crate::shard::{AppendError, SessionId, Shard, is_sequence_after};
+use crate::{LogId, TopicId};
 
 /// In one shard: for topics, and again for forks.
 const MAX_ABORT_COUNT: usize = 2048;
+const NO_EPOCH: i16 = -1;
 
 #[wire_format]
 #[derive(Clone, Copy)]
@@ -27,10 +28,21 @@ pub(in crate::shard) struct LastAbort {
 }
 
 impl Shard {
-    /// At the limit, forgets the abort of the oldest transaction.
     pub(super) fn record_abort(&mut self, log_id: LogId, open: &OpenTransaction) {
-        let TransactionId { producer_id, number } = open.transaction.id;
-        let (epoch, is_fork) = (open.transaction.epoch, log_id.owner_id != open.root_id);
+        self.insert_abort((log_id, open.root_id), open.transaction.id, open.transaction.epoch);
+    }
+
+    /// For an `End` that has overtaken its `Begin`. No batch was sent, so no session needs to be confirmed.
+    pub(super) fn record_unopened_abort(&mut self, log: (LogId, TopicId), id: TransactionId) {
+        match self.transactions.aborts.get_mut(&(log.0, id.producer_id)) {
+            Some(abort) => abort.number = abort.number.max(id.number),
+            None => self.insert_abort(log, id, NO_EPOCH),
+        }
+    }
+
+    /// At the limit, forgets the abort of the oldest transaction.
+    fn insert_abort(&mut self, (log_id, root_id): (LogId, TopicId), id: TransactionId, epoch: i16) {
+        let (TransactionId { producer_id, number }, is_fork) = (id, log_id.owner_id != root_id);
         let aborts = &mut self.transactions.aborts;
         let abort = LastAbort { number, epoch, is_fork, session_id: None, refused_sequence: None };
         aborts.insert((log_id, producer_id), abort);

@@ -103,6 +103,8 @@ impl Shard {
             let key = (log.log_id, id.producer_id);
             if self.transactions.open.get(&key).is_some_and(|open| open.transaction.id == id) {
                 self.end_in_log(key, outcome, entry_time, on_change);
+            } else if outcome == Outcome::Aborted && !self.is_closed(log.log_id.owner_id) {
+                self.record_unopened_abort((log.log_id, log.root_id), id);
             }
         }
         ShardOutput::None
