@@ -35,6 +35,34 @@ A miss that is not written stays in a small FIFO in memory, because its reader c
 | Also fills by size | 221 | 49 / 221 | 38, 262 |
 
 **The tasks still do not finish in that layout.** After both changes, two runs finished 30 and 14 of 83, because a storage node's memory was exhausted. With a limit of 256 MiB, each of the three holds every
-tail, and `other_heap` reached 170 MB. That growth is not traced. Without wide forks it stayed below 83 MB and replay reached 443 MB/s, but a slow disk then held up the appends.
+tail, and `other_heap` reached 170 MB. [Its causes](#the-storage-nodes-memory) were found later. Without wide forks it stayed below 83 MB and replay reached 443 MB/s, but a slow disk then held up the appends.
 
 With six storage nodes of 450 MiB and 1,000 MB of history, one run finished 83 of 83 tasks at 451 MB/s. It missed 433 MB/s, and wrote 104, provisional chunks included.
+
+## The storage nodes' memory
+
+A sampling heap profile of that layout, with 300 MB of history and 17 s of agents, found no leak. A node of 256 MiB refuses forks from about 195 MiB outside its caches and mapped files.
+
+| Part | MiB |
+| --- | --- |
+| Before agents start: heap outside the caches; allocator metadata, fragmentation and stacks | 45 to 70; 25 to 45 |
+| Tails of about 23 wide forks, with their local copies and chunk lists | About 20, and growing with each fork |
+| Producer states, mostly production's | 16 |
+| Waiting requests of the replay nodes | Up to 21 in the samples; `other_heap` had a peak of 50 above its trend |
+
+Only the last row was a bug, and needs a store. A paced miss counts as delayed after 250 ms, gives up its permit, and its fetch then starts the reads of all other partitions.
+So reading back one wide fork put thousands of requests of about 12 KB on a storage node, outside every budget. A fork now has at most 32 fills at once, which keep that permit.
+A lower limit of requests on a peer connection was rejected, since reads of a hung store would fill it (not measured).
+
+| Build, on a host with a load of 45 to 130 | Tasks refused, of 117 |
+| --- | --- |
+| Before; the first two with the profiler | 49, 19, 35; 0 with `fork_threads=2` |
+| `ab61ef91` | 19, 0 |
+
+**The layout still exhausts its memory,** with `other_heap` at up to 138 MiB, and those runs were not profiled. Each of three nodes holds every tail, about 0.8 MB for each written wide fork, so `freight`'s
+100 such forks a minute cannot fit for long. Paging idle tails out to disk is the next design.
+
+## A failed exchange of backlogs
+
+It cleared the known backlogs, so a timeout admitted new forks in overload. They now stay for 4 s. That was the suspect for one failure of `overloaded_node_refuses_forks_and_finishes_every_replay_without_an_error`,
+but that scenario injects no fault that fails an exchange, and its failure was not reproduced.
