@@ -176,3 +176,13 @@ def test_page_that_exceeds_the_small_reservation_is_evaluated_once(
     rows = f'SELECT value, offset FROM "{topic}" ORDER BY value DESC LIMIT 9'
     sql = f"SELECT offset, length(value), substr(value, -1) FROM ({rows}) ORDER BY 1"
     assert query_rows(api, sql) == [[index, 600_000, str(index)] for index in range(5)]
+
+
+@pytest.mark.parametrize("limit_mb", [32, 128])
+def test_small_node_answers_a_query_of_the_command(tmp_path: Path, limit_mb: int) -> None:
+    """The command allows the largest result."""
+    with run_cluster(tmp_path, [f"memory_limit_mb={limit_mb}"], node_count=1) as cluster:
+        cluster.create_topic("orders", 1)
+        cluster.open_failover_http().append_values("orders", ["first"])
+        result = cluster.run_command("query", "SELECT value FROM orders", "--timeout=10s")
+        assert result["rows"] == [["first"]]

@@ -65,7 +65,7 @@ impl MemoryBudget {
             catch_up_cache: total * 5 / 100,
             descriptor_cache: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
             fork_connections: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
-            fork_responses: total * 10 / 100,
+            fork_responses: total.max(MIN_ENFORCED_LIMIT) * 10 / 100,
             fork_offsets: total.max(MIN_ENFORCED_LIMIT) * 10 / 100,
             fork_members: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
             overflow_keys: total.max(MIN_ENFORCED_LIMIT) * 10 / 100,
