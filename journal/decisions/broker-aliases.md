@@ -104,3 +104,6 @@ So aliases help where the network can carry a packet for each record, and hurt w
 The default is 4 again, and a node shows aliases only while it gets at most 15,000 such records a second. One sample of 250 ms above that counts for 5 s.
 The limit lies between the two measured rates on this tunnelled network, and a real network card probably allows more. Producers of large batches reach it early, and keep one ID as before.
 A producer that has aliases keeps them until its next metadata refresh, at most 5 minutes after the load rises. Making it refresh at once was not built.
+
+Transactional producers get no aliases. The refusal that makes a client refresh its metadata can hit a batch during `abort_transaction`, which then [blocks](transaction-delays.md#the-block-of-abort_transaction).
+That happened to one of three producers within 25 s on a healthy cluster, at about 30 aborts a second each, and to none without aliases.

@@ -1,5 +1,7 @@
 """The additional broker IDs that a busy librdkafka producer sees."""
 
+import json
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,6 +13,7 @@ from kafka.protocol.metadata import ApiVersionsRequest
 from support.clients import ConfluentClient, ConfluentProducer
 from support.cluster import Cluster, run_cluster
 from support.raw import Connection, RawClient, build_batch, build_metadata, build_produce
+from support.transactions import start_producer
 from support.waiting import TIMEOUT_S, wait_until
 
 PARTITION_COUNT = 120
@@ -72,6 +75,22 @@ def test_loaded_node_shows_no_aliases(
 
     wait_until(lambda: count_brokers_under_load() == 3, "metadata without aliases", interval_s=0)
     wait_until(lambda: count_brokers() == len(ALIAS_IDS), "aliases after the load")
+
+
+def test_transactional_producer_gets_no_aliases(cluster: Cluster, name: str) -> None:
+    """The refusal that introduces them would block an abort that it overlaps."""
+    cluster.create_topic(name, PARTITION_COUNT)
+    statistics: list[str] = []
+    config = {"client.id": name, "statistics.interval.ms": 200, "stats_cb": statistics.append}
+    producer, end_time = start_producer(cluster, name, **config), time.monotonic() + 8
+    while time.monotonic() < end_time:
+        producer.begin_transaction()
+        for partition in range(PARTITION_COUNT):
+            producer.produce(name, b"value", partition=partition)
+        producer.commit_transaction(TIMEOUT_S)
+        time.sleep(0.02)
+    reports = (json.loads(report)["brokers"].values() for report in statistics)
+    assert {broker["nodeid"] for brokers in reports for broker in brokers} & ALIAS_IDS == {1, 2, 3}
 
 
 def test_producer_keeps_its_order_while_aliases_come_and_go(

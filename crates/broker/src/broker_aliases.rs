@@ -139,7 +139,7 @@ pub(crate) fn check_group_listing(client: &Client) -> io::Result<()> {
     Ok(())
 }
 
-/// A batch for a topic that has a producer ID.
+/// A batch for a topic that has a producer ID, and is in no transaction.
 pub(crate) struct IdempotentBatch {
     pub topic_id: TopicId,
     pub partition: i32,

@@ -46,7 +46,8 @@ impl Admission {
     }
 }
 
-/// Looks only at the request's first batch.
+/// Looks only at the request's first batch. A transaction gets no aliases: their start and their end
+/// each fail a batch, and librdkafka's abort blocks if that batch is in flight.
 fn find_idempotent_batch(
     request: &ProduceRequest,
     topics: &[ResolvedTopic],
@@ -54,7 +55,7 @@ fn find_idempotent_batch(
     let target = topics.first()?.1.as_ref().ok().filter(|target| !target.is_fork())?;
     let data = request.topic_data.first()?.partition_data.first()?;
     let header = BatchHeader::parse(data.records.as_ref()?).ok()?;
-    (header.producer_id >= 0).then(|| IdempotentBatch {
+    (header.producer_id >= 0 && !header.is_transactional).then(|| IdempotentBatch {
         topic_id: target.get_id(),
         partition: data.index,
         record_count: header.record_count.max(0) as u32,
