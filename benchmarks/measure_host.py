@@ -21,12 +21,11 @@ from support.cluster import find_free_base_port, load_dev_cluster, start_process
 from support.waiting import wait_until
 
 ROW_TIMEOUT_S = 240
-# The nodes of each role have a third of the stored history as memory, as in a temporary cluster.
+# The nodes of each role have at most a third of the history on their disks as memory.
 STORAGE_MEMORY_MB = 166
-REPLAY_MEMORY_MB = 500
+REPLAY_MEMORY_MB = 250
 FREIGHT_FLAGS = (
-    "--profile freight --history-mb 4000 --warmup-s 4 --control-s 10 --ramp-s 4 --phase-s 15"
-    " --drain-s 8"
+    "--profile freight --history-mb 2000 --warmup-s 3 --control-s 8 --ramp-s 3 --phase-s 12"
 )
 FREIGHT_CLUSTER = f"--nodes 6 --set memory_limit_mb={STORAGE_MEMORY_MB}"
 # The threads are those that `forklog server` starts on 32 cores.
@@ -136,7 +135,7 @@ def measure_row(server_binary: str, generator: str, row: Row) -> str:
         result = subprocess.run(
             [generator, "bench", *flags], capture_output=True, text=True, timeout=ROW_TIMEOUT_S
         )
-    if not result.stdout:
+    if result.returncode:
         raise RuntimeError(result.stderr)
     return row.format_report(json.loads(result.stdout))
 
@@ -156,7 +155,7 @@ def main() -> None:
         try:
             summary = measure_row(arguments.server_binary, arguments.generator, row)
         except (RuntimeError, OSError, subprocess.TimeoutExpired) as error:
-            summary = f"failed: {str(error).strip()[-160:]}"
+            summary = f"failed: {str(error).strip()[-300:]}"
         print(f"[{name}, {time.monotonic() - start_time:.0f} s] {summary}", flush=True)
 
 
