@@ -179,6 +179,7 @@ impl Runner<'_> {
 
     /// Creates a topic whose partitions hold equal parts of `history_mb`.
     async fn create_topic(&mut self, partitions: u32, history_mb: u64) -> anyhow::Result<Plan> {
+        let topic = self.allocate_names(1).remove(0);
         let plan = Plan {
             workload: Workload {
                 partitions,
@@ -189,8 +190,9 @@ impl Runner<'_> {
             bootstrap_servers: self.target.bootstrap_servers.clone(),
             agent_bootstrap_servers: self.target.get_agent_bootstrap_servers().into(),
             http_addresses: Vec::new(),
-            run_name: self.prefix.clone(),
-            topic: self.allocate_names(1).remove(0),
+            // `detect_fork_support` retires a name that it derives from this one.
+            run_name: topic.clone(),
+            topic,
             history_end_timestamp: get_unix_time_ms(),
             supports_forks: true,
             needs_cleanup: !self.target.is_local(),
