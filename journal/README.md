@@ -139,6 +139,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [One node's load at full scale](measurements/node-load.md)
 - [What each of the relay's three ideas gains alone](measurements/relay-ideas.md)
 - [Twelve machines with stock clients](measurements/twelve-machines.md)
+- [The full load on sixty machines](measurements/sixty-machines.md)
 - [Stock clients on machines](measurements/stock-clients-on-machines.md)
 - [librdkafka's latency on one host](measurements/librdkafka-latency.md)
 - [Release 0.3.0 against its rooflines](measurements/release-0.3-rooflines.md)
