@@ -153,6 +153,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [The CPU cost of the correctness fixes](measurements/correctness-cost.md)
 - [The rate of fork creations](measurements/fork-creation-rate.md)
 - [The figures of release 0.4, and ingest against Kafka](measurements/release-0.4-figures.md)
+- [Failures and growth in release 0.4](measurements/release-0.4-failures.md)
 - Earlier figures from the manual: [latency, isolation and forks](measurements/earlier-performance.md), [Kafka](measurements/earlier-comparison.md), [60 machines](measurements/earlier-scale.md),
   [forks at scale](measurements/earlier-forks-at-scale.md), [replay nodes](measurements/earlier-replay-nodes.md), [the object store](measurements/earlier-object-store.md) and [continuous forks](measurements/earlier-continuous-forks.md)
 

@@ -45,7 +45,7 @@ The first guess was that its coordinator could make it refresh. The sources of l
 | The coordinator closes its connection | Both clients then send Metadata to a connected broker, and the coordinator's connection is none. librdkafka takes the one that it used last, which is the silent one. On its new connection it skips topics that it has cached. Not measured. |
 | A rebalance, in which the group's leader asks the coordinator for Metadata | It waits for a heartbeat of 3 s, stops every group of the cluster, and misses consumers without a group. Not measured. |
 | Keeping the coordinator off the partitions' leader | It gains nothing without one of the above. |
-| **Chosen:** [neighbouring partitions have different leaders](partition-locality.md#even-and-odd-partitions) | In one run with only that change, the slowest delivery was 1.5 s for the silence. For the cut it was 2.3 s, and 1.6 s once the script had stopped taking 0.5 s to cut all links. |
+| **Chosen:** [neighbouring partitions have different leaders](partition-locality.md#even-and-odd-partitions) | In one run with only that change, the slowest delivery was 1.5 s for the silence. For the cut it was 2.3 s, and 1.6 s once the script had stopped taking 0.5 s to cut all links. [Later runs](../measurements/release-0.4-failures.md) took 1.8 to 2.2 s for both. |
 
 `test_librdkafka_consumer_of_a_range_leaves_a_silent_node_without_a_timeout` times out after 60 s without it. A consumer whose partitions have one leader, as one partition does, still waits for its request timeout.
 
