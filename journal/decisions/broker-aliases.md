@@ -54,7 +54,7 @@ The generator's own delay rose with aliases. The cause is not traced: it may be 
 ## Four instead of eight
 
 On machines, eight aliases made 160 producers [fall behind by seconds](../measurements/twelve-machines.md#the-first-set-of-machines). One host reproduced that with 12 nodes in tmpfs, 400 partitions, and
-a patch that held each acknowledgement for 15 ms. The commit "Hold acknowledgements and limit the fetch interval through variables" has it, and "Remove the variables for acknowledgements and the fetch interval" reverts it.
+a patch that held each acknowledgement for 15 ms. `69e4e92f` has it, and `6e45659c` reverts it.
 Deliveries were not held, so they show the wait for the window. The clients had a sending thread each, and reserved cores. Each cell is the delivery p99 of one run of 4 to 6 s, in ms.
 
 | Producers; MB/s | Clients' cores, of those needed | 1 ID | 2 | 4 | 8 |

@@ -30,7 +30,7 @@ That is 106 MB/s, or 1.5 million records a second, for each core, with the WAL a
 The profile is flat. The key map's cache misses take 10% of the node's time, the bitmap's insertions 9%, and the search summaries of the new segments 8%.
 `bbbf60b5` loaded the slots of a whole read before the insertions, and added the survivors in sorted groups of 32,768. In three alternating runs of
 release builds on a busy host, it had 114, 105 and 101 MB/s a core against 109, 106 and 93. The loads took as long as the misses had, and the sort
-as long as the insertions. The commit "Remove the key map's prefetch and the sorted insertion" reverts it. Huge pages for the map are not measured.
+as long as the insertions. `3ada4bb5` reverts it. Huge pages for the map are not measured.
 
 librdkafka's test 0077 passes, on nodes with `producer.idempotence.required=false`.
 

@@ -74,7 +74,7 @@ After replication rounds of 2 ms and a runtime for each thread, records reach a 
 | 2 | 3.9, 3.8 | 6.8, 6.7 | 110, 107 | 52, 51 |
 | 5 | 5.5, 5.5 | 9.7, 9.5 | 101, 94 | 45, 42 |
 
-`EXP_FETCH_MS` sets that interval in the commit "Hold acknowledgements and limit the fetch interval through variables", which "Remove the variables for acknowledgements and the fetch interval" reverts.
+`EXP_FETCH_MS` sets that interval in `69e4e92f`, which `6e45659c` reverts.
 
 That is 4 ms for a tenth of the CPU time, on threads that are half idle. [On machines](../measurements/twelve-machines.md#the-first-set-of-machines) it changed nothing, since a round trip already spaces the fetches.
 So the thresholds are now for each production thread: no wait up to 30,000 batches a second, and 5 ms from 70,000. Four threads then wait as before at 75,000 records a second, and not at all at 25,000. That follows from the thresholds, and was not measured again.

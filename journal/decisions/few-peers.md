@@ -2,8 +2,8 @@
 
 **Problem.** One of 60 nodes had 23 to 27 Raft peers, so few of its messages could share a frame.
 
-The commit "Give nodes few Raft peers, and keep partition ranges together" has the alternatives behind `EXP_PEERS`, and
-"Keep four peers and blocks of partitions, and remove the alternatives" removes them. All figures precede paced rounds and the connection thread.
+`eeeefdfe` has the alternatives behind `EXP_PEERS`, and
+`fcb10c88` removes them. All figures precede paced rounds and the connection thread.
 
 ## How many
 

@@ -1,7 +1,7 @@
 # One harness for the Python tests
 
 **Problem.** Five modules started nodes, five proxies copied TCP connections, and two clients encoded Kafka requests. A change of a command or
-of a helper had to be repeated in each. Two scripts of known issues had stopped working that way: one reused a retired fork name, and one called
+of a shared function had to be repeated in each. Two scripts of known issues had stopped working that way: one reused a retired fork name, and one called
 the sarama builder with its old signature.
 
 | Part | Chosen | Rejected, not measured |

@@ -2,7 +2,7 @@
 
 **Problem.** A consumer of 20 consecutive partitions had 20 leaders, and so one response for nearly each record.
 
-`EXP_BLOCKS` selects the variants, in the commit that [Few Raft peers](few-peers.md) names. `freight` without agents on 32 cores, with 12 nodes,
+`EXP_BLOCKS` selects the variants, in `eeeefdfe`. `freight` without agents on 32 cores, with 12 nodes,
 400 partitions, 32 producers and 30 MB/s, in three alternating rounds of 7 s:
 
 | Variant | p50, ms | p99 | Servers' cores | Generator's cores |

@@ -71,7 +71,7 @@ The rate decides, and not a round's size: a pause in proportion to the size woul
 
 `forklog bench node-load --nodes 60 --warmup-s 2 --phase-s 3 --set memory_limit_mb=512`, with `--generator-threads 8` from 50,000, in tmpfs, on 32 AMD EPYC vCPUs. All builds have LTO and four production threads, and took turns.
 "New" adds pacing by load, [merged entries](merged-entries.md) and [production's runtimes](production-threads.md) to `a58cf198`.
-The commit "Put the alternatives for production's CPU time behind variables" has every variant, and the next one removes them.
+`9a0da997` has every variant, and `f5cf5bef` removes them.
 
 | Build | 25,000: µs a record | p99, ms | 50,000: µs | p99, ms | 75,000: µs | p99, ms |
 | --- | --- | --- | --- | --- | --- | --- |

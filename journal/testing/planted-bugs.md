@@ -157,4 +157,4 @@ No simulated client passed for librdkafka, so no node ever [forwarded](../decisi
 | Early export | A child imports an export from 50 ms before the freeze. | `--faults Split`, no generator | 6 of 6 | `TotalOrder`, `FreshContinuousFork`, and four panics |
 
 The third breaks no promise. A check was written for it, on the guess that the batch that passes gets OUT_OF_ORDER_SEQUENCE_NUMBER. It gets a retriable error instead, and its retry is stored in order.
-So that check could not fail, and the commit "Remove a check of forwarded appends that cannot fail" deletes it.
+So that check could not fail, and `82928e3f` deletes it.
