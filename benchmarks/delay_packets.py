@@ -15,7 +15,7 @@ from collections import deque
 
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 # The first half of the bridge's subnet and the second, which are more specific than its own route.
-ROUTES = ["10.77.0.0/25", "10.77.0.128/25"]
+ROUTES = ["10.0.0.0/25", "10.0.0.128/25"]
 IP_DESTINATION = slice(16, 20)
 
 

@@ -8,11 +8,11 @@ from collections.abc import Iterable
 from support.cluster import Cluster
 from support.waiting import wait_until
 
-GATEWAY_HOST = "10.77.0.254"
+GATEWAY_HOST = "10.0.0.254"
 
 
 def get_host(node_id: int) -> str:
-    return f"10.77.0.{node_id}"
+    return f"10.0.0.{node_id}"
 
 
 def run_shell(script: str, command_prefix: Iterable[str] = ()) -> None:
