@@ -272,15 +272,24 @@ def test_late_append_without_acks_does_not_reach_a_newer_fork(
     wait_until(lambda: api.read_values(fork) == ["kept", "new"], "the new connection's append")
 
 
-@pytest.mark.parametrize("client_id", ["service", "kafka-python"])
-def test_deletion_behind_an_answered_request_spares_the_recreated_topic(
-    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str, client_id: str
-) -> None:
+@contextlib.contextmanager
+def connect_before_recreation(
+    cluster: Cluster, confluent: ConfluentClient, topic: str, client_id: str
+) -> Iterator[Connection]:
+    """Yields a connection whose last response precedes the recreation of `topic`."""
     with contextlib.closing(Connection(cluster.get_node().kafka_address, client_id)) as connection:
         connection.call(ApiVersionsRequest(version=2))
         connection.call(build_metadata(topic))
         confluent.delete_topic(topic)
         confluent.create_topic(topic)
+        yield connection
+
+
+@pytest.mark.parametrize("client_id", ["service", "kafka-python"])
+def test_deletion_behind_an_answered_request_spares_the_recreated_topic(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str, client_id: str
+) -> None:
+    with connect_before_recreation(cluster, confluent, topic, client_id) as connection:
         api.append_values(topic, ["acknowledged"])
         connection.call(build_metadata(topic))
         time.sleep(0.3)
@@ -401,11 +410,7 @@ def test_requests_behind_a_refused_one_are_answered(
 def test_deletion_that_arrives_after_a_refusal_spares_the_recreated_topic(
     cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str, client_id: str
 ) -> None:
-    with contextlib.closing(Connection(cluster.get_node().kafka_address, client_id)) as connection:
-        connection.call(ApiVersionsRequest(version=2))
-        connection.call(build_metadata(topic))
-        confluent.delete_topic(topic)
-        confluent.create_topic(topic)
+    with connect_before_recreation(cluster, confluent, topic, client_id) as connection:
         request = DeleteTopicsRequest(version=3, topic_names=[topic], timeout_ms=5000)
         assert is_retriable(connection.call(request).responses[0].error_code)
         connection.send_requests(request)
