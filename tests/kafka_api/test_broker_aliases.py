@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from confluent_kafka import Producer
 from kafka.protocol.admin import ListGroupsRequest
 from kafka.protocol.metadata import ApiVersionsRequest
 
@@ -77,18 +76,28 @@ def test_loaded_node_shows_no_aliases(
     wait_until(lambda: count_brokers() == len(ALIAS_IDS), "aliases after the load")
 
 
-def test_transactional_producer_gets_no_aliases(cluster: Cluster, name: str) -> None:
+def test_transactional_producer_gets_no_aliases(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
     """The refusal that introduces them would block an abort that it overlaps."""
     cluster.create_topic(name, PARTITION_COUNT)
     statistics: list[str] = []
     config = {"client.id": name, "statistics.interval.ms": 200, "stats_cb": statistics.append}
     producer, end_time = start_producer(cluster, name, **config), time.monotonic() + 8
+    committed_values: list[bytes] = []
     while time.monotonic() < end_time:
-        producer.begin_transaction()
-        for partition in range(PARTITION_COUNT):
-            producer.produce(name, b"value", partition=partition)
-        producer.commit_transaction(TIMEOUT_S)
-        time.sleep(0.02)
+        value = b"%d" % len(committed_values)
+        for end_transaction in [producer.abort_transaction, producer.commit_transaction]:
+            producer.begin_transaction()
+            for partition in range(PARTITION_COUNT):
+                producer.produce(name, value, partition=partition)
+            assert producer.flush(TIMEOUT_S) == 0
+            end_transaction(TIMEOUT_S)
+            time.sleep(0.02)
+        committed_values.append(value)
+    with confluent.open_consumer(name, group_id=name) as consumer:
+        records = consumer.read_records(PARTITION_COUNT * len(committed_values))
+    assert [record.value for record in records] == PARTITION_COUNT * committed_values
     reports = (json.loads(report)["brokers"].values() for report in statistics)
     assert {broker["nodeid"] for brokers in reports for broker in brokers} & ALIAS_IDS == {1, 2, 3}
 
@@ -147,34 +156,3 @@ def test_producer_keeps_its_order_while_aliases_come_and_go(
     assert all(
         int(item.value) == item.offset * PARTITION_COUNT + item.partition for item in records
     )
-
-
-def test_transactions_go_on_when_aliases_appear(
-    cluster: Cluster, confluent: ConfluentClient, name: str
-) -> None:
-    confluent.create_topic(name, PARTITION_COUNT)
-    statistics: list[str] = []
-    config = {"statistics.interval.ms": 200, "stats_cb": statistics.append, "client.id": name}
-    producer = Producer(
-        config | {"bootstrap.servers": cluster.bootstrap_servers, "transactional.id": name}
-    )
-    producer.init_transactions(TIMEOUT_S)
-    committed_values: list[bytes] = []
-
-    def run_transactions() -> bool:
-        """Returns whether the producer had aliases before them."""
-        is_aliased = bool(statistics) and '"leader":3000' in statistics[-1]
-        value = b"%d" % len(committed_values)
-        for is_commit in [False, True]:
-            producer.begin_transaction()
-            for partition in range(PARTITION_COUNT):
-                producer.produce(name, value, partition=partition)
-            assert producer.flush(TIMEOUT_S) == 0
-            producer.commit_transaction() if is_commit else producer.abort_transaction()
-        committed_values.append(value)
-        return is_aliased
-
-    wait_until(run_transactions, "a partition whose leader is an alias", interval_s=0)
-    with confluent.open_consumer(name, group_id=name) as consumer:
-        records = consumer.read_records(PARTITION_COUNT * len(committed_values))
-    assert [record.value for record in records] == PARTITION_COUNT * committed_values
