@@ -62,6 +62,10 @@ A lower limit of requests on a peer connection was rejected, since reads of a hu
 **The layout still exhausts its memory,** with `other_heap` at up to 138 MiB, and those runs were not profiled. Each of three nodes holds every tail, about 0.8 MB for each written wide fork, so `freight`'s
 100 such forks a minute cannot fit for long. Paging idle tails out to disk is the next design.
 
+Written forks alone also pass the limit. On `d11c9168`, three nodes of 256 MiB with a store and no other load got one record of 200 bytes in each of a fork's 2,000 partitions, one fork after another.
+Their peak stayed at 228 MiB up to 110 forks, and was 278 to 291 MiB at 120. It then fell, and fork 208 was refused. Production still appended, and a fork was accepted 7 s after the others were dropped.
+`wide_forks_exceed_memory` had 287 MiB after 118 forks. Each is one run on a host with a load above 100. The jump is not profiled; checkpoints of all shards at once are a guess.
+
 ## A failed exchange of backlogs
 
 It cleared the known backlogs, so a timeout admitted new forks in overload. They now stay for 4 s. That was the suspect for one failure of `overloaded_node_refuses_forks_and_finishes_every_replay_without_an_error`,
