@@ -179,10 +179,11 @@ def test_page_that_exceeds_the_small_reservation_is_evaluated_once(
 
 
 @pytest.mark.parametrize("limit_mb", [32, 128])
-def test_small_node_answers_a_query_of_the_command(tmp_path: Path, limit_mb: int) -> None:
-    """The command allows the largest result."""
+def test_small_node_answers_a_query_that_allows_the_largest_result(
+    tmp_path: Path, limit_mb: int
+) -> None:
     with run_cluster(tmp_path, [f"memory_limit_mb={limit_mb}"], node_count=1) as cluster:
         cluster.create_topic("orders", 1)
-        cluster.open_failover_http().append_values("orders", ["first"])
-        result = cluster.run_command("query", "SELECT value FROM orders", "--timeout=10s")
-        assert result["rows"] == [["first"]]
+        (api := cluster.open_http(1)).append_values("orders", ["first"])
+        response = send_query(api, "SELECT value FROM orders", max_bytes=4 << 20)
+        assert response.status == 200 and response.parse_json()["rows"] == [["first"]]
