@@ -91,6 +91,14 @@ that message, and passes since each abort starts an epoch. The fault test did no
 `_DESTROY_BROKER` stays. The client fails the requests of a broker that Metadata omits with this code, which `rd_kafka_txn_handle_TxnOffsetCommit` does not retry. Listing
 silent nodes would avoid it, but consumers leave such a node by that omission.
 
+## Two observations without a cause in the nodes
+
+A client process of the fault test ended twice, with SIGABRT and SIGSEGV, in loops that open a librdkafka consumer, read a fork and close it. We could not reproduce that. 16 such processes ran for 240 s while nodes were
+paused and killed, and 12 more with `MALLOC_PERTURB_`. They read a topic, without TLS or SASL.
+
+The Java case of `test_exactly_once.py` once took 87 s instead of 20. In 12 runs on a shared machine it took 25 to 114 s, and the slowest ran at a load average of 150 to 180 on 32 cores. The slow steps were those that start a JVM:
+3 to 44 s each, and 32 s before any fault. The steps after a node's kill took 1 to 4 s, and once 21 s.
+
 ## Producers after a restore
 
 Only Produce checked the cluster's tag in the producer ID. So a producer of the old cluster could commit the restored part of its transaction, and got a success although its later records were lost.
