@@ -62,7 +62,10 @@ def check_call_returns(proxy: HookProxy, call: Callable[[], None], timeout_s: fl
     future.result()
 
 
-@pytest.mark.parametrize(("api_key", "delay_s"), [(FIND_COORDINATOR, 0), (TXN_OFFSET_COMMIT, 3.5)])
+@pytest.mark.parametrize(
+    ("api_key", "delay_s"),
+    [(FIND_COORDINATOR, 0), (TXN_OFFSET_COMMIT, 2.5), (TXN_OFFSET_COMMIT, 3.5)],
+)
 def test_offsets_commit_through_a_replay_node_after_a_partition(
     local: LocalCluster, name: str, api_key: int, delay_s: float
 ) -> None:
