@@ -68,7 +68,9 @@ def run_link_processes(
 ) -> None:
     """Runs two processes, and replaces one of them every few seconds."""
     target = session.target
-    command = [str(target.binary), "link", "run", LINK_NAME, *options]
+    # The processes also end if this one is killed.
+    command = ["setpriv", "--pdeathsig=KILL", str(target.binary), "link", "run", LINK_NAME]
+    command += options
     command += [f"--bootstrap-server={target.bootstrap_servers}"]
     command += [f"--ca-file={target.ca_file}"] if target.ca_file else []
     if target.token:

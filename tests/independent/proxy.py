@@ -5,6 +5,7 @@ import struct
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from support.tcp_proxy import Link, Proxy
@@ -54,17 +55,21 @@ class PeerProxy(Proxy):
         self.add_listener(peer_address, proxy_port)
 
     def serve_link(self, link: Link) -> None:
+        """The lookup can outlast a handshake on a busy host, so only a fault waits for it."""
         ports = link.client.getpeername()[1], link.client.getsockname()[1]
-        source_id = find_socket_owner(*ports, self.get_pids())
         target_id = self.node_ids[link.target_address]
-        if source_id is not None:
-            self.forward_messages(
-                link,
-                partial(self.delay_while_blocked, source_id, target_id),
-                partial(self.delay_while_blocked, target_id, source_id),
-            )
+        with ThreadPoolExecutor(1) as executor:
+            source = executor.submit(find_socket_owner, *ports, self.get_pids())
 
-    def delay_while_blocked(self, source_id: int, destination_id: int, data: bytes) -> bytes:
-        while (source_id, destination_id) in self.blocked_links:
-            time.sleep(0.01)
-        return data
+            def delay_while_blocked(is_request: bool, data: bytes) -> bytes:
+                while self.blocked_links:
+                    if (source_id := source.result()) is None:
+                        raise ConnectionResetError("no node has the connection")
+                    node_ids = (source_id, target_id) if is_request else (target_id, source_id)
+                    if node_ids not in self.blocked_links:
+                        break
+                    time.sleep(0.01)
+                return data
+
+            hooks = partial(delay_while_blocked, True), partial(delay_while_blocked, False)
+            self.forward_messages(link, *hooks)
