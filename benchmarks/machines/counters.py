@@ -49,7 +49,8 @@ def read_thread_times() -> dict[tuple[str, str], float]:
     """Returns the CPU seconds by thread ID and name. The names lack their numbers."""
     times = {}
     for path in Path("/proc").glob("[0-9]*/task/*/stat"):
-        with contextlib.suppress(OSError):
+        # A thread can exit during the read, and its name need not be UTF-8.
+        with contextlib.suppress(OSError, ValueError):
             prefix, fields = path.read_text().rsplit(")", 1)
             thread_id, name = prefix.split(" (", 1)
             ticks = sum(map(int, fields.split()[11:13]))

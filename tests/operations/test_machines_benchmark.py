@@ -101,7 +101,7 @@ def test_all_machines_print_the_same_ranking() -> None:
         ("sixty.ini relay", {}, "relay needs 135 machines"),
         ("twelve.ini builtin", {"producer": 1}, "unknown keys ['producer']"),
         ("twelve.ini builtin", {"faults": "1 kill 2"}, "a fault must be START_S"),
-        ("twelve.ini java", {}, "has no run 'java'"),
+        ("twelve.ini unknown", {}, "has no run 'unknown'"),
     ],
 )
 def test_invalid_plan_is_refused(
