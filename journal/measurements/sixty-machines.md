@@ -99,6 +99,8 @@ One run at 1.5 GB/s with agents. The machines' network was already saturated bef
 | A node gets all leaderships of its peers | It led 24 shards against a mean of 8, and sent 360 MB/s. | The same commit |
 | The benchmark's history took minutes | A producer has five batches of a partition in flight, which gave about 0.7 MB/s for each. 5 GB were not written after 250 s. | The preload is pipelined: 20 GB take about 30 s, and the whole set-up 60 to 70 s. |
 
+**`7eec7cfb` is not measured at this size.** All runs predate it, and none was repeated on the release's code.
+
 Uploads start when a chunk is 20 s old, and at 1.5 GB/s their lag then kept rising, to 88 and 95 s in the two steady runs. At 200 MB/s it stayed at 20 to 27 s.
 MinIO took 420 MB/s of compressed objects, while its machines lost 1.2 to 1.7 cores. Whether it or the moving leaderships held single shards back is not separated.
 
