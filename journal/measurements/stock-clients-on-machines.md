@@ -8,7 +8,7 @@ One host cannot tell, since its packets cost neither a round trip nor a tunnel's
 The commit "Put the alternatives for the latency on machines behind variables" has the variants, and the next one removes them. Every record was checked, and no check failed.
 *Commit* is the mean time from a request's arrival to its response, and the *round trip* is a TCP handshake under load. Both are of the median server.
 
-Of 48 machines, 16 were given back because they lost most CPU time to other tenants. One run on some of those, which lost up to 4.6 cores, is left out.
+Of 48 machines, 16 were excluded because they lost most CPU time to other tenants. One run on some of those, which lost up to 4.6 cores, is left out.
 The rest still lost 0.1 to 4 cores in single runs, and B became useless after five minutes. So p99 varies twofold between equal runs, and only larger differences count.
 
 Java needed a [new driver](../../docs/reference/benchmark.md#clients). `StockClientDriver.java` has its own schedule and checks, which know only one host. JNI would have linked the binary to a JVM (not built).
@@ -91,3 +91,28 @@ of an entry. So one push for each entry would save about 1%, and was not built. 
 | Three nodes: huge pages for the heap | 81, 97 | 3.7, 4.0 | 8.1, 9.9 |
 
 Two threads also coalesce fetch responses, and leave the WAL on the replication thread. They give up the headroom for 75,000 records a second.
+
+## Twelve machines
+
+**Question.** What are the figures of release 0.4 with these defaults, beside release 0.3 and the relay, and with agents?
+
+**Method.** `twelve.ini` unchanged, with phases of 20 s, on the 32 of 86 machines that lost the least CPU time in a ranking. The build is `f0db3fc2` without LTO, whose later fixes concern only
+transactional producers and small nodes. The runs alternated, in three rounds within 17 minutes. [Performance](../../docs/performance.md#twelve-machines) has p99 and the tasks.
+
+**The machines were worse than in the [earlier runs](twelve-machines.md),** and got worse with each round. In every run a server lost 1.1 to 4.0 of its 6 cores, and a generator 1.5 to 3.7.
+So these runs compare the releases with each other, and not with the earlier figures. No check of forklog failed, and no send. The relay's third run lacked 2.4% of its deliveries when it stopped.
+
+| Run | p50, ms | p99 of acknowledgements, ms | Round trip of the median server: p50; p99, ms |
+| --- | --- | --- | --- |
+| Built-in | 21, 21, 34 | 110, 84, 687 | 4.0 to 5.9; 16 to 68 |
+| Release 0.3 | 35, 41, 68 | 497, 749, 1,620 | 6.7 to 9.3; 65 to 110 |
+| The relay | 20, 25, 26 | | 6.4 to 8.1; 21 to 63 |
+| TLS | 23, 30, 49 | 61, 1,395, 2,271 | 4.1 to 7.0; 14 to 63 |
+| Java | 28, 24, 43 | 138, 354, 1,389 | 4.1 to 8.3; 27 to 53 |
+| Release 0.3, one run | 52 | 3,142 | 8.7; 118 |
+| librdkafka at 10 MB/s | 15, 17, 23 | 147, 122, 139 | 4.0 to 5.6; 22 to 27 |
+| Release 0.3 | 30, 36, 53 | 458, 1,319, 541 | 6.9 to 7.5; 26 to 65 |
+| librdkafka at 25 MB/s, 160 producers | 52, 61, 78 | 564, 654, 1,039 | 9.6 to 11; 33 to 42 |
+
+Java's deliveries at 25 MB/s were 2.4 to 6.8 s late while its acknowledgements were not. So some consumers still fall behind, as with consecutive blocks above; that was not traced.
+With agents, librdkafka's replay reached 391 to 433 of 450 MB/s, and 0, 3 and 1 of 125 tasks were refused. The others that were not done had not ended 5 s after the phase.
