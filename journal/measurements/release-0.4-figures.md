@@ -36,6 +36,30 @@ The manual had five pages of figures from about twenty commits, with the goals o
 - The goal would need 1.2 GB/s, or at least 3.6 GB/s of synced writes. One such disk cannot do that, whatever the code. A fair test needs a disk for each node.
 - Kafka was not available on the idle host, so it had the worse conditions. Its settings are one choice, based on the first comparison. It was compiled from its source tag.
 
+## The runs on one host
+
+`0f3e4522` ran alternately with `3f24e86`, with the generator of the first, on an idle host. The page has every run. In the first round the hypervisor took up to 1.7 cores.
+
+| `measure_host.py` | Release | p50, ms | Storage nodes' cores | Refused tasks, of 100 |
+| --- | --- | --- | --- | --- |
+| `librdkafka-replay` | 0.4 | 20, 21, 16 | 9.6, 9.6, 9.9 | 0 |
+| | 0.3 | 43, 38, 33 | 7.7, 6.8, 6.9 | 9, 77, 67 |
+| `librdkafka` | 0.4 | 19, 12, 12 | 10.6, 11.3, 11.4 | 0 |
+| `builtin` | 0.4 | 3.9, 4.1, 3.9 | 11.2, 11.3, 11.0 | 0 |
+| `node-25000` | 0.4, with 4 peers | 6.0, 6.3, 6.0 | | |
+| | 0.3, with 23 peers | 34, 28, 18 | | |
+| `node-75000-tmpfs` | 0.4 | 1,407, 437, 329 | | |
+
+- **Three figures are worse than [those of earlier builds](earlier-performance.md#one-node-at-full-scale), and none is traced.** CPU for each record was 116 to 121 µs, and is 167. At 75,000 records a second in tmpfs,
+  p99 was 20 to 24 ms for 3 s, and the node now falls behind. Replay was 1.38 to 1.54 GB/s a core, and is 1.10 to 1.30. The hosts differ, and no earlier build ran on this one, so a regression is neither shown nor excluded.
+  `3f24e86` took 126 to 141 µs here, against 119 in its own earlier runs. On another host, a build between `3665b77d` and the release had 120 µs, and 39 ms at 75,000 a second, in tmpfs for 1 s.
+- The fork creation rate, the run at 75,000 a second on the disk, the flood of appends and the replay ran last. The hypervisor took 4.0 cores in the second of those, and 0.9 in the third.
+- Not run: the built-in client with replay nodes, 0.3's other `freight` rows, transactions and compaction.
+- `forklog bench forks` failed at its second topic, since every topic's probe fork had one name, which the first drop retired. No test runs that command. `0f3e4522` fixes it.
+- An earlier run of 0.3 with 4 GB of history had a p99 of 39 and 324 ms in `librdkafka-replay`, with 50% of the tasks done, and 112 ms in `node-25000`.
+- In one run of `measure_replay.py` on a busy host, 0.3 replayed 656 MB/s a core, and a build shortly after `3665b77d` 1,160. A production reader of the cold topic got 177 and 76 MB/s there, and 232 to 268 from `0f3e4522` on the idle host.
+- 5.1 million producer IDs got no refusal in one run before `3665b77d`. p99 was 15 ms, against 4.4 without that load.
+
 ## Features, on an idle host
 
 These are of `3665b77d` or shortly before, without LTO.
