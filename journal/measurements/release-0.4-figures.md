@@ -58,7 +58,6 @@ The manual had five pages of figures from about twenty commits, with the goals o
 - `forklog bench forks` failed at its second topic, since every topic's probe fork had one name, which the first drop retired. No test runs that command. `0f3e4522` fixes it.
 - An earlier run of 0.3 with 4 GB of history had a p99 of 39 and 324 ms in `librdkafka-replay`, with 50% of the tasks done, and 112 ms in `node-25000`.
 - In one run of `measure_replay.py` on a busy host, 0.3 replayed 656 MB/s a core, and a build shortly after `3665b77d` 1,160. A production reader of the cold topic got 177 and 76 MB/s there, and 232 to 268 from `0f3e4522` on the idle host.
-- 5.1 million producer IDs got no refusal in one run before `3665b77d`. p99 was 15 ms, against 4.4 without that load.
 
 ## Features, on an idle host
 
