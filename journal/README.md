@@ -150,6 +150,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [The baseline](measurements/baseline.md)
 - [The cost of a large cluster](measurements/cluster-scale.md)
 - [The cost of release 0.4](measurements/release-0.4-cost.md)
+- [The independent check of release 0.4](measurements/release-0.4-check.md)
 - [The CPU cost of the correctness fixes](measurements/correctness-cost.md)
 - [The rate of fork creations](measurements/fork-creation-rate.md)
 - [The figures of release 0.4, and ingest against Kafka](measurements/release-0.4-figures.md)
