@@ -89,7 +89,7 @@ pub struct NodeConfig {
     /// For a librdkafka producer that fills its request window. 8 saves it up to 2 ms more than 4, but its threads
     /// then slow a client that lacks CPU time: see `journal/decisions/broker-aliases.md`.
     pub max_broker_ids_per_node: usize,
-    /// How much fork work may add to the mean latency of production appends.
+    /// How much fork work may add to the tail latency of production appends.
     pub max_fork_delay_us: u64,
     /// See [`NodeConfig::get_initial_shard_count`].
     pub initial_shard_count: Option<u32>,
