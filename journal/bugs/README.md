@@ -344,6 +344,7 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 
 ## Security
 
+- [A node on an old copy of its disk served a dropped user](security/old-disk-undoes-revocation.md)
 - [`--manage` could not trim, and `--write` could not list offsets](security/offset-requests-need-read-grant.md)
 - [A dropped user kept its access on nodes that were cut off](security/revoked-user-on-minority-side.md)
 - [A follower of the audit log missed events after a forced recovery](security/audit-sequence-reused.md)

@@ -4,7 +4,7 @@ A model that wrote none of the server code listed the manual's promises, extende
 those of release 0.4, and ran it on a release build of `d11c9168`. All nodes and clients shared one 32-core machine with compilers and other tests.
 
 15 complete runs had 260 faults, 2,698,599 acknowledged records and 49,097 transactions. None lost a record or read a wrong one.
-One wrong answer remained: a node that starts on an old copy of its disk serves a revoked user's first requests.
+They found one wrong answer, which was fixed afterwards: a node that started on an old copy of its disk served a revoked user's first requests.
 
 ## Promises
 
@@ -80,7 +80,7 @@ It would also explain `committed_offset`, but that history was deleted before an
 | 5 | After a restore, the old cluster's producer got a successful commit | A script | Fixed |
 | 6 | After `cluster remove`, 21 of 24 librdkafka admin clients timed out waiting for the controller | `progress` | 1 of 24, in one run |
 | 7 | With `memory_limit_mb=128`, every query for 4 MiB got status 429 | `progress` | Fixed |
-| 8 | A node that starts on a copy from before `user drop` serves the HTTP reads of that user that wait for its recovery | `revocation` | Open, as in release 0.3 |
+| 8 | A node that starts on a copy from before `user drop` serves the HTTP reads of that user that wait for its recovery | `revocation` | Also in release 0.3. [Fixed](../bugs/security/old-disk-undoes-revocation.md) |
 
 A script reproduces finding 8 in 14 of 14 restarts: copy a node's directory, drop the user, restart the node on the copy, and read in a loop.
 Each client gets status 200 once, and then 401. Kafka logins and appends were not tried.

@@ -62,11 +62,17 @@ pub(crate) struct FreshnessState {
     stored_version: AtomicU64,
     /// The node began without a map, so its lost disk can have had a later one than it has now.
     may_have_forgotten: AtomicBool,
+    /// The map is from the disk, which can be a copy from before a revocation. The first lease clears it.
+    pub has_unconfirmed_users: AtomicBool,
 }
 
 impl FreshnessState {
-    pub fn new(stored_map: &ClusterMap) -> Self {
-        Self { may_have_forgotten: (stored_map.version == 0).into(), ..Self::default() }
+    pub fn new(stored_map: &ClusterMap, requires_authentication: bool) -> Self {
+        Self {
+            may_have_forgotten: (stored_map.version == 0).into(),
+            has_unconfirmed_users: (stored_map.version > 0 && requires_authentication).into(),
+            ..Self::default()
+        }
     }
 }
 

@@ -1,12 +1,13 @@
 //! A node's lease on its cluster map. Storage nodes that [can serve](can_serve) among themselves grant
 //! it, by showing that they have no later map.
 //!
-//! A storage node needs it only for Metadata, and renews it on demand. A replay node needs it for every
-//! request, and renews it all the time. That also shows when the storage nodes can have been restored
+//! A storage node needs it for Metadata and once after its start, and renews it on demand. A replay node needs
+//! it for every request, and renews it all the time. That also shows when the storage nodes can have been restored
 //! from a backup: a restore reuses IDs, indexes and terms, but it ends every storage process.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use forklog_api::NodeState;
@@ -75,6 +76,7 @@ async fn renew_lease(cluster: &Cluster, contact_time: &mut Option<Duration>) -> 
             let is_replay_node = cluster.config.is_replay_node();
             let duration = if is_replay_node { REPLAY_MAP_LEASE } else { STORAGE_MAP_LEASE };
             cluster.freshness.lease.extend(request_time, duration);
+            cluster.freshness.has_unconfirmed_users.store(false, SeqCst);
             return Renewal::Granted;
         }
     }
@@ -82,12 +84,22 @@ async fn renew_lease(cluster: &Cluster, contact_time: &mut Option<Duration>) -> 
 }
 
 pub(crate) async fn renew_storage_map_lease(cluster: Arc<Cluster>) {
-    loop {
-        let round = cluster.freshness.lease_rounds.start_round().await;
-        if cluster.holds_map_lease() || renew_lease(&cluster, &mut None).await == Renewal::Granted {
-            round.report_success();
+    let request_first_lease = async {
+        while !cluster.has_map_lease() {
+            let _ = cluster.read_map(Freshness::Leased).await;
         }
-    }
+    };
+    let run_rounds = async {
+        loop {
+            let round = cluster.freshness.lease_rounds.start_round().await;
+            if cluster.holds_map_lease()
+                || renew_lease(&cluster, &mut None).await == Renewal::Granted
+            {
+                round.report_success();
+            }
+        }
+    };
+    futures::join!(request_first_lease, run_rounds);
 }
 
 /// Returns once nothing in this process's memory can be trusted.
@@ -113,9 +125,12 @@ impl Cluster {
     }
 
     /// Whether the cached map may authorize a request. A revocation waits for each storage node, so
-    /// only a replay node needs its lease for that.
+    /// such a node needs only one lease, which shows that its disk has not lost a revocation.
     pub fn has_map_lease(&self) -> bool {
-        !self.config.is_replay_node() || self.holds_map_lease() || self.map.load().version == 0
+        match self.config.is_replay_node() {
+            true => self.holds_map_lease() || self.map.load().version == 0,
+            false => !self.freshness.has_unconfirmed_users.load(SeqCst),
+        }
     }
 
     pub fn check_map_lease(&self) -> Result<()> {
