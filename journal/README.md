@@ -168,6 +168,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [Generating late requests, reused names and reused sequences](testing/reuse-generators.md)
 - [Known faults of Kafka-compatible brokers, and their tests](testing/kafka-client-pitfalls.md)
 - [librdkafka's integration tests](testing/librdkafka-suite.md)
+- [New seeds for release 0.4](testing/release-0.4-seeds.md)
 - [Paths that disagreed](testing/path-agreement.md)
 - [Planted bugs: can the checks fail?](testing/planted-bugs.md)
 - [Recreated topics, keys and late requests on real processes](testing/recreated-topics.md)

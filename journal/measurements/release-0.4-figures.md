@@ -53,6 +53,16 @@ The manual had five pages of figures from about twenty commits, with the goals o
 - **Three figures are worse than [those of earlier builds](earlier-performance.md#one-node-at-full-scale), and none is traced.** CPU for each record was 116 to 121 µs, and is 167. At 75,000 records a second in tmpfs,
   p99 was 20 to 24 ms for 3 s, and the node now falls behind. Replay was 1.38 to 1.54 GB/s a core, and is 1.10 to 1.30. The hosts differ, and no earlier build ran on this one, so a regression is neither shown nor excluded.
   `3f24e86` took 126 to 141 µs here, against 119 in its own earlier runs. On another host, a build between `3665b77d` and the release had 120 µs, and 39 ms at 75,000 a second, in tmpfs for 1 s.
+- **On an idle Xeon host with 32 vCPUs, the release does not fall behind, but takes 9% more CPU than `3665b77d` at 25,000 a second.** The probable cause is the [even and odd blocks](../decisions/partition-locality.md#even-and-odd-partitions),
+  with which a consumer has more leaders; that was not measured alone. The runs alternated, with the same script and one generator.
+
+  | `node-load` | `3f24e86` | `3665b77d` | `d11c9168` |
+  | --- | --- | --- | --- |
+  | 25,000 a second: µs a record | 136, 132, 131 | 114, 117, 117 | 128, 127, 126 |
+  | p99, ms | 32, 125, 90 | 17, 26, 20 | 23, 39, 31 |
+  | 75,000 a second in tmpfs: µs a record | | 59, 61, 63 | 60, 62, 64 |
+  | p99, ms; the first two beside tests | | 22, 67, 90 | 20, 18, 47 |
+
 - The fork creation rate, the run at 75,000 a second on the disk, the flood of appends and the replay ran last. The hypervisor took 4.0 cores in the second of those, and 0.9 in the third.
 - Not run: the built-in client with replay nodes, 0.3's other `freight` rows, transactions and compaction.
 - `forklog bench forks` failed at its second topic, since every topic's probe fork had one name, which the first drop retired. No test runs that command. `0f3e4522` fixes it.

@@ -71,3 +71,6 @@ level 1 and without AddressSanitizer. `http` now has seeds with edits, reruns, k
 The only finding was in a target: `admin_json` expected a request without a name to survive a round trip, but an explicit empty name is refused by design.
 
 Of 49 variants of an edits file, none was misread. An empty file created an unchanged fork, and is now refused.
+
+With transactions, on `85a24a76`, all 15 targets ran for 100 s each in the same way, without a finding: `node` 25,357 inputs, `http` 31,611, `config` 65,892, `query` 99,479,
+and the others 0.3 to 5.0 million.
