@@ -12,7 +12,7 @@ from typing import Any
 
 from support.http import FailoverHttpClient, HttpClient
 from support.node import ADDRESS_SETTINGS, Node, get_binary, start_process
-from support.ports import HOST, find_free_base_port, generate_free_ports
+from support.ports import HOST, MAX_DEV_NODE_COUNT, find_free_base_port, generate_free_ports
 from support.waiting import TIMEOUT_S, wait_until
 
 __all__ = [
@@ -260,6 +260,7 @@ def run_cluster(
     confirms_disks: bool = False,
 ) -> Iterator[Cluster]:
     """Runs a cluster in `directory`. Afterwards it deletes the nodes' data and keeps their logs."""
+    assert node_count + replay_node_count <= MAX_DEV_NODE_COUNT, "raise MAX_DEV_NODE_COUNT"
     binary = binary or get_binary()
     log_path = directory / "dev.log"
     data_directory = directory / "cluster"

@@ -8,10 +8,12 @@ import socket
 from collections.abc import Iterator
 
 HOST = "127.0.0.1"
-# `forklog dev` needs three consecutive ports for each of three storage and three replay nodes.
-PORT_COUNT = 18
+# `forklog dev` needs three consecutive ports for each node.
+MAX_DEV_NODE_COUNT = 7
+PORT_COUNT = 3 * MAX_DEV_NODE_COUNT
 # Below the ephemeral range, so that no outgoing connection takes the port of a killed node.
-BASE_PORTS = range(21000, 24000 - PORT_COUNT, PORT_COUNT)
+FIRST_PORT, END_PORT = map(int, os.environ.get("FORKLOG_TEST_PORTS", "21000-24000").split("-"))
+BASE_PORTS = range(FIRST_PORT, END_PORT - PORT_COUNT, PORT_COUNT)
 # Each pytest-xdist worker has its own ports, because those of a killed node appear to be free.
 WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 WORKER_BASE_PORTS = BASE_PORTS[WORKER_INDEX :: int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))]
