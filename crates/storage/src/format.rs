@@ -49,8 +49,8 @@ pub(crate) struct Format {
 }
 
 impl Format {
-    /// Versions 2 to 4 have the layout of version 1. See [`crate::raise_checked_file_version`].
-    pub const STATE_FILE: Self = Self { name: "state file", magic: b"FLOGSTAT", version: 4 };
+    /// Versions 2 to 5 have the layout of version 1. See [`crate::raise_checked_file_version`].
+    pub const STATE_FILE: Self = Self { name: "state file", magic: b"FLOGSTAT", version: 5 };
     pub const STATE_FILE_V1: Self = Self { version: 1, ..Self::STATE_FILE };
     pub const WAL: Self = Self { name: "WAL file", magic: b"FLOG_WAL", version: 1 };
     pub const CHECKPOINT: Self = Self { name: "checkpoint file", magic: b"FLOGCKPT", version: 1 };

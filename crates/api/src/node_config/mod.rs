@@ -16,7 +16,7 @@ use crate::address::check_connectable;
 
 pub const NODE_ID_RANGE: RangeInclusive<u32> = 1..=65_535;
 /// The versions of the peer protocol that this build speaks. `docs/operations/operations.md` lists them.
-pub const PROTOCOL_VERSION_RANGE: RangeInclusive<u32> = 5..=6;
+pub const PROTOCOL_VERSION_RANGE: RangeInclusive<u32> = 5..=7;
 
 /// The administrator whose password is that of `admin_password_hash`.
 pub const CONFIG_ADMIN_NAME: &str = "admin";

@@ -134,11 +134,11 @@ fn handshake_selects_the_highest_common_version_or_names_both_ranges() {
             anyhow::Ok(answer)
         };
         assert_eq!(exchange_handshake(2, 5).await?[..3], [0, 0, 5]);
-        assert_eq!(exchange_handshake(3, 90).await?[..3], [0, 0, 6]);
+        assert_eq!(exchange_handshake(3, 90).await?[..3], [0, 0, 7]);
         for (min, max) in [(2, 4), (80, 90)] {
             let refusal =
                 String::from_utf8_lossy(&exchange_handshake(min, max).await?).into_owned();
-            let expected = format!("versions 5 to 6 and {min} to {max} have none in common");
+            let expected = format!("versions 5 to 7 and {min} to {max} have none in common");
             assert!(refusal.contains(&expected), "{refusal}");
         }
         Ok(())

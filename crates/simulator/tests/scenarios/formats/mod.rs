@@ -296,8 +296,8 @@ fn newer_version_of_any_file_is_refused_before_anything_is_written() {
 }
 
 #[test]
-fn release_0_3_can_open_a_directory_only_while_its_protocol_version_is_limited() {
-    for (max_protocol_version, expected_version) in [(Some(5), 3), (None, 4)] {
+fn earlier_release_can_open_a_directory_only_while_its_protocol_version_is_limited() {
+    for (max_protocol_version, expected_version) in [(Some(5), 3), (Some(6), 4), (None, 5)] {
         let mut settings = ClusterSettings::default();
         settings.node_config.max_protocol_version = max_protocol_version;
         run_scenario_with(&settings, async |scenario| {
