@@ -168,7 +168,7 @@ def test_http_requests_in_the_backlog_do_not_run_after_their_retries(
 
 
 @pytest.mark.parametrize("has_limits", [False, True])
-def test_delayed_promotion_takes_later_records_unless_it_has_limits(
+def test_delayed_promotion_takes_no_later_record(
     cluster: Cluster,
     api: HttpClient,
     confluent: ConfluentClient,
@@ -184,8 +184,15 @@ def test_delayed_promotion_takes_later_records_unless_it_has_limits(
     with contextlib.closing(open_idle_http_connection(cluster.get_node())) as connection:
         api.append_values(fork, ["later"])
         connection.request("POST", f"/v1/forks/{fork}/promote", body)
-        assert connection.getresponse().status == 200
-    assert api.read_values(name) == (["earlier"] if has_limits else ["earlier", "later"])
+        response = connection.getresponse()
+        report = json.load(response)
+    assert response.status == (200 if has_limits else 503)
+    assert api.read_values(name) == (["earlier"] if has_limits else [])
+    if not has_limits:
+        api.append_values(fork, ["last"])
+        repetition = {"record_limits": report["record_limits"]}
+        api.fetch_json("POST", f"/v1/forks/{fork}/promote", repetition)
+        assert api.read_values(name) == ["earlier", "later"]
 
 
 def test_new_connections_that_reuse_a_name_are_refused_only_after_a_stall(

@@ -23,6 +23,8 @@ use crate::accounts::Account;
 pub struct RequestAttempt {
     /// Absent if the request cannot be late, or names its target by ID.
     pub origin: Option<RequestOrigin>,
+    /// This node's time since boot, before which an HTTP request was not sent.
+    pub min_send_time: Option<std::time::Duration>,
     /// The catalog index of the connection's handshake, if the request alters or deletes a log. It can
     /// have been pipelined, so no later response shows that it means the name's current log.
     pub handshake_index: Option<u64>,

@@ -103,4 +103,7 @@ define_features! {
     PartitionCountExpiry since 6,
     /// Kafka's transactions.
     Transactions since 6,
+
+    /// A leader tells whether a fork can have gained records since a promotion was sent.
+    PromotionAge since 7,
 }

@@ -11,7 +11,7 @@ use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse, is_lo
 use forklog_server::{ForkWork, NodeHandle, Principal, TrafficClass, UseGuard};
 
 use crate::Server;
-use crate::connection::ConnectionUse;
+use crate::connection::{ConnectionUse, MinSendTime};
 use crate::error::{ApiResult, ErrorBody};
 
 const CLIENT_ID_HEADER: &str = "x-client-id";
@@ -96,6 +96,7 @@ pub(crate) async fn authenticate(
     }
     let mut principal = node.authenticate_http(bearer_token, client_name).await?;
     principal.attempt.origin = request.extensions().get().copied();
+    principal.attempt.min_send_time = request.extensions().get().map(|&MinSendTime(time)| time);
     principal.attempt.expected_id = parse_expected_id(headers)?;
     principal.attempt.is_creation_exclusive = true;
     let caller = Caller {

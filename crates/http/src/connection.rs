@@ -87,6 +87,10 @@ impl ConnectionUse {
     }
 }
 
+/// The node's time since boot, before which a request was not sent.
+#[derive(Clone, Copy)]
+pub(crate) struct MinSendTime(pub Duration);
+
 pub(crate) async fn accept_connections(
     environment: Environment,
     listener: TcpListener,
@@ -104,7 +108,8 @@ pub(crate) async fn accept_connections(
         match result {
             Ok((stream, _)) => {
                 let _ = stream.set_nodelay(true);
-                let origin = OriginTracker::new(&environment, catalog_index);
+                let origin = OriginTracker::new(&environment, catalog_index)
+                    .with_age(backlog.get_stall_duration());
                 // Further connections wait in the listener's backlog.
                 let slot = Arc::new(slots.acquire_slot().await);
                 let (tls, router, get_index, task_environment) =
@@ -152,7 +157,10 @@ fn serve_connection(
     let extension = connection_use.clone();
     let service = service_fn(move |mut request: Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(extension.clone());
-        request.extensions_mut().insert(origin.lock().expect("no holder panics").get_origin());
+        let tracker = origin.lock().expect("no holder panics");
+        request.extensions_mut().insert(tracker.get_origin());
+        request.extensions_mut().insert(MinSendTime(tracker.get_send_bound().time_since_boot));
+        drop(tracker);
         let (origin, get_index) = (origin.clone(), get_index.clone());
         router.clone().call(request).map_ok(move |mut response| {
             origin.lock().expect("no holder panics").record_response(get_index());

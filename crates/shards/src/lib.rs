@@ -26,6 +26,7 @@ mod promotion;
 mod promotion_resources;
 mod reader;
 mod rebuild_rate;
+mod recent_appends;
 mod reclamation;
 mod repair;
 mod requests;

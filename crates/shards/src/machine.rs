@@ -12,7 +12,9 @@ use forklog_core::shard::{
 };
 use forklog_logs::{ContinuousWatchers, FollowerToken, ShardAccess, WatchNotifier, Watchers};
 use forklog_replication::{GroupId, StateMachine};
+use tokio::time::Instant;
 
+use crate::recent_appends::RecentAppends;
 use crate::subscriptions::Subscriptions;
 
 pub struct ShardMachine {
@@ -33,6 +35,7 @@ pub struct ShardMachine {
     pub continuous_watchers: ContinuousWatchers,
     pub(crate) follower_token: Arc<FollowerToken>,
     pub(crate) subscriptions: Subscriptions,
+    pub(crate) recent_appends: RecentAppends,
 }
 
 impl ShardMachine {
@@ -69,6 +72,7 @@ impl StateMachine for ShardMachine {
             continuous_watchers: ContinuousWatchers::default(),
             follower_token: Arc::new(FollowerToken),
             subscriptions: Subscriptions::default(),
+            recent_appends: RecentAppends::new(Instant::now()),
         })
     }
 
@@ -76,7 +80,13 @@ impl StateMachine for ShardMachine {
         self.applied_bytes += command.len() as u64;
         let (stop_count, split_count) =
             (self.shard.get_applied_stop_count(), self.shard.get_splits().len());
+        let mut last_owner_id = None;
         let output = self.shard.apply(term, command, |(log_id, batch)| {
+            if batch.is_some_and(|batch| !batch.is_control())
+                && last_owner_id.replace(log_id.owner_id) != Some(log_id.owner_id)
+            {
+                self.recent_appends.record_append(log_id.owner_id, Instant::now());
+            }
             self.watchers.notify(log_id, batch, command);
             self.continuous_watchers.notify(log_id);
             self.subscriptions.record_change(log_id);
@@ -88,6 +98,7 @@ impl StateMachine for ShardMachine {
         if matches!(output, ShardOutput::Imported) {
             self.durable_index += self.shard.get_seal_offset();
             (self.import_index, self.is_reconciliation_due) = (Some(index), true);
+            self.recent_appends = RecentAppends::new(Instant::now());
         }
         if matches!(output, ShardOutput::TopicClosed) || has_new_split {
             self.watchers.remove_all();

@@ -29,10 +29,13 @@ pub(crate) enum ScanId {
     OwnOffsets(LogId, Range<i64>),
     WriteDigest(LogId, [u8; 16]),
     SearchHash(LogId, u64),
+    /// The check `unchanged`, from this offset of the parent.
+    AnyRecord(LogId, i64),
 }
 
-/// A fork's log, the own offsets of its pending records, and the parent's `max.message.bytes`.
-pub(crate) type SummaryId = (LogId, Range<i64>, usize);
+/// A fork's log, the own offsets of its pending records, the parent's `max.message.bytes`, and
+/// whether the check is `keys`.
+pub(crate) type SummaryId = (LogId, Range<i64>, usize, bool);
 
 /// What a check needs to know about pending records that are within the limits.
 #[derive(Clone)]
@@ -70,7 +73,9 @@ pub(crate) struct PromotionResources {
     /// The parent's offset below which a scan found no conflict. It resumes there.
     /// Only the fork threads take this lock.
     scanned_offsets: Mutex<HashMap<ScanId, i64>>,
-    /// The same for the scans that go on past conflicts.
+    /// By a fork's log and an end offset of its parent: the parent's last stable offset then.
+    stable_offsets: Mutex<HashMap<(LogId, i64), i64>>,
+    /// Like `scanned_offsets`, for the scans that go on past conflicts.
     conflict_scans: Mutex<ConflictScans>,
     /// A repeated request does not read these records again for its check.
     summaries: Arc<Mutex<Summaries>>,
@@ -84,6 +89,7 @@ impl Default for PromotionResources {
             store_permits: Semaphore::new(CONCURRENT_PARTITION_COUNT / 2),
             staging_turn: Default::default(),
             scanned_offsets: Mutex::default(),
+            stable_offsets: Mutex::default(),
             conflict_scans: Mutex::default(),
             summaries: Arc::default(),
         }
@@ -134,10 +140,23 @@ impl PromotionResources {
     }
 
     pub(crate) fn set_scanned_offset(&self, scan_id: ScanId, offset: i64) {
-        let mut scanned_offsets = self.scanned_offsets.lock().expect("no holder panics");
-        if scanned_offsets.len() >= MAX_REMEMBERED_SCAN_COUNT {
-            scanned_offsets.clear();
-        }
-        scanned_offsets.insert(scan_id, offset);
+        insert_offset(&self.scanned_offsets, scan_id, offset);
     }
+
+    pub(crate) fn get_stable_offset(&self, fork_log_id: LogId, end_offset: i64) -> Option<i64> {
+        let offsets = self.stable_offsets.lock().expect("no holder panics");
+        offsets.get(&(fork_log_id, end_offset)).copied()
+    }
+
+    pub(crate) fn set_stable_offset(&self, fork_log_id: LogId, end_offset: i64, offset: i64) {
+        insert_offset(&self.stable_offsets, (fork_log_id, end_offset), offset);
+    }
+}
+
+fn insert_offset<K: Eq + Hash>(offsets: &Mutex<HashMap<K, i64>>, key: K, offset: i64) {
+    let mut offsets = offsets.lock().expect("no holder panics");
+    if offsets.len() >= MAX_REMEMBERED_SCAN_COUNT {
+        offsets.clear();
+    }
+    offsets.insert(key, offset);
 }

@@ -1,6 +1,7 @@
 //! Finds the transactions that are open at a fork point in the past. It reads at most one section of
 //! each log. See `docs/internals/committed-reads.md`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,12 +16,39 @@ use crate::promotion::read_paced;
 
 const READ_BYTES: usize = 512 << 10;
 
-/// Updates `open` with the batches at the own `offsets` of the log that `reader` reads.
-async fn replay_batches(
+/// The own offsets of a transaction in one log, with its marker.
+pub(crate) struct TransactionSpan {
+    /// `None` stands for the unknown transactions of deleted batches.
+    pub producer_id: Option<i64>,
+    /// It ends at `i64::MAX` if no marker was read.
+    pub offsets: Range<i64>,
+}
+
+impl TransactionSpan {
+    pub fn is_open_at(&self, offset: i64) -> bool {
+        self.offsets.start < offset && offset < self.offsets.end
+    }
+}
+
+/// Returns the transactions of the boundary's section that start below its end, oldest first. It
+/// reads no batch below the boundary's start.
+pub(crate) async fn list_transaction_spans(
     reader: &PartitionReader<'_>,
-    mut offsets: Range<i64>,
-    open: &mut Vec<TransactionStart>,
-) -> Result<()> {
+    LogBoundary { log_id, offsets, open }: &LogBoundary,
+) -> Result<Vec<TransactionSpan>> {
+    let mut spans = Vec::from_iter(open.transactions.iter().map(|start| TransactionSpan {
+        producer_id: Some(start.producer_id),
+        offsets: start.first_offset..i64::MAX,
+    }));
+    if open.scan_offset < offsets.start {
+        let first_offset = spans.first().map_or(open.scan_offset, |span| span.offsets.start);
+        spans = vec![TransactionSpan { producer_id: None, offsets: first_offset..i64::MAX }];
+    }
+    let mut open_indexes = BTreeMap::from_iter(spans.iter().map(|s| s.producer_id).zip(0..));
+    let source = Arc::new(LogSource::from_stored_log(*log_id));
+    let address = PartitionAddress { source, ..reader.address.clone() };
+    let reader = &PartitionReader { address, ..*reader };
+    let mut offsets = open.scan_offset.max(offsets.start)..offsets.end;
     while !offsets.is_empty() {
         let unread = offsets.clone();
         let plan_read = move |access: ShardAccess, log: &PartitionAddress| {
@@ -30,16 +58,22 @@ async fn replay_batches(
         let plan = reader.logs.query_shard(&reader.address, plan_read).await?;
         for batch in read_paced(reader, plan).await? {
             let header = batch.parse_header().map_err(convert_batch_error)?;
-            let producer_id = header.producer_id;
+            let producer_id = Some(header.producer_id);
             if batch.is_control() {
-                open.retain(|start| start.producer_id != producer_id);
-            } else if header.is_transactional && open.iter().all(|s| s.producer_id != producer_id) {
-                open.push(TransactionStart { producer_id, first_offset: batch.base_offset });
+                if let Some(index) = open_indexes.remove(&producer_id) {
+                    spans[index].offsets.end = batch.get_end_offset();
+                }
+            } else if header.is_transactional {
+                open_indexes.entry(producer_id).or_insert_with(|| {
+                    let offsets = batch.base_offset..i64::MAX;
+                    spans.push(TransactionSpan { producer_id, offsets });
+                    spans.len() - 1
+                });
             }
             offsets.start = batch.get_end_offset();
         }
     }
-    Ok(())
+    Ok(spans)
 }
 
 /// The cuts of a fork that inherits `offsets` of `contents`, beside those that `contents` have.
@@ -58,17 +92,16 @@ pub(crate) async fn find_cuts(
         Ok(access.shard.list_new_boundaries(&log.source, &all_records, offsets))
     };
     let mut cuts = Vec::new();
-    for LogBoundary { log_id, offsets, open } in
-        reader.logs.query_shard(&reader.address, list_boundaries).await?
-    {
+    for boundary in reader.logs.query_shard(&reader.address, list_boundaries).await? {
+        let LogBoundary { log_id, offsets, open } = &boundary;
         let horizon = if log_id.owner_id == source.root_id { inherited.base.horizon } else { 0 };
+        let spans = list_transaction_spans(reader, &boundary).await?;
         // Only the transactions with records from the fork's start matter.
-        let mut transactions =
-            if open.scan_offset < offsets.start { Vec::new() } else { open.transactions };
-        let source = Arc::new(LogSource::from_stored_log(log_id));
-        let address = PartitionAddress { source, ..reader.address.clone() };
-        let unread = open.scan_offset.max(offsets.start)..offsets.end;
-        replay_batches(&PartitionReader { address, ..*reader }, unread, &mut transactions).await?;
+        let find_start = |span: &TransactionSpan| {
+            let producer_id = span.producer_id.filter(|_| span.is_open_at(offsets.end))?;
+            Some(TransactionStart { producer_id, first_offset: span.offsets.start })
+        };
+        let transactions = Vec::from_iter(spans.iter().filter_map(find_start));
         if open.scan_offset < horizon || transactions.iter().any(|t| t.first_offset < horizon) {
             return Err(RequestError::invalid_config(format!(
                 "the fork point {fork_offset} of partition {} can lie within a transaction of which the parent has compacted a part; choose a later point, or raise {MIN_COMPACTION_LAG_MS} for later forks",

@@ -27,6 +27,11 @@ impl<F: Fn() -> u64> BacklogMonitor<F> {
         (Instant::now(), (self.get_catalog_index)())
     }
 
+    /// How long the last accepted connection can have waited in the backlog of a stalled listener.
+    pub fn get_stall_duration(&self) -> Duration {
+        Some(self.empty_at.0.elapsed()).filter(|age| *age > MAX_BACKLOG_AGE).unwrap_or_default()
+    }
+
     /// Returns the result of `accept`, and a catalog index from before that connection.
     pub async fn observe_accept<T>(&mut self, accept: impl Future<Output = T>) -> (T, u64) {
         let (mut accept, mut start) =
@@ -40,7 +45,7 @@ impl<F: Fn() -> u64> BacklogMonitor<F> {
             self.empty_at = std::mem::replace(&mut start, self.take_sample());
             connection = timeout(BACKLOG_CHECK_INTERVAL, &mut accept).await.ok();
         };
-        let (index, (empty_instant, empty_index)) = ((self.get_catalog_index)(), self.empty_at);
-        (connection, if empty_instant.elapsed() > MAX_BACKLOG_AGE { empty_index } else { index })
+        let index = (self.get_catalog_index)();
+        (connection, if self.get_stall_duration().is_zero() { index } else { self.empty_at.1 })
     }
 }

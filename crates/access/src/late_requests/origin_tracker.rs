@@ -47,6 +47,13 @@ impl OriginTracker {
         }
     }
 
+    /// The connection can be older than this tracker by `age`.
+    pub fn with_age(mut self, age: Duration) -> Self {
+        let SendBound { instant, time_since_boot, .. } = &mut self.send_bound;
+        (*instant, *time_since_boot) = (*instant - age, time_since_boot.saturating_sub(age));
+        self
+    }
+
     pub fn get_connection_id(&self) -> u64 {
         self.connection_id
     }

@@ -67,12 +67,14 @@ pub enum PromotionStatus {
     Ready = 1,
     /// A conflict or a limit stops the promotion, and none of its records entered the parent.
     Refused = 2,
-    /// Time ran out, or a leader was unavailable. The same request resumes the promotion.
+    /// Time ran out, a leader was unavailable, or the fork can have gained records since the request
+    /// was sent. The same request resumes the promotion.
     #[default]
     Incomplete = 3,
     /// Some of the promotion's records entered the parent. A conflict or a limit stops the others.
     Partial = 4,
-    /// All records entered the parent. A check, such as that of another partition, failed meanwhile.
+    /// All records entered the parent. A check failed meanwhile, in another partition or within a
+    /// transaction that had partly entered.
     PromotedWithConflict = 5,
 }
 
@@ -88,9 +90,13 @@ pub struct PromotionReport {
     /// The fork's own records that are known to be in the parent, by this or an earlier request.
     pub promoted_record_count: i64,
     pub pending_record_count: i64,
-    /// The own records that `skip_conflicts` has left out for good.
+    /// The promoted offsets that have no record in the parent: those that `skip_conflicts` has left
+    /// out for good, transaction markers and aborted records.
     #[serde(default)]
     pub skipped_record_count: i64,
+    /// If a request without limits is incomplete: the fork's present records. Repeat it with these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub record_limits: Option<BTreeMap<u32, u64>>,
     /// The keys in conflict. The partitions list the first 1,000.
     pub conflict_count: u64,
     /// Each partition in which the fork has own records, or whose search for keys has not passed.
@@ -126,10 +132,10 @@ pub struct PartitionPromotion {
     pub pending_bytes: u64,
     pub conflict_count: u64,
     pub conflicts: Vec<Conflict>,
-    /// The offsets of `promoted_ranges` that have no record, because of `skip_conflicts`.
+    /// The offsets of `promoted_ranges` that have no record.
     #[tag(160)]
     pub skipped_record_count: i64,
-    /// The fork has had transactions here, so the counts include markers and aborted records.
+    /// The fork has had transactions here, so `pending_record_count` includes markers and aborted records.
     #[tag(109)]
     pub has_transactions: bool,
 }

@@ -58,6 +58,9 @@ pub struct RecordScope {
     /// Those of the request. A check ignores later records, and all of a partition that is missing.
     pub record_limits: Option<BTreeMap<u32, u64>>,
     pub skips_conflicts: bool,
+    /// The request was sent at most this long ago. It asks for `has_later_records`.
+    #[tag(220)]
+    pub max_request_age: Option<Duration>,
 }
 
 /// The keys that all searches of a query look for.
@@ -84,13 +87,17 @@ pub enum Fencing {
     RefuseLaterRecords { send_time_ms: i64 } = 2,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone)]
 pub struct PartitionResult {
     pub report: PartitionPromotion,
     /// The own offset after the records that the report is about.
     pub own_end: i64,
     /// The key hashes of those records, if the task only checked them, with `ConflictCheck::Keys`.
     pub keys: KeyList,
+    /// Whether a pending record can have been appended after the request was sent.
+    #[tag(221)]
+    pub has_later_records: bool,
 }
 
 /// `None` if the fork has no own record there. Only REQUEST_TIMED_OUT leaves the outcome unknown.

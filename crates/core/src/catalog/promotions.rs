@@ -51,6 +51,11 @@ impl StartedPromotion {
         (self.record_counts.0 + 1..self.record_counts.1).contains(&promoted_record_count)
     }
 
+    /// The fork's promoted records once it has finished.
+    pub fn get_final_count(&self) -> i64 {
+        self.record_counts.1
+    }
+
     /// Whether an attempt of the request with `request_digest` has appended records.
     pub fn has_appended_for(&self, request_digest: u64, promoted_record_count: i64) -> bool {
         self.request_digest == Some(request_digest) && self.record_counts.0 < promoted_record_count

@@ -30,10 +30,11 @@ pub struct Promotion {
     pub skipped: Option<Box<SkippedRecords>>,
 }
 
-/// The records that a promotion leaves out. Their offsets in the parent are holes.
+/// The offsets of a promotion that have no record in the parent.
 #[wire_format]
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SkippedRecords {
+    /// Records in conflict, markers, aborted records, and the fork's own holes.
     pub record_count: i64,
     pub key_count: u64,
     /// The first ones, for the report of a repeated request. Only the last promotion keeps them.

@@ -144,6 +144,7 @@ pub(super) fn render_promotion(report: &PromotionReport) -> Value {
         "promoted_record_count": report.promoted_record_count,
         "pending_record_count": report.pending_record_count,
         "skipped_record_count": report.skipped_record_count,
+        "record_limits": report.record_limits,
         "conflict_count": report.conflict_count,
         "conflicts": Value::from_iter(report.partitions.iter().flat_map(list_conflicts).take(MAX_LISTED_COUNT)),
     })

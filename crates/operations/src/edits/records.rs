@@ -81,13 +81,23 @@ async fn find_adjacent_timestamp(
     (index, edit): IndexedEdit<'_>,
     inherited: Range<i64>,
 ) -> Result<Option<i64>> {
-    let offset = edit.offset;
-    for offsets in [offset..inherited.end, inherited.start.max(offset - 1)..offset] {
-        if let Some(record) = read_first_record(parent, (index, edit), offsets, false).await? {
-            return Ok(Some(record.timestamp_ms));
+    let find_record = |offsets| read_first_record(parent, (index, edit), offsets, false);
+    if let Some(record) = find_record(edit.offset..inherited.end).await? {
+        return Ok(Some(record.timestamp_ms));
+    }
+    // An offset need not have a record. The window doubles until it has one, and then halves.
+    let (mut offsets, mut length, mut previous) = (inherited.start..edit.offset, 1, None);
+    while !offsets.is_empty() {
+        let start = match previous {
+            Some(_) => offsets.start.midpoint(offsets.end),
+            None => offsets.start.max(offsets.end - length),
+        };
+        match find_record(start..offsets.end).await? {
+            Some(record) => (offsets.start, previous) = (record.offset + 1, Some(record)),
+            None => (offsets.end, length) = (start, length.saturating_mul(2)),
         }
     }
-    Ok(None)
+    Ok(previous.map(|record| record.timestamp_ms))
 }
 
 /// Returns a batch of one offset. The fork inherits the offsets `inherited` of the edit's partition.

@@ -24,7 +24,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::closure::fence_own_attempts;
-use super::report::{create_report, find_refusal};
+use super::report::{create_report, find_refusal, list_record_limits};
 use crate::forks::resolve_fork;
 
 /// Leaders start no step after this time. With the next, it is below the clients' timeouts.
@@ -41,7 +41,7 @@ const MAX_UNREQUESTED_HASH_BYTES: usize = 256 << 10;
 const QUERY_BYTES_PER_PARTITION: usize = 1024;
 
 /// The partitions to ask about. With an own offset, the records below it are promoted.
-type Selection = Vec<(u32, Option<i64>)>;
+pub(super) type Selection = Vec<(u32, Option<i64>)>;
 
 pub(crate) struct Coordinator<'a> {
     pub access: &'a LogAccess,
@@ -50,6 +50,8 @@ pub(crate) struct Coordinator<'a> {
     pub fork: Target,
     pub parent: Target,
     deadline: Instant,
+    /// Whether the leaders promote without a check, to finish transactions.
+    pub skips_checks: bool,
     /// Whether the catalog has admitted this attempt's appends.
     pub has_started: bool,
     pub fencing: Option<Fencing>,
@@ -58,7 +60,7 @@ pub(crate) struct Coordinator<'a> {
     /// Present if this attempt searches for keys that an earlier one has promoted.
     pub results_before_repeated_search: Option<BTreeMap<u32, PartitionResult>>,
     /// The last promotion that had started when this attempt checked the partitions.
-    earlier_promotion: Option<StartedPromotion>,
+    pub earlier_promotion: Option<StartedPromotion>,
     /// The promoted records at that check.
     checked_promoted_count: i64,
     key_scope: KeyScope,
@@ -159,6 +161,7 @@ pub(crate) async fn promote_fork(
             parent: parent.as_ref().unwrap_or(&fork).clone(),
             fork,
             deadline,
+            skips_checks: false,
             has_started: false,
             fencing: None,
             results: BTreeMap::new(),
@@ -227,9 +230,18 @@ impl Coordinator<'_> {
     fn create_record_scope(&self) -> RecordScope {
         let is_limited = self.request.expected_record_count.is_none()
             && self.access.cluster.supports(Feature::PromotionScopes);
+        let PromotionRequest { record_limits, expected_record_count, is_dry_run, .. } =
+            self.request;
+        let takes_all_records = record_limits.is_none() && expected_record_count.is_none();
+        let cluster = &self.access.cluster;
+        let min_send_time = self.principal.attempt.min_send_time.filter(|_| {
+            takes_all_records && !is_dry_run && cluster.supports(Feature::PromotionAge)
+        });
         RecordScope {
-            record_limits: self.request.record_limits.as_ref().filter(|_| is_limited).cloned(),
-            skips_conflicts: self.request.skips_conflicts,
+            record_limits: record_limits.as_ref().filter(|_| is_limited).cloned(),
+            skips_conflicts: self.request.skips_conflicts && !self.skips_checks,
+            max_request_age: min_send_time
+                .map(|time| cluster.environment.get_time_since_boot().saturating_sub(time)),
         }
     }
 
@@ -318,12 +330,12 @@ impl Coordinator<'_> {
     }
 
     /// Whether an earlier request has left its promotion partial.
-    fn is_resumption(&self) -> bool {
+    pub(super) fn is_resumption(&self) -> bool {
         self.earlier_promotion.as_ref().is_some_and(|p| p.is_partial(self.checked_promoted_count))
     }
 
     /// Whether this request, or one that it repeats or resumes, has put records into the parent.
-    fn has_appended(&self) -> bool {
+    pub(super) fn has_appended(&self) -> bool {
         let promoted_count = self.count_promoted_records();
         let earlier = self.earlier_promotion.as_ref().zip(self.principal.attempt.get_digest());
         promoted_count > self.checked_promoted_count
@@ -380,13 +392,17 @@ impl Coordinator<'_> {
             let ready = self.results.values().filter(|r| r.report.state == PartitionState::Ready);
             let selection: Selection =
                 ready.map(|r| (r.report.partition, Some(r.own_end))).collect();
-            if refusal.is_some() || self.is_stopped() || selection.is_empty() {
+            let is_stopped = self.is_stopped() || selection.is_empty();
+            if refusal.is_some() || (is_stopped && !self.resumes_split_transactions()) {
                 let has_searched = self.results_before_repeated_search.is_some();
                 let report = self.finish_request(refusal, None).await?;
                 if has_searched {
                     self.record_last_search(&report).await;
                 }
                 return Ok(report);
+            }
+            if !is_stopped && self.results.values().any(|result| result.has_later_records) {
+                return Ok(self.create_late_report());
             }
             match self.start_promotion().await? {
                 Err(CatalogError::RequestClosed { outcome }) => {
@@ -401,9 +417,30 @@ impl Coordinator<'_> {
         }
     }
 
+    /// Only a sender that still waits can repeat the request, so a delayed one takes no later record.
+    fn create_late_report(&self) -> PromotionReport {
+        PromotionReport {
+            status: PromotionStatus::Incomplete,
+            message: "the fork can have gained records since this request was sent, so it has appended nothing; repeat it with this report's record_limits".into(),
+            record_limits: Some(list_record_limits(&self.results)),
+            ..self.create_report(None, None)
+        }
+    }
+
     async fn append_and_finish(&mut self, selection: Selection) -> Result<PromotionReport> {
         self.has_started = true;
-        let interruption = self.promote_partitions(selection).await.err();
+        let interruption = match self.is_stopped() {
+            true => None,
+            false => self.promote_partitions(selection).await.err(),
+        };
+        self.deadline = self.deadline.max(Instant::now() + FINAL_STEPS_TIMEOUT);
+        if let Err(error) = Box::pin(self.finish_transactions()).await {
+            return Ok(PromotionReport {
+                status: PromotionStatus::Incomplete,
+                message: format!("the same request resumes a transaction: {}", error.message),
+                ..self.create_report(None, None)
+            });
+        }
         // No entry can be atomic with another shard, so this finds what the last search has missed.
         self.deadline = self.deadline.max(Instant::now() + FINAL_STEPS_TIMEOUT);
         let search_error = self.search_other_partitions().await.err();
@@ -585,7 +622,7 @@ impl Coordinator<'_> {
             fork_catalog_index: self.fork.get_catalog_index(),
             parent_catalog_index: self.parent.get_catalog_index(),
             principal_key: self.principal.key,
-            check: self.request.check,
+            check: if self.skips_checks { ConflictCheck::None } else { self.request.check },
             timeout: self.deadline.saturating_duration_since(Instant::now()),
             fencing: self.fencing,
             key_scope: KeyScope::default(),

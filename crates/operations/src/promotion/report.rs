@@ -29,6 +29,14 @@ pub(crate) fn find_refusal(
     })
 }
 
+/// The limits that select the records of `results`.
+pub(crate) fn list_record_limits(results: &BTreeMap<u32, PartitionResult>) -> BTreeMap<u32, u64> {
+    let limits = results.iter().map(|(partition, PartitionResult { report, .. })| {
+        (*partition, (report.count_promoted_records() + report.pending_record_count) as u64)
+    });
+    limits.filter(|(_, limit)| *limit > 0).collect()
+}
+
 fn describe_failure(
     cause: &str,
     progress: &str,
@@ -74,7 +82,7 @@ pub(crate) fn create_report(
         None if done_count == total_count && skipped_record_count > 0 => (
             PromotionStatus::Promoted,
             format!(
-                "{promoted_record_count} own records of the fork are in {parent_name}, and {skipped_record_count} were skipped"
+                "{promoted_record_count} own records of the fork are in {parent_name}, and {skipped_record_count} offsets without a record or in conflict were skipped"
             ),
         ),
         None if done_count == total_count && request.record_limits.is_some() => (
@@ -88,8 +96,12 @@ pub(crate) fn create_report(
             format!("all {promoted_record_count} own records of the fork are in {parent_name}"),
         ),
         None if request.is_dry_run && count_partitions(PartitionState::Unchecked) == 0 => {
+            let unit = match partitions.iter().any(|p| p.has_transactions) {
+                true => "offsets, with transaction markers and aborted records,",
+                false => "records",
+            };
             let mut message =
-                format!("{pending_record_count} records can be promoted to {parent_name}");
+                format!("{pending_record_count} {unit} can be promoted to {parent_name}");
             if conflict_count > 0 {
                 message += &format!(", except those of {conflict_count} keys in conflict");
             }
@@ -100,12 +112,16 @@ pub(crate) fn create_report(
             let mut message =
                 format!("{progress}, and the same request resumes the others: {cause}");
             if count_partitions(PartitionState::Unchecked) > 0 && request.record_limits.is_none() {
-                message += "; new keys in the fork restart the check, unless each request has the same record_limits from the fork's description";
+                message += "; new keys in the fork restart the check, unless each further request has this report's record_limits";
             }
             (PromotionStatus::Incomplete, message)
         }
     };
+    let is_limited = request.record_limits.is_some() || request.expected_record_count.is_some();
+    let record_limits =
+        (status == PromotionStatus::Incomplete && !is_limited).then(|| list_record_limits(results));
     PromotionReport {
+        record_limits,
         name: request.name.clone(),
         fork_id,
         parent_name,

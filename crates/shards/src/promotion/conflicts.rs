@@ -15,8 +15,16 @@ use forklog_kafka::records::StoredBatch;
 #[derive(Clone, Copy)]
 pub(crate) struct KeyWrite {
     pub fork_offset: i64,
-    /// The fork had the parent's records below this offset.
+    pub own_offset: i64,
+    /// The fork showed the parent's records below this offset, except `unseen_transactions`.
     pub parent_offset: i64,
+}
+
+/// Records of the parent that a severed fork does not show, although they precede its fork point.
+pub(crate) struct UnseenTransaction {
+    /// `None` stands for any producer.
+    pub producer_id: Option<i64>,
+    pub offsets: Range<i64>,
 }
 
 /// Keys that are known by their hashes. A collision causes a false conflict.
@@ -54,11 +62,15 @@ pub(crate) fn sort_hashes(hashes: impl Iterator<Item = u64>) -> Vec<u64> {
 }
 
 /// Returns the first offset from `offset` that is in none of the ascending `promoted_offsets`.
-pub(crate) fn skip_promoted_offsets(promoted_offsets: &[Range<i64>], offset: i64) -> i64 {
+pub(crate) fn skip_promoted_offsets(promoted_offsets: &[Range<i64>], mut offset: i64) -> i64 {
     let later = &promoted_offsets[promoted_offsets.partition_point(|range| range.end <= offset)..];
-    later
-        .iter()
-        .fold(offset, |offset, range| if range.start <= offset { range.end } else { offset })
+    for range in later {
+        if range.start > offset {
+            break;
+        }
+        offset = range.end;
+    }
+    offset
 }
 
 /// A tree, since clients choose the keys and the node's hash maps have a fixed seed.
@@ -68,7 +80,9 @@ pub(crate) struct ConflictFinder {
     pub writes: BTreeMap<Box<[u8]>, KeyWrite>,
     /// The parent's offsets of the fork's earlier promotions, ascending.
     pub promoted_offsets: Vec<Range<i64>>,
-    /// Keys with which every examined record conflicts.
+    pub unseen_transactions: Vec<UnseenTransaction>,
+    /// Like a write's `parent_offset`, for `hashed_keys`. Without those, any unseen record conflicts.
+    pub seen_offset: Option<i64>,
     pub hashed_keys: Option<HashedKeys>,
     pub conflicts: Vec<Conflict>,
     pub conflict_count: u64,
@@ -79,7 +93,17 @@ pub(crate) struct ConflictFinder {
 impl ConflictFinder {
     /// The first offset of the parent that can be in conflict.
     pub fn get_first_offset(&self) -> Option<i64> {
-        self.writes.values().map(|write| write.parent_offset).min()
+        let offset = self.writes.values().map(|write| write.parent_offset).chain(self.seen_offset);
+        let starts = self.unseen_transactions.iter().map(|unseen| unseen.offsets.start);
+        Some(starts.fold(offset.min()?, i64::min))
+    }
+
+    pub fn iter_seen_offsets(&mut self) -> impl Iterator<Item = &mut i64> {
+        self.writes.values_mut().map(|write| &mut write.parent_offset).chain(&mut self.seen_offset)
+    }
+
+    pub fn matches_any_record(&self) -> bool {
+        self.seen_offset.is_some() && self.hashed_keys.is_none()
     }
 
     /// With equal digests, the same records of the parent are in conflict.
@@ -90,48 +114,46 @@ impl ConflictFinder {
 
     /// Whether a later record can still add a conflict.
     pub fn has_keys(&self) -> bool {
-        !self.writes.is_empty() || self.hashed_keys.is_some()
+        !self.writes.is_empty() || self.seen_offset.is_some()
     }
 
-    /// Records the conflicts in a committed batch of the parent, from `first_offset`.
-    pub fn examine_batch(&mut self, batch: &StoredBatch, first_offset: i64) -> Result<()> {
-        let index = self.promoted_offsets.partition_point(|range| range.end <= batch.base_offset);
-        if self.promoted_offsets.get(index).is_some_and(|range| range.contains(&batch.base_offset))
-        {
-            return Ok(());
-        }
-        self.examine_records(batch, &(first_offset..i64::MAX), false)
-    }
-
-    /// Records the conflicts in `offsets` of a batch that no write of the fork has seen.
-    pub fn examine_unseen_batch(
+    /// Records the conflicts in a committed batch of the parent, from `first_offset`. A batch below
+    /// `horizon` is a base's, which has the records of any writers.
+    pub fn examine_batch(
         &mut self,
         batch: &StoredBatch,
-        offsets: &Range<i64>,
+        first_offset: i64,
+        horizon: i64,
     ) -> Result<()> {
-        self.examine_records(batch, offsets, true)
-    }
-
-    fn examine_records(
-        &mut self,
-        batch: &StoredBatch,
-        offsets: &Range<i64>,
-        is_unseen: bool,
-    ) -> Result<()> {
-        for record in batch.decode().map_err(convert_batch_error)?.iter() {
+        let decoded = batch.decode().map_err(convert_batch_error)?;
+        let producer_id = Some(decoded.header.producer_id).filter(|_| batch.base_offset >= horizon);
+        let unseen = self.unseen_transactions.iter().filter(|unseen| {
+            unseen.producer_id.zip(producer_id).is_none_or(|(expected, actual)| expected == actual)
+        });
+        let unseen_offsets = Vec::from_iter(unseen.map(|unseen| unseen.offsets.clone()));
+        for record in decoded.iter() {
             let record = record.map_err(convert_batch_error)?;
-            let Some(key) = record.key.filter(|_| offsets.contains(&record.offset)) else {
+            let offset = record.offset;
+            if offset < first_offset
+                || skip_promoted_offsets(&self.promoted_offsets, offset) > offset
+            {
                 continue;
+            }
+            let is_unseen = |seen_offset| {
+                offset >= seen_offset || unseen_offsets.iter().any(|range| range.contains(&offset))
             };
-            let fork_offset = match self.writes.get(key).copied() {
-                Some(write) if is_unseen || record.offset >= write.parent_offset => {
-                    self.writes.remove(key);
-                    write.fork_offset
-                }
-                _ if self.hashed_keys.as_mut().is_some_and(|keys| keys.take_key(key)) => -1,
-                _ => continue,
-            };
-            self.add_conflict(key, fork_offset, record.offset);
+            if let Some(key) = record.key
+                && let Some(&write) = self.writes.get(key)
+                && is_unseen(write.parent_offset)
+            {
+                self.writes.remove(key);
+                self.add_conflict(key, write.fork_offset, offset);
+            } else if self.seen_offset.is_some_and(is_unseen)
+                && (self.hashed_keys.as_mut())
+                    .is_none_or(|keys| record.key.is_some_and(|key| keys.take_key(key)))
+            {
+                self.add_conflict(record.key.unwrap_or_default(), -1, offset);
+            }
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,7 +29,7 @@ use super::commit::Committer;
 use super::conflicts::{ConflictFinder, HashedKeys, merge_hashes, sort_hashes};
 use super::own_records::OwnRecords;
 use super::scan::ParentScan;
-use super::transactions::{UnseenTransactions, create_open_transaction_refusal};
+use super::transactions::{add_records_behind_own_transactions, create_open_transaction_refusal};
 use crate::machine::ShardMachine;
 use crate::promotion_resources::{RecordSummary, ScanId};
 use crate::service::ShardService;
@@ -47,6 +48,8 @@ struct TailState {
     promoted_offsets: Vec<Range<i64>>,
     skipped_record_count: i64,
     last_skipped: Option<Box<SkippedRecords>>,
+    /// No record was applied later.
+    append_time: Instant,
 }
 
 pub(super) struct PartitionWork<'a> {
@@ -66,7 +69,11 @@ fn get_own_source(fork_id: TopicId, parent: &LogSource) -> LogSource {
     LogSource::from_log(log_id, parent.root_id)
 }
 
-fn read_tail(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Option<TailState>> {
+fn read_tail(
+    ShardMachine { shard, recent_appends, .. }: &ShardMachine,
+    source: &LogSource,
+    catalog_index: u64,
+) -> Result<Option<TailState>> {
     // It tells a deleted tail from one that was never written.
     shard.get_offsets(source, catalog_index)?;
     let promotions = shard.get_promotions(source.log_id);
@@ -84,6 +91,7 @@ fn read_tail(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Op
             .map(|s| s.record_count)
             .sum(),
         last_skipped: promotions.last().and_then(|promotion| promotion.skipped.clone()),
+        append_time: recent_appends.get_last_time(source.log_id.owner_id),
     }))
 }
 
@@ -142,7 +150,8 @@ pub async fn answer_promotion_query(
                 let parent_offsets = machine.shard.get_offsets(parent, parent_catalog_index).ok();
                 // An unresolved prefix has only a bound of its end.
                 let parent_end = parent_offsets.map(|offsets| offsets.end);
-                Ok((read_tail(&machine.shard, &own_source, fork_catalog_index)?, parent_end))
+                let tail = read_tail(machine, &own_source, fork_catalog_index)?;
+                Ok((tail, parent_end, machine.shard.has_transactions(parent)))
             };
             Vec::<Result<_>>::from_iter(parents.iter().map(read_partition))
         };
@@ -168,10 +177,12 @@ pub async fn answer_promotion_query(
                 pending_bytes,
                 scope_hashes,
             };
-            let (tail, parent_end) = tail?;
+            let (tail, parent_end, has_transactions) = tail?;
             if let Some(search) = &task.search {
                 let promoted_offsets = tail.map(|tail| tail.promoted_offsets).unwrap_or_default();
-                return work.run_search(search, promoted_offsets, parent_end).await.map(Some);
+                let search =
+                    work.run_search(search, promoted_offsets, parent_end, has_transactions);
+                return search.await.map(Some);
             }
             let Some(mut tail) = tail else { return Ok(None) };
             if let Some(limits) = &query.record_scope.record_limits {
@@ -223,7 +234,7 @@ impl<'a> PartitionWork<'a> {
             service: self.service,
             reader: parent,
             continuous_fork_id: self.task.is_continuous.then_some(self.query.fork_id),
-            severed_fork_id: (!self.task.is_continuous).then_some(self.query.fork_id),
+            check: self.query.check,
             finder,
             stops_at_conflict: false,
             skipped_conflict_count: 0,
@@ -250,14 +261,13 @@ impl<'a> PartitionWork<'a> {
             has_transactions: tail.has_transactions,
             ..PartitionPromotion::default()
         };
-        let (parent, checks_keys) =
-            (self.task.parent.clone(), self.query.check == ConflictCheck::Keys);
+        let (parent, has_check) =
+            (self.task.parent.clone(), self.query.check != ConflictCheck::None);
         let own_source = get_own_source(self.query.fork_id, &parent);
         let fork_log_id = own_source.log_id;
         let list_reads = move |shard: &Shard| {
             let first_run = shard.iter_own_runs(own_source.log_id, start).next();
-            let scan =
-                first_run.filter(|_| checks_keys).map(|run| (parent, Some(run.parent_offset)));
+            let scan = first_run.filter(|_| has_check).map(|run| (parent, Some(run.parent_offset)));
             scan.into_iter().chain([(own_source, Some(start))]).collect()
         };
         let mut keys = KeyList::default();
@@ -293,7 +303,11 @@ impl<'a> PartitionWork<'a> {
                 Err(error) => return Err(error),
             }
         }
-        Ok(PartitionResult { report, own_end: own_offsets.end, keys })
+        let arrival_time = self.deadline - self.query.timeout;
+        let has_later_records = !own_offsets.is_empty()
+            && (self.query.record_scope.max_request_age)
+                .is_some_and(|age| tail.append_time + age > arrival_time);
+        Ok(PartitionResult { report, own_end: own_offsets.end, keys, has_later_records })
     }
 
     /// Adds the key hashes of the promotions from `first_index` to `keys`. Returns `false` at the deadline.
@@ -309,7 +323,8 @@ impl<'a> PartitionWork<'a> {
         let mut own_end = tail.pending_offsets.start;
         for parent_offsets in tail.promoted_offsets.iter().skip(first_index).rev() {
             let own_start = own_end - (parent_offsets.end - parent_offsets.start);
-            let summary_id = (source.log_id, own_start..own_end, target.get_max_batch_size());
+            let summary_id =
+                (source.log_id, own_start..own_end, target.get_max_batch_size(), false);
             let summary = match resources.get_summary(&summary_id) {
                 Some(summary) => summary,
                 None => {
@@ -354,7 +369,9 @@ impl<'a> PartitionWork<'a> {
         );
         self.check_limits(fork_log_id, parent_item.clone()).await?;
         let target = self.service.directory.revalidate(self.task.parent.log_id.owner_id).await?;
-        let summary_id = (fork_log_id, own_offsets.clone(), target.get_max_batch_size());
+        let checks_keys = self.query.check == ConflictCheck::Keys;
+        let summary_id =
+            (fork_log_id, own_offsets.clone(), target.get_max_batch_size(), checks_keys);
         let (resources, is_check) = (&self.service.promotions, self.task.own_end.is_none());
         if let Some(summary) = resources.get_summary(&summary_id).filter(|_| is_check)
             && let Some(state) = self.resume_check(&summary, tail, &parent, fork_log_id).await?
@@ -368,6 +385,14 @@ impl<'a> PartitionWork<'a> {
         let mut records =
             OwnRecords::read(self.service, &fork, own_offsets.clone(), &target, None).await?;
         let needs_keys = self.add_pending_bytes(report, records.get_byte_count());
+        if checks_keys {
+            if !Box::pin(self.add_hidden_records(&parent, &mut records.finder)).await? {
+                return Ok(PartitionState::Unchecked);
+            }
+            if self.task.is_continuous && tail.has_transactions {
+                Box::pin(add_records_behind_own_transactions(&fork, &mut records.finder)).await?;
+            }
+        }
         if is_check {
             let summary = summarize_records(&records);
             if needs_keys {
@@ -378,18 +403,22 @@ impl<'a> PartitionWork<'a> {
             }
         }
         records.finder.promoted_offsets = tail.promoted_offsets.clone();
+        let Poll::Ready(expected_offset) =
+            self.check_unchanged(&parent, records.parent_offset, tail).await?
+        else {
+            return Ok(PartitionState::Unchecked);
+        };
         let command = PromotionCommand {
             append_time_ms: self.service.cluster.gossip.get_view().clock.get_append_time_ms(),
             fork_log_id,
             own_offsets,
             parent: parent_item,
-            expected_offset: self.check_unchanged(&parent, records.parent_offset, tail).await?,
+            expected_offset,
             staged: None,
             skipped: None,
         };
         let first_offset = records.finder.get_first_offset();
-        let Some(first_offset) = first_offset.filter(|_| self.query.check == ConflictCheck::Keys)
-        else {
+        let Some(first_offset) = first_offset.filter(|_| checks_keys) else {
             return self.promote(command, records, None, report).await;
         };
 
@@ -443,7 +472,9 @@ impl<'a> PartitionWork<'a> {
         parent: &PartitionReader<'a>,
         fork_log_id: LogId,
     ) -> Result<Option<PartitionState>> {
-        self.check_unchanged(parent, summary.parent_offset, tail).await?;
+        if self.check_unchanged(parent, summary.parent_offset, tail).await?.is_pending() {
+            return Ok(Some(PartitionState::Unchecked));
+        }
         let Some(first_offset) =
             summary.first_scanned_offset.filter(|_| self.query.check == ConflictCheck::Keys)
         else {
@@ -451,6 +482,7 @@ impl<'a> PartitionWork<'a> {
         };
         let hashes = merge_hashes([&summary.key_hashes]);
         let finder = ConflictFinder {
+            seen_offset: Some(first_offset),
             hashed_keys: Some(HashedKeys::new(hashes, KeyList::default())),
             promoted_offsets: tail.promoted_offsets.clone(),
             ..ConflictFinder::default()
@@ -468,41 +500,67 @@ impl<'a> PartitionWork<'a> {
         Ok(Some(if is_complete { PartitionState::Ready } else { PartitionState::Unchecked }))
     }
 
-    /// Returns the offset at which the parent must end, if the check is for an unchanged one.
+    /// Returns the offset at which the parent must end, if the check is for an unchanged one. The
+    /// result is pending at the deadline.
     async fn check_unchanged(
         &self,
-        parent: &PartitionReader<'_>,
+        parent: &PartitionReader<'a>,
         seen_offset: Option<i64>,
         tail: &TailState,
-    ) -> Result<Option<i64>> {
+    ) -> Result<Poll<Option<i64>>> {
         let Some(seen_offset) =
             seen_offset.filter(|_| self.query.check == ConflictCheck::Unchanged)
         else {
-            return Ok(None);
+            return Ok(Poll::Ready(None));
         };
-        let seen_offset = seen_offset.max(parent.address.source.get_lowest_offset());
-        let promoted = tail.promoted_offsets.iter().filter(|range| range.start >= seen_offset);
-        let expected_offset =
-            seen_offset + promoted.map(|range| range.end - range.start).sum::<i64>();
-        let offsets = self.get_parent_offsets(parent).await?;
-        if offsets.end != expected_offset {
-            return Err(create_change_refusal(expected_offset, offsets.end));
+        let source = LogSource::clone(&parent.address.source);
+        let fork_log_id = get_own_source(self.query.fork_id, &source).log_id;
+        let finder = ConflictFinder {
+            seen_offset: Some(seen_offset.max(source.get_lowest_offset())),
+            promoted_offsets: tail.promoted_offsets.clone(),
+            ..ConflictFinder::default()
+        };
+        let scan_id = ScanId::AnyRecord(fork_log_id, seen_offset);
+        let scan = Box::pin(self.scan_unseen_records(self.create_reader(source), finder, scan_id));
+        let (scan, is_complete) = scan.await?;
+        match scan.finder.conflicts.first() {
+            Some(conflict) => Err(RequestError::refused(format!(
+                "the parent has since received records, first at offset {}",
+                conflict.parent_offset
+            ))),
+            None if is_complete => Ok(Poll::Ready(Some(scan.offset))),
+            None => Ok(Poll::Pending),
         }
-        if !self.task.is_continuous
-            && !UnseenTransactions::query(self.service, parent, self.query.fork_id)
-                .await?
-                .is_empty()
+    }
+
+    /// Starts or resumes the scan for `finder`, which has a `seen_offset`. Also returns whether it has
+    /// ended before the deadline.
+    pub(super) async fn scan_unseen_records(
+        &self,
+        parent: PartitionReader<'a>,
+        mut finder: ConflictFinder,
+        scan_id: ScanId,
+    ) -> Result<(ParentScan<'a>, bool)> {
+        let scanned_offset = self.service.promotions.get_scanned_offset(&scan_id);
+        if scanned_offset < finder.seen_offset
+            && !self.add_hidden_records(&parent, &mut finder).await?
         {
-            let message = "the parent had an open transaction at the fork point";
-            return Err(RequestError::refused(message));
+            return Ok((self.create_scan(parent, finder, 0), false));
         }
-        Ok(Some(expected_offset))
+        let offset = scanned_offset.or(finder.get_first_offset()).expect("it has a seen_offset");
+        let mut scan = self.create_scan(parent, finder, offset);
+        scan.stops_at_conflict = scan.finder.matches_any_record();
+        let is_complete = scan.check_committed().await?;
+        if scan.finder.conflict_count == 0 {
+            self.service.promotions.set_scanned_offset(scan_id, scan.offset);
+        }
+        Ok((scan, is_complete))
     }
 
     /// Commits the records if the task asks for that. With `scan`, it goes on until the proposal.
     pub(super) async fn promote(
         &self,
-        command: PromotionCommand,
+        mut command: PromotionCommand,
         mut records: OwnRecords,
         scan: Option<&mut ParentScan<'_>>,
         report: &mut PartitionPromotion,
@@ -522,15 +580,21 @@ impl<'a> PartitionWork<'a> {
             deadline,
             fencing,
         };
-        let skipped_count = command.skipped.as_ref().map_or(0, |skipped| skipped.record_count);
+        let Range { start, end } = command.own_offsets;
+        let skipped_count = end - start - records.record_count;
+        // Whatever leaves a hole needs the protocol version of this field.
+        if skipped_count > 0 {
+            command.skipped.get_or_insert_default().record_count = skipped_count;
+        }
         let Some(result) =
             committer.commit_promotion(command, &records.take_batches()?, scan).await?
         else {
             return Ok(PartitionState::Unchecked);
         };
         let start_offset = match result {
-            Err(AppendError::UnexpectedOffset { expected_offset, end_offset }) => {
-                return Err(create_change_refusal(expected_offset, end_offset));
+            // The repetition finds out whether the new offsets have a record.
+            Err(AppendError::UnexpectedOffset { .. }) => {
+                return Err(RequestError::not_leader("the parent has grown since its check"));
             }
             result => result.map_err(convert_refusal)?.base_offset,
         };
@@ -559,9 +623,4 @@ fn convert_refusal(error: AppendError) -> RequestError {
         AppendError::TooManyRuns => RequestError::refused(format!("in the parent, {error}")),
         error => error.into(),
     }
-}
-
-fn create_change_refusal(expected_offset: i64, end_offset: i64) -> RequestError {
-    let record_count = end_offset - expected_offset;
-    RequestError::refused(format!("the parent has since received {record_count} records"))
 }

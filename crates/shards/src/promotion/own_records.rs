@@ -40,7 +40,8 @@ pub(crate) struct OwnRecords {
     pub finder: ConflictFinder,
     /// The fork had the parent's records below this offset when it wrote the first record.
     pub parent_offset: Option<i64>,
-    pub skipped_count: i64,
+    /// The records in `builders`.
+    pub record_count: i64,
 }
 
 pub(crate) async fn read_paced(
@@ -125,9 +126,9 @@ impl OwnRecords {
             }
             if record.key.zip(checked).is_some_and(|(key, finder)| !finder.writes.contains_key(key))
             {
-                self.skipped_count += 1;
                 continue;
             }
+            self.record_count += 1;
             let fork_offset = run.fork_offset + (record.offset - run.own_offsets.start);
             // A record can have 64 MiB, which must not be copied.
             let byte_count = self.byte_count + get_min_size(&record);
@@ -135,7 +136,8 @@ impl OwnRecords {
                 return Err(create_size_error(format!("at least {byte_count} bytes")));
             }
             if let Some(key) = record.key {
-                self.finder.writes.insert(key.into(), KeyWrite { fork_offset, parent_offset });
+                let write = KeyWrite { fork_offset, own_offset: record.offset, parent_offset };
+                self.finder.writes.insert(key.into(), write);
             }
             self.add_record(record, decoded.header.compression, parent).map_err(|error| {
                 RequestError::refused(format!(

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use forklog_api::ConflictCheck;
 use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{RequestError, Result};
 use forklog_core::LogId;
@@ -20,7 +21,6 @@ use tokio::time::{Instant, sleep};
 
 use super::conflicts::{ConflictFinder, skip_promoted_offsets};
 use super::own_records::{READ_BYTES, read_paced};
-use super::transactions::UnseenTransactions;
 use crate::appender::propose_entry;
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
@@ -55,8 +55,7 @@ pub(crate) struct ParentScan<'a> {
     pub reader: PartitionReader<'a>,
     /// The fork, if it is continuous. It pins what retention has passed, up to where it was stopped.
     pub continuous_fork_id: Option<forklog_core::TopicId>,
-    /// The fork, if it is severed, until the transactions that its fork point cuts were examined.
-    pub severed_fork_id: Option<forklog_core::TopicId>,
+    pub check: ConflictCheck,
     pub finder: ConflictFinder,
     /// Whether the first conflict ends the scan. Otherwise it counts them.
     pub stops_at_conflict: bool,
@@ -80,12 +79,14 @@ fn get_cost(batch: &Bytes) -> usize {
 }
 
 impl ParentScan<'_> {
-    /// Returns the parent's offsets, the position that they are of, and a plan from `self.offset`.
-    async fn plan_read(&self) -> Result<(Range<i64>, LogPosition, ReadPlan)> {
+    /// Returns the parent's offsets, the position that they are of, a plan from `self.offset`, and the
+    /// horizon of the base that it reads.
+    async fn plan_read(&self) -> Result<(Range<i64>, LogPosition, ReadPlan, i64)> {
         let PartitionAddress { class, shard_id, ref source, catalog_index, .. } =
             self.reader.address;
         let Self { continuous_fork_id, offset, .. } = *self;
         let source = Arc::clone(source);
+        let subject = if self.check == ConflictCheck::Keys { "the keys" } else { "the changes" };
         let plan_read = move |replicas: &mut Replicas<ShardMachine>| {
             let replica = replicas.get_mut(shard_id)?;
             let term = replica.get_leader_term().ok_or(ReplicaError::NotLeader)?;
@@ -95,13 +96,17 @@ impl ParentScan<'_> {
             let offset = source.find_read_offset(offset, offsets.start);
             let find_pinned_end =
                 |id| shard.get_stops().find_end_offset(source.log_id, id).unwrap_or(i64::MAX);
-            let unpinned_offset = offset.max(continuous_fork_id.map_or(0, find_pinned_end));
+            // It pins no record below its start.
+            let pinning_id = continuous_fork_id.filter(|_| {
+                source.is_fork() || shard.skip_deleted_offsets(source.log_id, offset) == offset
+            });
+            let unpinned_offset = offset.max(pinning_id.map_or(0, find_pinned_end));
             // A base keeps a later record of each key, until it drops that key's tombstone.
             let purged_offset = shard.get_compaction(source.log_id).map_or(0, |c| c.purged_offset);
             let complete_offset = offsets.start.max(purged_offset);
             if unpinned_offset < complete_offset {
                 let message = format!(
-                    "the keys cannot be checked, since the parent no longer has its offsets {unpinned_offset} to {}",
+                    "{subject} cannot be checked, since the parent no longer has its offsets {unpinned_offset} to {}",
                     complete_offset - 1
                 );
                 return Err(RequestError::refused(message));
@@ -116,25 +121,22 @@ impl ParentScan<'_> {
                 }
                 false => ReadPlan::new(shard, &source, offset..offsets.end, READ_BYTES)?,
             };
-            Ok((offsets, LogPosition { term, index: replica.get_applied_index() }, plan))
+            let horizon = shard.get_base(source.log_id).horizon.max(source.prefix.base.horizon);
+            Ok((offsets, LogPosition { term, index: replica.get_applied_index() }, plan, horizon))
         };
         self.service.router.host_for(shard_id).call(class.get_priority(), plan_read).await
     }
 
     /// Examines all records that are committed now. Returns their position, or `None` at the deadline.
     async fn examine_committed(&mut self) -> Result<Option<LogPosition>> {
-        if let Some(fork_id) = self.severed_fork_id.take() {
-            let unseen = UnseenTransactions::query(self.service, &self.reader, fork_id).await?;
-            unseen.examine(&self.reader, &mut self.finder).await?;
-        }
         let mut target = None;
         while Instant::now() < self.deadline {
             self.offset = skip_promoted_offsets(&self.finder.promoted_offsets, self.offset);
-            let (offsets, position, plan) = self.plan_read().await?;
+            let (offsets, position, plan, horizon) = self.plan_read().await?;
             self.offset = self.reader.address.source.find_read_offset(self.offset, offsets.start);
             let (end_offset, position) = *target.get_or_insert((offsets.end, position));
             for batch in read_paced(&self.reader, plan).await? {
-                self.finder.examine_batch(&batch, self.offset)?;
+                self.finder.examine_batch(&batch, self.offset, horizon)?;
                 self.offset = batch.get_end_offset();
             }
             let is_stopped = self.stops_at_conflict && self.finder.conflict_count > 0;

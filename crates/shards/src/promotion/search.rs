@@ -16,7 +16,6 @@ use forklog_logs::{PartitionReader, ShardAccess, Target, list_inherited_partitio
 
 use super::conflicts::{ConflictFinder, HashedKeys, merge_hashes, skip_promoted_offsets};
 use super::leader::PartitionWork;
-use super::transactions::has_new_cuts;
 use crate::promotion_resources::ScanId;
 
 /// Two nodes' estimates of the cluster's time differ by the network's delay.
@@ -29,17 +28,18 @@ impl PartitionWork<'_> {
         search: &KeySearch,
         promoted_offsets: Vec<Range<i64>>,
         max_parent_end: Option<i64>,
+        has_transactions: bool,
     ) -> Result<PartitionResult> {
         let partition = self.task.parent.log_id.partition;
         let mut report = PartitionPromotion { partition, ..PartitionPromotion::default() };
         let (resources, prefix) = (&self.service.promotions, &search.fork.prefix);
         let offset = resources.get_scanned_offset(&self.get_scan_id(search));
-        let offset = offset.or(prefix.end_timestamp.is_none().then_some(prefix.end));
+        // An open transaction can have hidden records below the fork point.
+        let is_start_known = prefix.end_timestamp.is_none() && !has_transactions;
+        let offset = offset.or(is_start_known.then_some(prefix.end));
         let offset = offset.map(|offset| skip_promoted_offsets(&promoted_offsets, offset));
         let parent = self.task.parent.clone();
-        if offset.zip(max_parent_end).is_some_and(|(offset, end)| offset >= end)
-            && !has_new_cuts(&search.fork, &parent)
-        {
+        if offset.zip(max_parent_end).is_some_and(|(offset, end)| offset >= end) {
             report.state = PartitionState::Ready;
         } else if let Some(_permits) = self.acquire_permits(move |_| vec![(parent, offset)]).await {
             let state = Box::pin(self.search_keys(search, promoted_offsets, &mut report)).await;
@@ -51,7 +51,12 @@ impl PartitionWork<'_> {
                 state => state?,
             };
         }
-        Ok(PartitionResult { report, own_end: 0, keys: KeyList::default() })
+        Ok(PartitionResult {
+            report,
+            own_end: 0,
+            keys: KeyList::default(),
+            has_later_records: false,
+        })
     }
 
     fn get_scan_id(&self, search: &KeySearch) -> ScanId {
@@ -121,32 +126,28 @@ impl PartitionWork<'_> {
         let parent = self.create_reader(self.task.parent.clone()).resolve_source().await?;
         let (scan_id, offsets) =
             (self.get_scan_id(search), self.get_parent_offsets(&parent).await?);
-        let mut offset = self.service.promotions.get_scanned_offset(&scan_id).unwrap_or(fork_point);
+        let mut offset = fork_point;
         if offset == 0 && offsets.end > 0 && !self.task.is_continuous {
             offset = self.skip_earlier_records(&parent, &offsets).await?;
             // The start of a fork never moves.
             offset = offset.max(if self.task.parent.is_fork() { offsets.start } else { 0 });
         }
-        offset = offset.max(parent.address.source.get_lowest_offset());
-        if skip_promoted_offsets(&promoted_offsets, offset) >= offsets.end
-            && !has_new_cuts(&search.fork, &self.task.parent)
-        {
-            self.service.promotions.set_scanned_offset(scan_id, offset);
-            return Ok(PartitionState::Ready);
-        }
-        if self.query.check == ConflictCheck::Unchanged {
+        let seen_offset = Some(offset.max(parent.address.source.get_lowest_offset()));
+        // Without the keys, the scan shows whether there is any record to compare them with.
+        let checks_keys = self.query.check == ConflictCheck::Keys;
+        let hashed_keys = self.get_searched_keys(search).filter(|_| checks_keys);
+        let finder =
+            ConflictFinder { seen_offset, hashed_keys, promoted_offsets, ..Default::default() };
+        let (scan, is_complete) = self.scan_unseen_records(parent, finder, scan_id).await?;
+        if scan.finder.matches_any_record() && scan.finder.conflict_count > 0 {
+            if checks_keys {
+                return Ok(PartitionState::Unchecked);
+            }
             return Err(RequestError::refused(format!(
                 "the parent has since received records, and every partition counts because its partition count has grown from {} to {}; the check `keys` compares only the fork's keys",
                 search.partition_counts.fork, search.partition_counts.parent
             )));
         }
-        let Some(keys) = self.get_searched_keys(search) else {
-            return Ok(PartitionState::Unchecked);
-        };
-        let finder =
-            ConflictFinder { hashed_keys: Some(keys), promoted_offsets, ..Default::default() };
-        let mut scan = self.create_scan(parent, finder, offset);
-        let is_complete = scan.check_committed().await?;
         if let Some(conflict) = scan.finder.conflicts.first() {
             report.conflict_count = scan.finder.conflict_count;
             return Err(RequestError::refused(format!(
@@ -156,7 +157,6 @@ impl PartitionWork<'_> {
                 conflict.parent_offset
             )));
         }
-        self.service.promotions.set_scanned_offset(scan_id, scan.offset);
         Ok(if is_complete { PartitionState::Ready } else { PartitionState::Unchecked })
     }
 }

@@ -1,7 +1,7 @@
 //! Checks or promotes one partition without the records of its conflicting keys.
 
 use forklog_api::{PartitionPromotion, PartitionState};
-use forklog_cluster::Result;
+use forklog_cluster::{RequestError, Result};
 use forklog_core::shard::{PromotionCommand, SkippedRecords};
 use forklog_logs::{PartitionReader, Target};
 use tokio::time::Instant;
@@ -33,11 +33,18 @@ impl PartitionWork<'_> {
         let mut needs_attempt = scan.check_committed().await?;
         while needs_attempt {
             let (finder, offsets) = (&scan.finder, own_offsets.clone());
+            if report.has_transactions && finder.conflict_count > 0 {
+                (report.conflict_count, report.conflicts) =
+                    (finder.conflict_count, scan.finder.conflicts);
+                return Err(RequestError::refused(format!(
+                    "the parent has since received records with {} of the fork's keys, and skip_conflicts could split a transaction that the fork has here",
+                    report.conflict_count
+                )));
+            }
             let records =
                 OwnRecords::read(self.service, fork, offsets, parent, Some(finder)).await?;
             command.skipped = (finder.conflict_count > 0).then(|| {
                 Box::new(SkippedRecords {
-                    record_count: records.skipped_count,
                     key_count: finder.conflict_count,
                     conflicts: finder
                         .conflicts
@@ -45,6 +52,7 @@ impl PartitionWork<'_> {
                         .take(MAX_STORED_CONFLICT_COUNT)
                         .cloned()
                         .collect(),
+                    ..SkippedRecords::default()
                 })
             });
             scan.skipped_conflict_count = finder.conflict_count;

@@ -107,6 +107,30 @@ impl Shard {
             .then(|| Box::new(TransactionActivity { unstable_offset, end_offsets }));
     }
 
+    /// The end of the own `offsets` of `log_id`.
+    pub fn find_boundary(&self, log_id: LogId, offsets: Range<i64>) -> LogBoundary {
+        let open = self.transactions.index.find_open_at(log_id, offsets.end);
+        LogBoundary { log_id, offsets, open }
+    }
+
+    /// Where `offset` of `contents` lies in each of their logs that has had transactions.
+    pub fn list_boundaries(
+        &self,
+        source: &LogSource,
+        contents: &Prefix,
+        offset: i64,
+    ) -> Vec<LogBoundary> {
+        let root_log_id = LogId { owner_id: source.root_id, ..source.log_id };
+        let offsets = contents.start.min(offset)..offset;
+        let find_boundary = |Extent { owner_id, offsets }| {
+            let log_id = LogId { owner_id, ..root_log_id };
+            (!self.transactions.index.get_sections(log_id).is_empty())
+                .then(|| self.find_boundary(log_id, offsets))
+        };
+        let extents = self.list_exact_extents(root_log_id, contents, offsets);
+        extents.into_iter().filter_map(find_boundary).collect()
+    }
+
     /// The logs with transactions in which `offsets` of `contents` end earlier than `contents` do.
     pub fn list_new_boundaries(
         &self,
@@ -127,7 +151,7 @@ impl Shard {
             (is_read
                 && all_extents.iter().any(is_earlier)
                 && !index.get_sections(log_id).is_empty())
-            .then(|| LogBoundary { log_id, open: index.find_open_at(log_id, offsets.end), offsets })
+            .then(|| self.find_boundary(log_id, offsets))
         };
         list_extents(offsets).into_iter().filter_map(create_boundary).collect()
     }

@@ -1,0 +1,235 @@
+"""A promotion's checks and counts beside compaction, transactions and offsets without records."""
+
+import threading
+import time
+from collections.abc import Callable
+from typing import Any
+
+import confluent_kafka
+import pytest
+
+from support.clients import ConfluentClient
+from support.clocks import get_time_ms
+from support.cluster import Cluster
+from support.http import HttpClient, get_records_path
+from support.transactions import start_producer
+from support.waiting import TIMEOUT_S, wait_until
+
+PROMOTABLE = {"fork.promote.enable": "true"}
+COMPACTED = PROMOTABLE | {"cleanup.policy": "compact"}
+
+
+def append_pair(api: HttpClient, name: str, key: str, value: str, partition: int = 0) -> None:
+    api.append_records(name, [{"key": key, "value": value}], partition)
+
+
+def promote_fork(api: HttpClient, fork: str, **fields: object) -> Any:
+    return api.send_request("POST", f"/v1/forks/{fork}/promote", fields).parse_json()
+
+
+def open_transaction(
+    cluster: Cluster, name: str, *records: tuple[int, str, str | None], **options: Any
+) -> confluent_kafka.Producer:
+    producer = start_producer(cluster, name)
+    producer.begin_transaction()
+    for partition, key, value in records:
+        producer.produce(name, value, key, partition, **options)
+    assert producer.flush(TIMEOUT_S) == 0
+    return producer
+
+
+def end_transaction(api: HttpClient, name: str, finish: Callable[[float], None]) -> None:
+    """Also waits for the marker of partition 0."""
+    finish(TIMEOUT_S)
+
+    def is_stable() -> bool:
+        end_offset = api.fetch_json("GET", f"/v1/topics/{name}")["partitions"][0]["end_offset"]
+        return api.fetch_json("GET", get_records_path(name))["end_offset"] == end_offset
+
+    wait_until(is_stable, "the marker")
+
+
+@pytest.mark.parametrize("is_last_write_own", [False, True])
+def test_check_compares_each_record_of_a_compacted_batch(
+    cluster: Cluster,
+    confluent: ConfluentClient,
+    api: HttpClient,
+    name: str,
+    fork: str,
+    is_last_write_own: bool,
+) -> None:
+    confluent.create_topic(name, 1, COMPACTED)
+    api.create_fork(fork, name)
+    # The base's only batch starts with the first of these records.
+    steps = [(name, "a"), (name, "a"), (fork, "k")] if is_last_write_own else []
+    for target, key in steps or [(fork, "a"), (fork, "k"), (name, "k")]:
+        append_pair(api, target, key, target)
+        assert promote_fork(api, fork)["status"] == "promoted"
+    cluster.run_text_command("topic", "alter", name, "--config=max.compaction.lag.ms=100")
+    wait_until(lambda: len(api.read_values(name)) == 2, "compaction", interval_s=0.2)
+    append_pair(api, fork, "k", "second")
+    assert promote_fork(api, fork)["status"] == ("promoted" if is_last_write_own else "refused")
+
+
+@pytest.mark.parametrize("partition", [0, 1])
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_continuous_fork_has_not_seen_records_behind_an_open_transaction(
+    cluster: Cluster,
+    confluent: ConfluentClient,
+    api: HttpClient,
+    name: str,
+    fork: str,
+    partition: int,
+    is_committed: bool,
+) -> None:
+    confluent.create_topic(name, 2, PROMOTABLE)
+    append_pair(api, name, "seen", "parent", partition)
+    producer = open_transaction(cluster, name, (partition, "transactional", "parent"))
+    append_pair(api, name, "plain", "parent", partition)
+    for key in ("seen", "transactional", "plain"):
+        api.create_fork(f"{fork}-{key}", name, mode="continuous")
+        append_pair(api, f"{fork}-{key}", key, "fork")
+    if is_committed:
+        producer.commit_transaction(TIMEOUT_S)
+    expected_statuses = {"seen": "ready", "transactional": "refused", "plain": "refused"}
+    for key, expected in expected_statuses.items():
+        assert promote_fork(api, f"{fork}-{key}", dry_run=True)["status"] == expected, key
+    if partition == 0:
+        assert promote_fork(api, f"{fork}-seen", check="unchanged")["status"] == "refused"
+        if is_committed:
+            wait_until(lambda: len(api.read_values(f"{fork}-plain")) == 4, "the marker")
+            append_pair(api, f"{fork}-plain", "plain", "after the read")
+            assert promote_fork(api, f"{fork}-plain")["status"] == "promoted"
+
+
+def test_continuous_fork_has_not_seen_records_behind_its_own_transaction(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, PROMOTABLE)
+    api.create_fork(fork, name, mode="continuous")
+    producer = open_transaction(cluster, fork, (0, "other", "fork"))
+    append_pair(api, name, "key", "parent")
+    producer.produce(fork, "fork", "key")
+    end_transaction(api, fork, producer.commit_transaction)
+    assert promote_fork(api, fork)["conflict_count"] == 1
+
+
+def test_fork_without_the_records_of_an_open_transaction_conflicts_with_it(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 2, PROMOTABLE)
+    records = [(0, "first", "parent"), (1, "second", "parent")]
+    producer = open_transaction(cluster, name, *records)
+    for partition in range(2):
+        append_pair(api, name, f"plain-{partition}", "parent", partition)
+    # The search of an excluded partition starts 1 s before the fork's creation.
+    time.sleep(2)
+    cases = {
+        "first": ({"history_ms": 100}, "refused"),
+        "second": ({"partitions": "0"}, "refused"),
+        "plain-0": ({"history_ms": 100}, "ready"),
+        "plain-1": ({"partitions": "0"}, "ready"),
+    }
+    for key, (fields, _) in cases.items():
+        api.create_fork(f"{fork}-{key}", name, **fields)
+    producer.commit_transaction(TIMEOUT_S)
+    for key, (_, expected) in cases.items():
+        append_pair(api, f"{fork}-{key}", key, "fork")
+        assert promote_fork(api, f"{fork}-{key}", dry_run=True)["status"] == expected, key
+
+
+def test_purged_tombstone_below_the_fork_point_refuses_the_promotion(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    configs = {"max.compaction.lag.ms": "1000", "delete.retention.ms": "1000"}
+    confluent.create_topic(name, 1, COMPACTED | configs)
+    append_pair(api, name, "key", "parent")
+    producer = open_transaction(cluster, name, (0, "key", None))
+    api.create_fork(fork, name)
+    append_pair(api, fork, "key", "fork")
+    # The first pass then ends below the marker.
+    time.sleep(3)
+    producer.commit_transaction(TIMEOUT_S)
+
+    def is_purged() -> bool:
+        append_pair(api, name, "other", "other")
+        return set(api.read_values(name)) == {"other"}
+
+    wait_until(is_purged, "the removal of the tombstone", interval_s=1)
+    assert promote_fork(api, fork)["status"] == "refused"
+
+
+def test_check_unchanged_ignores_an_aborted_transaction(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, PROMOTABLE)
+    api.create_fork(fork, name)
+    append_pair(api, fork, "key", "fork")
+    producer = open_transaction(cluster, name, (0, "key", "aborted"))
+    assert promote_fork(api, fork, check="unchanged")["status"] == "refused"
+    end_transaction(api, name, producer.abort_transaction)
+    assert promote_fork(api, fork, check="unchanged")["status"] == "promoted"
+
+
+def test_report_counts_only_offsets_with_records(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, PROMOTABLE)
+    api.create_fork(fork, name, configs=PROMOTABLE)
+    api.create_fork(f"{fork}-child", fork)
+    append_pair(api, fork, "key", "fork")
+    append_pair(api, f"{fork}-child", "key", "skipped")
+    assert promote_fork(api, f"{fork}-child", skip_conflicts=True)["skipped_record_count"] == 1
+    end_transaction(api, fork, open_transaction(cluster, fork, (0, "a", "a")).abort_transaction)
+    for report in (promote_fork(api, fork), promote_fork(api, fork)):
+        assert (report["promoted_record_count"], report["skipped_record_count"]) == (1, 3)
+    assert api.read_values(name) == ["fork"]
+
+
+def test_skip_conflicts_takes_no_part_of_a_transaction(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, PROMOTABLE)
+    api.create_fork(fork, name)
+    producer = open_transaction(cluster, fork, (0, "a", "debit"), (0, "b", "credit"))
+    end_transaction(api, fork, producer.commit_transaction)
+    append_pair(api, name, "a", "deposit")
+    report = promote_fork(api, fork, skip_conflicts=True)
+    assert (report["status"], report["conflict_count"]) == ("refused", 1)
+    assert api.read_values(name) == ["deposit"]
+
+
+def test_late_conflict_splits_no_transaction(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str
+) -> None:
+    confluent.create_topic(name, 2, PROMOTABLE)
+    producer = start_producer(cluster, name)
+    for delay_ms in range(0, 40, 2):
+        api.create_fork(fork := f"{name}-{delay_ms}", name)
+        producer.list_topics(fork, TIMEOUT_S)
+        producer.begin_transaction()
+        for partition in range(2):
+            producer.produce(fork, fork, f"{fork}-{partition}", partition)
+        end_transaction(api, fork, producer.commit_transaction)
+        writer = threading.Timer(delay_ms / 1000, append_pair, [api, name, f"{fork}-1", "late", 1])
+        writer.start()
+        status = promote_fork(api, fork)["status"]
+        writer.join()
+        values = [api.read_values(name, partition) for partition in range(2)]
+        assert [fork in partition_values for partition_values in values] == [
+            status != "refused"
+        ] * 2
+        if fork in values[1] and values[1][-1] == fork:
+            assert status == "promoted_with_conflict"
+
+
+def test_insertion_after_offsets_without_records_gets_the_previous_timestamp(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    time_ms = get_time_ms() - 3_600_000
+    api.append_records(topic, [{"value": "", "timestamp_ms": time_ms + i} for i in range(-9, 1)])
+    producer = open_transaction(cluster, topic, *[(0, "key", "aborted")] * 8)
+    end_transaction(api, topic, producer.abort_transaction)
+    edit = {"partition": 0, "offset": 19, "operation": "insert", "record": {"value": "inserted"}}
+    api.create_fork(fork, topic, edits=[edit])
+    assert api.fetch_json("GET", get_records_path(fork))["records"][-1]["timestamp_ms"] == time_ms
