@@ -55,7 +55,7 @@ pub(crate) fn propose_entry(
     entry: bytes::Bytes,
 ) -> Result<PendingOutput> {
     let (reply, output) = oneshot::channel();
-    admit_entry(replicas, class, shard_id)?.propose(entry, reply);
+    admit_entry(replicas, class, shard_id, entry.len())?.propose(entry, reply);
     Ok(output)
 }
 
@@ -63,8 +63,11 @@ fn admit_entry(
     replicas: &mut Replicas<ShardMachine>,
     class: TrafficClass,
     shard_id: ShardId,
+    entry_bytes: usize,
 ) -> Result<&mut Replica<ShardMachine>, ReplicaError> {
-    if replicas.is_backlogged(shard_id, MAX_UNFLUSHED_PERCENT[class as usize]) {
+    let percent =
+        replicas.subtract_transient_copies(MAX_UNFLUSHED_PERCENT[class as usize], entry_bytes);
+    if replicas.is_backlogged(shard_id, percent) {
         return Err(ReplicaError::Backlogged);
     }
     replicas.get_mut(shard_id)
@@ -156,7 +159,7 @@ fn queue_append(
         {
             end_leases.record_leadership_start(lease.get_start_time());
         }
-        match admit_entry(replicas, class, shard_id) {
+        match admit_entry(replicas, class, shard_id, entry.len()) {
             Ok(replica) if append.term.is_none() || append.term == replica.get_leader_term() => {
                 replica.propose(entry, reply)
             }

@@ -426,7 +426,12 @@ impl<M: StateMachine> Replicas<M> {
         }
         let is_abstaining = self.is_abstaining();
         for (group_id, message) in frame.messages {
-            let is_flush_behind = self.get_unflushed_percent(group_id) > 150;
+            let entry_bytes = match &message {
+                GroupMessage::Raft(message) => message.entries.iter().map(|e| e.data.len()).max(),
+                _ => None,
+            };
+            let max_percent = self.subtract_transient_copies(150, entry_bytes.unwrap_or(0));
+            let is_flush_behind = self.get_unflushed_percent(group_id) > max_percent;
             let Some(replica) = self.replicas.get_mut(&group_id) else { continue };
             // A follower whose disk cannot keep up falls behind, instead of running out of memory.
             let is_lagging = is_flush_behind && replica.get_flushing_bytes() > 0;

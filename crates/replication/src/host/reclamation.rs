@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use tokio::time::Instant;
 
 use super::{HostOptions, Replicas};
+use crate::replica::MIN_LARGE_ENTRY_BYTES;
 use crate::{DiskCredit, GroupId, Replica, StateMachine};
 
 const MAX_CHEAP_COPY_BYTES: u64 = 32 << 10;
@@ -19,6 +20,9 @@ const MIN_SHARE_COUNT: usize = 4;
 /// The cache leaves room for this many copies of a large entry, in frames and write buffers. They
 /// are too short-lived for the periodic measurement of the process.
 const TRANSIENT_COPY_COUNT: u64 = 4;
+/// Those copies leave unflushed entries at least this share of the budget. It is above what entries
+/// take before a checkpoint is due, and above the share at which appends to forks wait.
+const MIN_UNFLUSHED_PERCENT: u64 = 75;
 
 const MIN_CATCH_UP_BYTES: u64 = 4 << 20;
 /// One erasure of the WAL covers the deletions of this part of `erasure_deadline`, since it takes
@@ -70,6 +74,17 @@ impl HostOptions {
 }
 
 impl<M: StateMachine> Replicas<M> {
+    /// Lowers `max_percent`, a limit for unflushed entries, by the share of the memory budget that the
+    /// copies of a new entry of `entry_bytes` take.
+    pub fn subtract_transient_copies(&self, max_percent: u64, entry_bytes: usize) -> u64 {
+        if entry_bytes < MIN_LARGE_ENTRY_BYTES {
+            return max_percent;
+        }
+        let copy_bytes = TRANSIENT_COPY_COUNT * entry_bytes as u64;
+        let copy_percent = copy_bytes * 100 / self.host.0.options.memory_bytes;
+        max_percent.saturating_sub(copy_percent).max(MIN_UNFLUSHED_PERCENT.min(max_percent))
+    }
+
     /// Evicts flushed entries, oldest first, until all replicas fit the budget.
     pub(super) fn reclaim_memory(&mut self) {
         let shared = &self.host.0;

@@ -14,7 +14,7 @@ const ENTRY_OVERHEAD_BYTES: u64 = 192;
 /// Bounds the memory that one cached entry keeps alive. It is jemalloc's largest small size class.
 const MAX_SHARED_DATA_BYTES: usize = 14 << 10;
 /// Above the clients' default request size.
-const MIN_LARGE_ENTRY_BYTES: usize = 2 << 20;
+pub(crate) const MIN_LARGE_ENTRY_BYTES: usize = 2 << 20;
 
 /// Orders logs by how up to date they are, as a Raft election does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -41,6 +41,7 @@ pub use self::disk_credit::DiskCredit;
 pub use self::impairments::Impairment;
 use self::leadership::Leadership;
 pub use self::leadership::Lease;
+pub(crate) use self::log::MIN_LARGE_ENTRY_BYTES;
 use self::log::{LogPosition, ReplicaLog};
 pub use self::membership::{ReplicaSummary, SuffixReplacement};
 use self::proposals::ProposalReply;
