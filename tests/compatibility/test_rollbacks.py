@@ -64,7 +64,7 @@ def test_secure_cluster_returns_to_release_0_3_after_requests_with_new_options(
         assert run_command("consume shipments --group=billing --until-end") == ""
 
 
-def test_nodes_of_release_0_3_exit_at_protocol_version_6(tmp_path: Path) -> None:
+def test_nodes_of_release_0_3_exit_at_protocol_version_7(tmp_path: Path) -> None:
     with contextlib.closing(Cluster(tmp_path, SETTINGS, get_release_binary("0.3"))) as cluster:
 
         def get_status() -> Any:
@@ -82,7 +82,7 @@ def test_nodes_of_release_0_3_exit_at_protocol_version_6(tmp_path: Path) -> None
         cluster.stop_nodes([4])
         cluster.replay_nodes[5].pause()
         replace_binary(cluster, 3, get_binary())
-        wait_until(lambda: get_status()["protocol_version"] == 6, "protocol version 6")
+        wait_until(lambda: get_status()["protocol_version"] == 7, "protocol version 7")
         # Release 0.3 cannot decode a cluster map with this topic.
         cluster.run_command("topic", "create", "shipments", node_ids=[1])
 
@@ -96,7 +96,7 @@ def test_nodes_of_release_0_3_exit_at_protocol_version_6(tmp_path: Path) -> None
         nodes = cluster.select_nodes([3, 4, 5, 6])
         wait_until(lambda: not any(node.is_running() for node in nodes), "the old nodes to exit")
         for node in nodes:
-            assert "uses protocol version 6" in cluster.get_log_path(node.node_id).read_text()
+            assert "uses protocol version 7" in cluster.get_log_path(node.node_id).read_text()
         assert 6 not in [node["node_id"] for node in get_status()["nodes"]]
 
 

@@ -67,7 +67,7 @@ def upgraded(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
                 cluster.restart_nodes([node_id])
                 wait_for_progress(loads)
             cluster.wait_until_healthy()
-            wait_until(lambda: cluster.get_status()["protocol_version"] == 6, "the upgrade")
+            wait_until(lambda: cluster.get_status()["protocol_version"] == 7, "the upgrade")
         for load in loads:
             load.check_records(client.read_topic(load.topic))
         yield cluster

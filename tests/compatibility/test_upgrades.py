@@ -203,10 +203,11 @@ def upgrade_under_load(cluster: Cluster, node_ids: list[int], latest_version: in
 
 
 @pytest.mark.parametrize("node_ids", [[1, 2, 3, 4], [4, 3, 2, 1]], ids=["storage", "replay"])
-def test_rolling_upgrade_from_release_0_3_starts_with_either_role(
-    tmp_path: Path, node_ids: list[int], latest_version: int
+@pytest.mark.parametrize("release", ["0.3", "0.4"])
+def test_rolling_upgrade_starts_with_either_role(
+    tmp_path: Path, release: str, node_ids: list[int], latest_version: int
 ) -> None:
-    binary, settings = get_release_binary("0.3"), list_store_settings(tmp_path / "store")
+    binary, settings = get_release_binary(release), list_store_settings(tmp_path / "store")
     with run_cluster(tmp_path, settings, binary=binary, replay_node_count=1) as cluster:
         upgrade_under_load(cluster, node_ids, latest_version)
         assert any(tmp_path.glob("store/*/*/*")), "no record is uploaded"

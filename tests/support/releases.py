@@ -5,7 +5,11 @@ from pathlib import Path
 
 import pytest
 
-BINARY_VARIABLES = {"0.2": "FORKLOG_OLD_BINARY", "0.3": "FORKLOG_PREVIOUS_BINARY"}
+BINARY_VARIABLES = {
+    "0.2": "FORKLOG_OLD_BINARY",
+    "0.3": "FORKLOG_PREVIOUS_BINARY",
+    "0.4": "FORKLOG_RELEASE_0_4_BINARY",
+}
 
 
 def get_release_binary(release: str) -> Path:
