@@ -1,23 +1,26 @@
 """Keeps queued records until they are delivered, even if their handle is gone."""
 
-import atexit
 import ctypes
 import functools
 import os
 import threading
+import traceback
 import weakref
 
 from forklog._appender import Appender
 from forklog._deliveries import Delivery
+from forklog._exit_status import ExitCheck
 from forklog._failures import (
     HandleFailures,
     LogKey,
+    has_unobserved_failures,
     may_denote_same_log,
     raise_unreported_failures,
 )
 from forklog._http import HttpApi
 from forklog._processes import collect_unused_clients
 from forklog._settings import Settings
+from forklog.errors import DeliveryError
 
 _registry_lock = threading.Lock()
 # The queues that can have unacknowledged records.
@@ -59,6 +62,7 @@ class AppendQueue:
             queues = _unflushed_queues.setdefault(self.key, [])
             if self not in queues:
                 queues.append(self)
+                _exit_check.register_in_child()
         return future
 
     def flush_log(self) -> None:
@@ -122,11 +126,23 @@ if os.name == "posix":
     os.register_at_fork(before=_stop_producers, after_in_child=_abandon_inherited_producers)
 
 
-@atexit.register
-def flush_client_queues(api: HttpApi | None = None) -> None:
-    """`api` identifies the client. `None` selects all clients."""
+def wait_for_client_queues(api: HttpApi | None) -> None:
+    """`api` identifies the client. `None` selects all clients. It raises no record's failure."""
     with _registry_lock:
         items = list(_unflushed_queues.items())
         queues = [queue for key, queues in items if api in (None, key[0]) for queue in queues]
     _flush_queues(queues)
-    raise_unreported_failures(api)
+
+
+def _flush_at_exit() -> bool:
+    """Returns whether a record is lost without the program having seen an error for it."""
+    wait_for_client_queues(None)
+    is_lost = has_unobserved_failures()
+    try:
+        raise_unreported_failures(None)
+    except DeliveryError:
+        traceback.print_exc()
+    return is_lost
+
+
+_exit_check = ExitCheck(_flush_at_exit)

@@ -56,7 +56,6 @@ class Appender:
         self._api = api
         self._name = name
         # A topic can gain partitions or be created again, unlike the fork `fork_id`.
-        self._is_bound = fork_id is not None
         self._cached_error_codes = _METADATA_ERROR_CODES if fork_id is None else ()
         self._config = {
             "message.timeout.ms": int(settings.timeout_s * 1000),
@@ -203,7 +202,8 @@ class Appender:
 
     def _select_partitioner(self, producer: TrackedProducer, named: str | None) -> str | None:
         """Returns `None` if the log has no partitioner and one partition."""
-        if not self._is_bound and time.monotonic() >= self._config_expiry_time:
+        # A fork that has inherited no partitioner follows that of its topic.
+        if time.monotonic() >= self._config_expiry_time:
             self._refresh_log_configs()
         configured = self._log_configs.partitioner if self._log_configs else None
         if named is not None and named not in _PARTITIONERS:

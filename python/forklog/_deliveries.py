@@ -18,7 +18,28 @@ POLL_TIMEOUT_S = 0.01
 # A flush does not notice the reports that the polling thread serves until its timeout.
 _FLUSH_TIMEOUT_S = 0.001
 
-Delivery = Future[AppendReceipt]
+
+class Delivery(Future[AppendReceipt]):
+    """Tells the record's handle when the program has received its error."""
+
+    def __init__(self, failures: HandleFailures) -> None:
+        super().__init__()
+        # It has one element until then, which only one thread can take.
+        self._uninformed_handles = [failures]
+
+    def set_result(self, result: AppendReceipt) -> None:
+        self._uninformed_handles.clear()
+        super().set_result(result)
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        if error := super().exception(timeout):
+            with contextlib.suppress(IndexError):
+                self._uninformed_handles.pop().record_observation()
+        return error
+
+    def result(self, timeout: float | None = None) -> AppendReceipt:
+        self.exception(timeout)
+        return super().result()
 
 
 class TrackedProducer:
@@ -39,7 +60,7 @@ class TrackedProducer:
         self, failures: HandleFailures, value: bytes | str | None, fields: dict[str, Any]
     ) -> Delivery:
         """Raises `BufferError` if the queue is full."""
-        future: Delivery = Future()
+        future = Delivery(failures)
         # A queued record cannot be cancelled.
         future.set_running_or_notify_cancel()
         on_delivery = functools.partial(self._record_outcome, failures, future)

@@ -28,6 +28,8 @@ class HandleFailures:
     def __init__(self, key: LogKey, binding: object) -> None:
         self._key, self._binding = key, binding
         self._record_count = self._own_record_count = 0
+        # The own records whose futures have returned their errors.
+        self._observed_count = 0
         self._first_error: ForklogError | None = None
         self._first_own_error: ForklogError | None = None
         with _lock:
@@ -47,6 +49,11 @@ class HandleFailures:
                 if may_denote_same_log(self._binding, handle._binding):
                     handle._record_count += 1
                     handle._first_error = handle._first_error or error
+
+    def record_observation(self) -> None:
+        """Call it once for a record whose future has returned its error."""
+        with _lock:
+            self._observed_count += 1
 
     def raise_failures(self, *, includes_other_handles: bool) -> None:
         with _lock:
@@ -72,6 +79,12 @@ class HandleFailures:
             if item._key == self._key
             and may_denote_same_log(self._binding, item._binding, includes_unbound=includes_unbound)
         ]
+
+
+def has_unobserved_failures() -> bool:
+    """Whether a record has a failure that no handle, future or client has returned."""
+    with _lock:
+        return any(item._observed_count < item._own_record_count for item in _unreported_handles)
 
 
 def raise_unreported_failures(api: HttpApi | None) -> None:

@@ -6,7 +6,8 @@ import secrets
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
-from forklog._append_queue import flush_client_queues
+from forklog._append_queue import wait_for_client_queues
+from forklog._failures import raise_unreported_failures
 from forklog._http import MAX_ANALYSIS_TIME_S, HttpApi
 from forklog._settings import Settings, build_kafka_config
 from forklog._values import (
@@ -74,7 +75,8 @@ class Client:
     def close(self) -> None:
         """Flushes every handle, and closes the idle connections. It drops no fork."""
         with contextlib.closing(self._api):
-            flush_client_queues(self._api)
+            wait_for_client_queues(self._api)
+            raise_unreported_failures(self._api)
 
     @property
     def kafka_config(self) -> dict[str, Any]:
@@ -180,8 +182,8 @@ class Client:
 
     def query_records(self, sql: str, *, row_limit: int = 1000) -> QueryResult:
         """Runs one `SELECT`, in which each topic and fork is a table. It sees this client's
-        earlier appends."""
-        flush_client_queues(self._api)
+        earlier appends, and leaves their failures to `flush` and `close`."""
+        wait_for_client_queues(self._api)
         body = {"sql": sql, "row_limit": row_limit}
         result = self._api.send_request("POST", "/v1/query", body, work_time_s=MAX_ANALYSIS_TIME_S)
         return decode_model(QueryResult, {**result, "rows": map(decode_row, result["rows"])})

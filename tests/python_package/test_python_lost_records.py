@@ -1,0 +1,81 @@
+"""Every record that is not stored is raised, or sets the exit status."""
+
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import forklog
+import pytest
+
+from support.cluster import Cluster
+from support.http import HttpClient
+from support.waiting import TIMEOUT_S
+
+# Above `message.timestamp.after.max.ms`.
+REFUSED_TIMESTAMP_MS = 10**13
+CONFIG_REFRESH_S = 5
+
+
+def test_query_leaves_a_failure_to_flush_and_close(cluster: Cluster, topic: str) -> None:
+    client = forklog.Client(cluster.bootstrap_servers, client_id="service")
+    client.get_topic(topic).append_record("refused", timestamp_ms=REFUSED_TIMESTAMP_MS)
+    assert [list(row) for row in client.query_records(f'SELECT count(*) FROM "{topic}"').rows] == [
+        [0]
+    ]
+    with pytest.raises(forklog.DeliveryError):
+        client.get_topic(topic).flush()
+    with pytest.raises(forklog.DeliveryError):
+        client.close()
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_status"),
+    [
+        ("append()", 120),
+        ("append().exception()", 0),
+        ("with contextlib.suppress(forklog.DeliveryError): append().result()", 0),
+        ("with contextlib.suppress(forklog.DeliveryError): append(); topic.flush()", 0),
+        ("append().exception(); append()", 120),
+        (
+            "child = multiprocessing.get_context('fork').Process(target=append); "
+            "child.start(); child.join(); sys.exit(child.exitcode)",
+            120,
+        ),
+    ],
+)
+def test_unseen_failure_sets_the_exit_status(
+    cluster: Cluster, tmp_path: Path, topic: str, statement: str, expected_status: int
+) -> None:
+    path = tmp_path / "output"
+    script = f"""
+import atexit, contextlib, functools, multiprocessing, sys
+output = open({str(path)!r}, "w")
+atexit.register(output.write, "cleaned up")
+import forklog
+topic = forklog.Client({cluster.bootstrap_servers!r}, client_id="service").get_topic({topic!r})
+append = functools.partial(topic.append_record, "refused", timestamp_ms={REFUSED_TIMESTAMP_MS})
+{statement}
+"""
+    command, directory = [sys.executable, "-c", script], Path(forklog.__file__).parents[1]
+    result = subprocess.run(
+        command, cwd=directory, capture_output=True, text=True, timeout=TIMEOUT_S
+    )
+    assert result.returncode == expected_status, result.stderr
+    assert not expected_status or "records were not acknowledged" in result.stderr
+    assert path.read_text() == "cleaned up"
+
+
+def test_fork_handle_follows_the_partitioner_of_its_topic(
+    cluster: Cluster, api: HttpClient, name: str
+) -> None:
+    cluster.create_topic(name, 4)
+    with forklog.Client(cluster.bootstrap_servers) as client, client.fork(name) as fork:
+        cluster.run_command("topic", "alter", name, "--partitioner=murmur2")
+        earlier = fork.append_record("earlier", key="S1").result(TIMEOUT_S)
+        cluster.run_command("topic", "alter", name, "--partitioner=crc32")
+        time.sleep(CONFIG_REFRESH_S)
+        later = fork.append_record("later", key="S1").result(TIMEOUT_S)
+        fork.append_records([{"key": "S1", "value": "over HTTP"}])
+        assert later.partition != earlier.partition
+        assert api.read_values(fork.name, later.partition) == ["later", "over HTTP"]
