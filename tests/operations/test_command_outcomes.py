@@ -158,17 +158,19 @@ def test_command_finds_a_partition_that_the_first_metadata_lacks(
     assert output == expected_output if "consume" in command else expected_output in output
 
 
-def test_until_end_continues_after_deleted_records(
-    cluster: Cluster, api: HttpClient, start: StartCommand, topic: str
+@pytest.mark.parametrize("option", ["", "--group=readers"])
+def test_until_end_continues_after_deleted_records_and_fails(
+    cluster: Cluster, api: HttpClient, start: StartCommand, topic: str, option: str
 ) -> None:
     append_large_records(api, topic)
     api.append_values(topic, ["last"])
-    process = start(f"consume {topic} --until-end")
+    process = start(f"consume {topic} --until-end {option}")
     assert process.stdout and process.stdout.read(1)
     cluster.run_command("topic", "delete-records", topic, f"--before=0:{LARGE_RECORD_COUNT}")
     status, output, errors = finish_command(process)
-    assert (status, output[-5:]) == (0, "last\n")
+    assert (status, output[-5:]) == (1, "last\n")
     assert "continuing at the partition's start" in errors
+    assert "the output is incomplete" in errors
 
 
 def test_evicted_member_does_not_undo_a_reset(

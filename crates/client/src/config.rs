@@ -13,8 +13,8 @@ pub struct ClientConfig {
     pub login: Option<crate::ClientLogin>,
     /// Limit on connecting and negotiating versions. Default: 5 s.
     pub connect_timeout: Duration,
-    /// Limit on one attempt, not counting a fetch's `max_wait` or a rebalance. A timeout closes the
-    /// connection. Default: 10 s.
+    /// Limit on one attempt, not counting a fetch's `max_wait` or a rebalance. It restarts whenever
+    /// bytes move. A timeout closes the connection. Default: 10 s.
     pub request_timeout: Duration,
     /// When a response or a connection is this late, a [`Client`](crate::Client) asks another node
     /// whether the cluster still lists the silent one, and disconnects if not. With `None`, a paused

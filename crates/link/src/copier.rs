@@ -97,14 +97,17 @@ impl Copier {
     /// Returns the first error that concerns all partitions.
     async fn copy_partitions(&mut self) -> Result<std::convert::Infallible> {
         let client = &self.context.clients.target;
-        let target = match self.leaders.target {
-            Some(node_id) => client.open_connection(node_id).await?,
-            None => {
-                let message = "a linked partition has no leader in this cluster";
-                return Err(AdminError::new(AdminErrorKind::Unavailable, message).into());
-            }
+        let Some(node_id) = self.leaders.target else {
+            let message = "a linked partition has no leader in this cluster";
+            return Err(AdminError::new(AdminErrorKind::Unavailable, message).into());
         };
+        let mut target = client.open_connection(node_id).await?;
         loop {
+            // Either connection can close as idle during a slow transfer on the other.
+            if target.is_closed() {
+                target = self.context.clients.target.open_connection(node_id).await?;
+            }
+            self.session.take_if(|session| session.connection.is_closed());
             self.load_cursors(&target).await?;
             self.run_round(&target).await?;
         }

@@ -10,6 +10,7 @@ use forklog_client::{Connection, Result, TopicPartition, check_error_code};
 use forklog_kafka::protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use forklog_kafka::protocol::messages::fetch_response::PartitionData;
 use forklog_kafka::protocol::messages::{FetchRequest, TopicName};
+use tokio::time::Instant;
 
 use crate::cursor::Cursor;
 
@@ -17,9 +18,20 @@ const MAX_WAIT: Duration = Duration::from_millis(500);
 /// A partition's batches become one Raft entry, behind which its shard's other appends wait.
 const MAX_PARTITION_BYTES: i32 = 2 << 20;
 const MAX_RESPONSE_BYTES: i32 = 8 << 20;
+/// Nothing of a response is copied before its end, so the limit follows the network's speed.
+const MIN_RESPONSE_BYTES: i32 = 256 << 10;
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(4);
 const READ_COMMITTED: i8 = 1;
 const LAST_FETCHED_EPOCH_VERSION: i16 = 12;
 const TOPIC_ID_VERSION: i16 = 13;
+
+/// Returns the limit after a response with `byte_count` bytes of records that took `duration`.
+fn adjust_response_limit(limit: i32, byte_count: usize, duration: Duration) -> i32 {
+    let is_slow = duration > MAX_TRANSFER_TIME;
+    let may_grow = duration < MAX_TRANSFER_TIME / 2 && byte_count > 0;
+    let limit = if is_slow { limit / 2 } else { limit << u32::from(may_grow) };
+    limit.clamp(MIN_RESPONSE_BYTES, MAX_RESPONSE_BYTES)
+}
 
 pub(crate) struct FetchSession {
     pub connection: Connection,
@@ -30,6 +42,7 @@ pub(crate) struct FetchSession {
     /// For each cursor, the position that the broker has.
     positions: Vec<Option<(i64, Option<i32>)>>,
     request_count: usize,
+    max_response_bytes: i32,
     /// The index of each cursor, by the topic ID and the partition that responses have for it.
     indexes: BTreeMap<(uuid::Uuid, TopicPartition), usize>,
 }
@@ -53,6 +66,7 @@ impl FetchSession {
             next_epoch: 0,
             positions: vec![None; cursors.len()],
             request_count: 0,
+            max_response_bytes: MIN_RESPONSE_BYTES,
             indexes: cursors.iter().map(create_key).zip(0..).collect(),
         })
     }
@@ -91,7 +105,7 @@ impl FetchSession {
         FetchRequest::default()
             .with_max_wait_ms(MAX_WAIT.as_millis() as i32)
             .with_min_bytes(1)
-            .with_max_bytes(MAX_RESPONSE_BYTES)
+            .with_max_bytes(self.max_response_bytes)
             .with_isolation_level(READ_COMMITTED)
             .with_session_id(self.session_id)
             .with_session_epoch(self.next_epoch)
@@ -105,7 +119,12 @@ impl FetchSession {
     ) -> Result<Vec<(usize, PartitionData)>> {
         let request = self.build_request(cursors);
         let timeout = self.connection.get_config().request_timeout + MAX_WAIT;
+        let start_time = Instant::now();
         let response = self.connection.send_with_version(&request, self.version, timeout).await?;
+        let partitions = response.responses.iter().flat_map(|topic| &topic.partitions);
+        let byte_count = partitions.flat_map(|data| &data.records).map(|bytes| bytes.len()).sum();
+        self.max_response_bytes =
+            adjust_response_limit(self.max_response_bytes, byte_count, start_time.elapsed());
         check_error_code(response.error_code, None)?;
         self.session_id = response.session_id;
         self.next_epoch = match response.session_id {
@@ -124,5 +143,23 @@ impl FetchSession {
             }
         }
         Ok(partitions)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn response_limit_follows_the_speed_of_the_network() {
+        let settle_limit = |initial_limit, bytes_per_s: f64| {
+            (0..10).fold(initial_limit, |limit, _| {
+                let duration = Duration::from_secs_f64(f64::from(limit) / bytes_per_s);
+                adjust_response_limit(limit, limit as usize, duration)
+            })
+        };
+        assert_eq!(settle_limit(MIN_RESPONSE_BYTES, 1e8), MAX_RESPONSE_BYTES);
+        assert_eq!(settle_limit(MAX_RESPONSE_BYTES, 3e5), 1 << 20);
+        assert_eq!(settle_limit(MAX_RESPONSE_BYTES, 1e3), MIN_RESPONSE_BYTES);
     }
 }

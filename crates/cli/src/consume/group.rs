@@ -113,12 +113,17 @@ async fn print_group_records(
             {
                 break;
             }
+            None if client.is_receiving_records()
+                && progress_time.elapsed() >= progress_timeout =>
+            {
+                progress_time = Instant::now();
+            }
             None => ensure!(
                 progress_time.elapsed() < progress_timeout,
                 create_progress_error(progress_timeout)
             ),
             Some(Err(error)) if error.error.get_code() == Some(ResponseError::OffsetOutOfRange) => {
-                tracing::warn!("{error}; continuing at the partition's start");
+                printer.record_skip(&error);
             }
             Some(Err(error)) if end_ranges.is_some() && is_end_of_stopped_fork(&error) => {}
             Some(records) => {

@@ -19,7 +19,7 @@ use futures::stream::{self, LocalBoxStream, SelectAll};
 use futures::{Stream, StreamExt};
 use tokio::time::sleep;
 
-use crate::output::Output;
+use crate::output::{Output, OutputClosed};
 use crate::partitions::{
     METADATA_INTERVAL, OffsetResolver, confirm_partitions, fetch_offset_ranges, select_partitions,
 };
@@ -85,11 +85,15 @@ pub async fn run_consume(
         select_partitions(client, &arguments.name, arguments.partitions.as_deref()).await?;
     let ranges = fetch_offset_ranges(client, &arguments.name, &partitions).await?;
     let mut printer = RecordPrinter::new(&arguments.print_options, output);
-    match &arguments.group_id {
+    let result = match &arguments.group_id {
         Some(group_id) => {
             group::consume_in_group(client, group_id, &arguments, &ranges, &mut printer).await
         }
         None => consume_partitions(client, &arguments, &ranges, &mut printer).await,
+    };
+    match result {
+        Err(error) if !error.is::<OutputClosed>() => Err(error),
+        result => printer.check_no_skip().and(result),
     }
 }
 
@@ -120,14 +124,18 @@ async fn consume_partitions(
             records = consumers.next() => records,
             // The consumer retries without limit, which only suits a command that follows the log.
             () = sleep(progress_timeout), if arguments.until_end => {
-                return Err(create_progress_error(progress_timeout));
+                ensure!(client.is_receiving_records(), create_progress_error(progress_timeout));
+                continue;
             }
         };
         match records {
             None => return stop_error.map_or(Ok(()), Err),
             // The other partitions of a stopped fork still have records.
             Some(Err(error)) if is_end_of_stopped_fork(&error) => stop_error = Some(error.into()),
-            Some(Err(error)) => skip_deleted_records(client, &topic, error).await?,
+            Some(Err(error)) => {
+                check_same_log(client, &topic, &error).await?;
+                printer.record_skip(&error);
+            }
             Some(Ok(records)) => {
                 printer.print_records(&records)?;
                 // Like the total, this includes the offsets without records.
@@ -179,18 +187,17 @@ fn is_end_of_stopped_fork(error: &ConsumerError) -> bool {
 }
 
 /// Returns `error` unless it means that retention has passed the position.
-async fn skip_deleted_records(
+async fn check_same_log(
     client: &Client,
     topic: &TopicMetadata,
-    error: ConsumerError,
+    error: &ConsumerError,
 ) -> anyhow::Result<()> {
-    ensure!(error.error.get_code() == Some(ResponseError::OffsetOutOfRange), error);
+    ensure!(error.error.get_code() == Some(ResponseError::OffsetOutOfRange), error.clone());
     // Unlike Metadata, a description is confirmed.
     let description = execute_admin!(client, DescribeTopic { name: topic.name.clone() });
     let is_same_log =
         description.is_ok_and(|current| current.topic_id == topic.topic_id.as_u64_pair().1);
-    ensure!(is_same_log, error);
-    tracing::warn!("{error}; continuing at the partition's start");
+    ensure!(is_same_log, error.clone());
     Ok(())
 }
 

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
+use anyhow::ensure;
 use forklog_api::Blob;
-use forklog_client::{FetchedRecords, Record, TopicPartition};
+use forklog_client::{ConsumerError, FetchedRecords, Record, TopicPartition};
 use serde::Serialize;
 
 use crate::output::Output;
@@ -26,6 +27,7 @@ pub struct RecordPrinter<'a> {
     options: &'a PrintOptions,
     output: &'a mut Output,
     remaining_count: u64,
+    has_skipped: bool,
     /// For each partition, the offset after the last record that reached standard output.
     pub next_offsets: BTreeMap<TopicPartition, i64>,
 }
@@ -36,12 +38,27 @@ impl<'a> RecordPrinter<'a> {
             options,
             output,
             remaining_count: options.count.unwrap_or(u64::MAX),
+            has_skipped: false,
             next_offsets: BTreeMap::new(),
         }
     }
 
     pub fn is_complete(&self) -> bool {
         self.remaining_count == 0
+    }
+
+    /// Call it when a partition continues at its start, since its position was out of range.
+    pub fn record_skip(&mut self, error: &ConsumerError) {
+        tracing::warn!("{error}; continuing at the partition's start");
+        self.has_skipped = true;
+    }
+
+    pub fn check_no_skip(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.has_skipped,
+            "the output is incomplete: records were deleted before they were read"
+        );
+        Ok(())
     }
 
     /// Prints `records`, up to `--count`.

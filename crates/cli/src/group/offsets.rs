@@ -80,10 +80,12 @@ pub async fn reset_offsets(
     let ranges = fetch_offset_ranges(client, topic, &indexes).await?;
     let snapshot = client.fetch_offset_snapshot(group_id, Some(&partitions)).await?;
     let previous_offsets = snapshot.list_committed();
-    let time_queries = position.time_ms.into_iter().flat_map(|time_ms| {
-        partitions.iter().map(move |p| (p.clone(), OffsetQuery::Timestamp(time_ms)))
-    });
-    let mut offsets_by_time = client.list_offsets(&Vec::from_iter(time_queries)).await?.into_iter();
+    // The group must read all records of a transaction that is open now.
+    let end_query = (position.to == Some(StartOffset::Latest)).then_some(OffsetQuery::Stable);
+    let query = position.time_ms.map(OffsetQuery::Timestamp).or(end_query);
+    let queries =
+        query.into_iter().flat_map(|query| partitions.iter().map(move |p| (p.clone(), query)));
+    let mut listed_offsets = client.list_offsets(&Vec::from_iter(queries)).await?.into_iter();
 
     let (mut resolver, mut offsets) = (OffsetResolver::new(client, topic), BTreeMap::new());
     for (partition, (index, range)) in partitions.into_iter().zip(&ranges) {
@@ -101,7 +103,7 @@ pub async fn reset_offsets(
                 let previous = resolver.find_read_offset(*previous, range).await?;
                 previous.saturating_add(*shift).clamp(range.start, range.end)
             }
-            _ => (offsets_by_time.next().map(|listed| listed.offset))
+            _ => (listed_offsets.next().map(|listed| listed.offset))
                 .filter(|offset| *offset >= 0)
                 .unwrap_or(range.end),
         };

@@ -41,6 +41,12 @@ impl LivenessMonitor {
 }
 
 impl Client {
+    /// Whether a part of a Fetch response has arrived. It needs `liveness_check_interval`.
+    pub fn is_receiving_records(&self) -> bool {
+        let transports = self.0.liveness.transports.lock();
+        transports.iter().filter_map(Weak::upgrade).any(|item| item.is_receiving_records())
+    }
+
     /// Awaits `open` unless the node turns out to be unlisted, and then watches the connection.
     pub(super) async fn monitor_connection(
         &self,

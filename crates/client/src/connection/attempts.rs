@@ -43,6 +43,9 @@ pub enum OffsetQuery {
     Earliest,
     /// The offset after the last committed record.
     Latest,
+    /// The first offset of an open transaction, else [`Self::Latest`]. The other queries of its call then
+    /// end at that offset too.
+    Stable,
     /// The first record with a timestamp at or after these epoch milliseconds.
     Timestamp(i64),
 }
@@ -232,7 +235,7 @@ impl Connection {
         let partitions = queries.iter().map(|(partition, query)| {
             let timestamp = match query {
                 OffsetQuery::Earliest => -2,
-                OffsetQuery::Latest => -1,
+                OffsetQuery::Latest | OffsetQuery::Stable => -1,
                 OffsetQuery::Timestamp(timestamp) => (*timestamp).max(0),
             };
             let entry = ListOffsetsPartition::default().with_partition_index(partition.partition);
@@ -241,8 +244,11 @@ impl Connection {
         let topics = group_by_topic(BTreeMap::from_iter(partitions), |name, partitions| {
             ListOffsetsTopic::default().with_name(name).with_partitions(partitions)
         });
-        let request =
-            ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(topics);
+        let is_committed = queries.iter().any(|(_, query)| *query == OffsetQuery::Stable);
+        let request = ListOffsetsRequest::default()
+            .with_replica_id((-1).into())
+            .with_isolation_level(is_committed.into())
+            .with_topics(topics);
         let response = self.send(&request).await?;
 
         let mut entries = BTreeMap::new();

@@ -2,6 +2,7 @@
 
 mod attempts;
 mod link_requests;
+mod progress;
 mod security;
 mod transport;
 

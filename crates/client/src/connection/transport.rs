@@ -17,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use super::progress::ProgressStream;
 use crate::topic_partition::copy_string;
 use crate::{ClientConfig, ClientError, Result};
 
@@ -49,6 +50,10 @@ struct State {
     pending: VecDeque<PendingRequest>,
     next_correlation_id: i32,
     last_request_time: Instant,
+    /// When bytes last moved. That restarts the timeouts of the pending requests.
+    progress_time: Instant,
+    /// Bytes have arrived since the last complete response.
+    has_partial_response: bool,
     /// When the timer task next wakes. It is not moved when a response arrives, so a busy
     /// connection touches the runtime's timer once for each timeout period, not for each request.
     timer_deadline: Instant,
@@ -58,9 +63,15 @@ struct State {
 struct PendingRequest {
     api_key: i16,
     correlation_id: i32,
-    deadline: Instant,
+    start_time: Instant,
     timeout: Duration,
     response: oneshot::Sender<Result<Bytes>>,
+}
+
+impl PendingRequest {
+    fn get_deadline(&self, progress_time: Instant) -> Instant {
+        self.start_time.max(progress_time) + self.timeout
+    }
 }
 
 impl Transport {
@@ -79,6 +90,8 @@ impl Transport {
                 pending: VecDeque::new(),
                 next_correlation_id: 0,
                 last_request_time: now,
+                progress_time: now,
+                has_partial_response: false,
                 timer_deadline: now,
                 close_reason: None,
             }),
@@ -99,7 +112,15 @@ impl Transport {
 
     /// When the oldest pending request times out.
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.shared.state.lock().pending.front().map(|request| request.deadline)
+        let state = self.shared.state.lock();
+        state.pending.front().map(|request| request.get_deadline(state.progress_time))
+    }
+
+    /// Whether a part of a Fetch response has arrived.
+    pub fn is_receiving_records(&self) -> bool {
+        let state = self.shared.state.lock();
+        state.has_partial_response
+            && state.pending.front().is_some_and(|request| request.api_key == ApiKey::Fetch as i16)
     }
 
     /// Call it while a response is late. A machine that has rebooted is listed again, and resets a
@@ -169,11 +190,10 @@ impl Transport {
         let (response, receiver) = oneshot::channel();
         state.next_correlation_id = correlation_id.wrapping_add(1) & i32::MAX;
         state.last_request_time = Instant::now();
-        let deadline = state.last_request_time + timeout;
-        let api_key = kind.api_key;
-        let request = PendingRequest { api_key, correlation_id, deadline, timeout, response };
+        let (api_key, start_time) = (kind.api_key, state.last_request_time);
+        let request = PendingRequest { api_key, correlation_id, start_time, timeout, response };
         state.pending.push_back(request);
-        let is_earliest_deadline = deadline < state.timer_deadline;
+        let is_earliest_deadline = start_time + timeout < state.timer_deadline;
         drop(state);
         if is_earliest_deadline {
             self.shared.timer_advanced.notify_one();
@@ -205,7 +225,13 @@ fn put_frame(
 
 impl Shared {
     async fn run(self: Arc<Self>, stream: Box<dyn Stream>) {
-        let (mut reader, mut writer) = tokio::io::split(stream);
+        let (reader, writer) = tokio::io::split(stream);
+        let mut reader = ProgressStream::new(reader, || {
+            let mut state = self.state.lock();
+            (state.progress_time, state.has_partial_response) = (Instant::now(), true);
+        });
+        let mut writer =
+            ProgressStream::new(writer, || self.state.lock().progress_time = Instant::now());
         let error = tokio::select! {
             biased;
             Err(error) = self.read_responses(&mut reader) => error,
@@ -224,11 +250,14 @@ impl Shared {
             let correlation_id = (&frame[..]).try_get_i32()?;
             let is_expected =
                 |request: &mut PendingRequest| request.correlation_id == correlation_id;
-            let Some(request) = self.state.lock().pending.pop_front_if(is_expected) else {
+            let mut state = self.state.lock();
+            state.has_partial_response = false;
+            let Some(request) = state.pending.pop_front_if(is_expected) else {
                 return Err(io::Error::other(format!(
                     "unexpected correlation ID {correlation_id}"
                 )));
             };
+            drop(state);
             _ = request.response.send(Ok(frame));
         }
         Err(io::Error::other("the broker closed the connection"))
@@ -261,8 +290,10 @@ impl Shared {
     fn check_deadline(&self) -> Option<Instant> {
         let mut state = self.state.lock();
         let now = Instant::now();
-        let request_deadline = state.pending.iter().map(|request| request.deadline).min();
-        let deadline = request_deadline.unwrap_or(state.last_request_time + self.idle_timeout);
+        let request_deadline =
+            state.pending.iter().map(|request| request.get_deadline(state.progress_time)).min();
+        let deadline = request_deadline
+            .unwrap_or(state.last_request_time.max(state.progress_time) + self.idle_timeout);
         if deadline <= now {
             let reason = match request_deadline {
                 Some(_) => "another request timed out",
@@ -280,7 +311,8 @@ impl Shared {
         let now = Instant::now();
         for request in state.pending.drain(..) {
             let address = self.address.clone();
-            _ = request.response.send(Err(if request.deadline <= now {
+            let has_timed_out = request.get_deadline(state.progress_time) <= now;
+            _ = request.response.send(Err(if has_timed_out {
                 ClientError::TimedOut { address, timeout: request.timeout }
             } else {
                 ClientError::Disconnected { address, reason: reason.clone() }

@@ -95,6 +95,7 @@ impl Fetcher {
             for cursor in cursors.drain(..) {
                 let query = match cursor.position {
                     StartOffset::Earliest => OffsetQuery::Earliest,
+                    StartOffset::Latest if self.config.fetch.is_committed => OffsetQuery::Stable,
                     StartOffset::Latest => OffsetQuery::Latest,
                     StartOffset::Timestamp(_) if !ends.contains_key(&cursor.index) => {
                         OffsetQuery::Latest

@@ -19,7 +19,7 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, DuplexStream, ReadBuf};
 
 pub const TOPIC: &str = "events";
 pub const PARTITION_COUNT: usize = 4;
@@ -33,6 +33,8 @@ pub enum Fault {
     LoseResponse,
     /// Applies the request after this time.
     Delay(Duration),
+    /// Sends this many bytes of the response, one in each second, and then the rest.
+    SendSlowly(usize),
     /// Never reads from the connection again.
     Hang,
 }
@@ -136,6 +138,15 @@ impl FakeCluster {
                 self.lock().handle_request(exchange, node_id, error_code, &mut session);
             if let Some(Fault::LoseResponse) = fault {
                 return None;
+            }
+            if let Some(Fault::SendSlowly(byte_count)) = fault {
+                let mut bytes = Vec::new();
+                output.write_to(&mut bytes).await.ok()?;
+                for byte in bytes.drain(..byte_count) {
+                    stream.write_u8(byte).await.ok()?;
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+                stream.write_all(&bytes).await.ok()?;
             }
             output.write_to(&mut stream).await.ok()?;
         }

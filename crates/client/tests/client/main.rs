@@ -5,3 +5,4 @@ mod fake_cluster;
 mod group;
 mod producer;
 mod requests;
+mod slow_transfers;
