@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import confluent_kafka
@@ -120,3 +121,50 @@ def test_follower_without_a_leader_does_not_answer(
         result = fetch_from_rack(follower, topic, 0, follower_id)
         assert result.error_code == ErrorCode.NOT_LEADER_OR_FOLLOWER
     cluster.wait_until_healthy()
+
+
+def test_client_that_names_no_software_is_not_redirected_in_version_11(
+    raw: RawClient, topic: str
+) -> None:
+    """These are the requests of kafkajs, which would stay with a failed follower."""
+    expected = raw.append_values(topic, make_values("a", 3))
+    leader_id = raw.find_leader(topic)
+    request = build_fetch(topic, 0, version=11)
+    request.rack_id = f"rack-{leader_id % 3 + 1}"
+    result = raw.connect_node(leader_id).call(request).responses[0].partitions[0]
+    assert (result.preferred_read_replica, decode_records(result.records)) == (-1, expected)
+
+
+def test_leader_keeps_one_of_several_partitions_that_one_follower_would_get(
+    confluent: ConfluentClient, raw: RawClient, name: str
+) -> None:
+    """Its fetches let the leader report that follower's silence."""
+    confluent.create_topic(name, 12)
+    leader_id = raw.find_leader(name)
+    indexes = [index for index in range(12) if raw.find_leader(name, index) == leader_id]
+    request = build_fetch(name, 0, max_wait_ms=0)
+    request.rack_id = f"rack-{leader_id % 3 + 1}"
+    request.topics[0].partitions = [
+        build_fetch(name, 0, index).topics[0].partitions[0] for index in indexes
+    ]
+
+    def count_redirects() -> int:
+        results = raw.connect_node(leader_id).call(request).responses[0].partitions
+        return sum(result.preferred_read_replica >= 0 for result in results)
+
+    assert len(indexes) > 1
+    assert 0 < wait_until(count_redirects, "a redirect") < len(indexes)
+
+
+def test_setting_turns_redirects_off(tmp_path: Path) -> None:
+    with contextlib.closing(Cluster(tmp_path, {})) as cluster:
+        cluster.create_nodes(3)
+        for node_id, node in cluster.nodes.items():
+            node.update_settings(rack=f"rack-{node_id}", follower_reads_enabled="false")
+        cluster.initialize()
+        cluster.create_topic("orders", 1)
+        cluster.wait_until_healthy()
+        with contextlib.closing(RawClient(cluster)) as raw:
+            leader_id = raw.find_leader("orders")
+            result = fetch_from_rack(raw.connect_node(leader_id), "orders", 0, leader_id % 3 + 1)
+        assert result.preferred_read_replica == -1

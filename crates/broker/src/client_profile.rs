@@ -13,6 +13,8 @@ const MIN_FORKLOG_METADATA_VERSION: i16 = 12;
 const MIN_FORKLOG_FETCH_VERSION: i16 = 16;
 const MIN_FORKLOG_LIST_OFFSETS_VERSION: i16 = 6;
 const MIN_EPOCH_STARTING_PRODUCE_VERSION: i16 = 9;
+/// kafkajs sends at most version 11.
+const MIN_RETURNING_FETCH_VERSION: i16 = 12;
 /// Earlier releases merge the brokers that have one address, or have bugs in their removal.
 const MIN_ALIAS_LIBRDKAFKA_VERSION: (u32, u32) = (2, 11);
 /// Earlier releases fail `abort_transaction` after any permanent error of EndTxn.
@@ -62,6 +64,7 @@ fn parse_librdkafka_version(software_version: &str) -> Option<(u32, u32)> {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ClientProfile {
     library: ClientLibrary,
+    has_software_name: bool,
     is_kafka_python: bool,
     /// `None` for another library, or an unknown version.
     librdkafka_version: Option<(u32, u32)>,
@@ -78,6 +81,7 @@ impl ClientProfile {
         self.library = ClientLibrary::identify(name, version, client_id);
         self.librdkafka_version =
             parse_librdkafka_version(version).filter(|_| self.library == ClientLibrary::Librdkafka);
+        self.has_software_name = !name.is_empty();
         self.is_kafka_python = name == "kafka-python";
         if name == PYTHON_PACKAGE_NAME {
             self.bound_fork_id = version.strip_prefix("fork-").and_then(|text| text.parse().ok());
@@ -160,6 +164,14 @@ impl ClientProfile {
     /// Whether a consumer without `client.rack` moves to the replica that a Fetch response prefers.
     pub fn follows_redirects(&self) -> bool {
         matches!(self.library, ClientLibrary::Java | ClientLibrary::Librdkafka)
+    }
+
+    /// Whether a consumer is known to return to the leader when its follower fails. kafkajs stays with
+    /// the follower for 5 minutes, and its connections tell nothing about it.
+    pub fn returns_from_followers(&self, fetch_version: i16) -> bool {
+        fetch_version >= MIN_RETURNING_FETCH_VERSION
+            || self.has_software_name
+            || self.has_api_versions_0
     }
 
     /// Whether a producer starts a new epoch when it gives up on a batch. aiokafka, kafkajs and old

@@ -70,6 +70,8 @@ pub struct NodeConfig {
     /// all partitions. Turn it on if every producer bootstraps from a load balancer with health checks.
     /// See "Rebootstrapping" in `journal/decisions/client-failover.md`.
     pub rebootstrap_enabled: bool,
+    /// Whether this node directs the consumers of the partitions that it leads to other replicas.
+    pub follower_reads_enabled: bool,
     /// The time over which a shard's append rate is averaged for balancing.
     pub load_window_ms: u64,
     pub memory_limit_mb: u64,
@@ -160,6 +162,7 @@ impl Default for NodeConfig {
             max_fork_delay_us: 2000,
             balancing_enabled: true,
             rebootstrap_enabled: false,
+            follower_reads_enabled: true,
             load_window_ms: 600_000,
             memory_limit_mb: 1024,
             disk_limit_mb: None,

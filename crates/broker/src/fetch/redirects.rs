@@ -1,6 +1,7 @@
 //! A leader's choice of the replica that a consumer should read (KIP-392): one in the consumer's rack,
 //! or any if a hot partition loads this node. See `journal/decisions/follower-reads.md`.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -26,6 +27,10 @@ const MIN_LOADED_BYTES_PER_S: f64 = 125e6;
 pub(super) struct Redirects {
     is_enabled: bool,
     client_rack: String,
+    /// Whether the node's setting and the client allow a redirect.
+    is_allowed: bool,
+    /// The followers to which this connection has been directed.
+    follower_ids: BTreeSet<NodeId>,
     /// When the slots' `sampled_bytes` were reset, and the node's fetched bytes at that time.
     sample_start: Option<(Instant, u64)>,
     /// Of the last finished sample.
@@ -38,6 +43,8 @@ impl Redirects {
         self.is_enabled = version >= FIRST_REDIRECT_VERSION
             && client.get_class() == TrafficClass::Production
             && !client.access.cluster.config.is_replay_node();
+        self.is_allowed = client.access.cluster.config.follower_reads_enabled
+            && client.profile.returns_from_followers(version);
         client_rack.clone_into(&mut self.client_rack);
     }
 
@@ -102,8 +109,13 @@ pub(super) fn redirect_slots(
         false => !redirects.hot_slots.is_empty() && client.profile.follows_redirects(),
     };
     let (cluster, mut has_redirect) = (&client.access.cluster, false);
-    if may_redirect && redirects.is_enabled && cluster.supports(Feature::FollowerReads) {
+    if may_redirect
+        && redirects.is_enabled
+        && redirects.is_allowed
+        && cluster.supports(Feature::FollowerReads)
+    {
         let view = cluster.gossip.get_view();
+        let mut kept_count: usize = topics.iter().map(|topic| topic.member_count).sum();
         for (slot_index, content) in &mut pass.contents {
             let slot = &mut slots[*slot_index as usize];
             if (has_rack || redirects.hot_slots.contains(slot_index))
@@ -115,7 +127,13 @@ pub(super) fn redirect_slots(
                 && let Some(node_id) = redirects.select_replica(client, &view, shard_id)
             {
                 slot.redirect_time = Some(now);
-                if node_id != cluster.config.node_id {
+                // If one follower had all the partitions and went silent, no node would have a Fetch
+                // in which to tell the client. One partition alone depends on one node anyway.
+                let is_last_partition =
+                    kept_count <= 1 && redirects.follower_ids.iter().eq([&node_id]);
+                if node_id != cluster.config.node_id && !is_last_partition {
+                    kept_count = kept_count.saturating_sub(1);
+                    redirects.follower_ids.insert(node_id);
                     (slot.preferred_replica, has_redirect) = (Some(node_id), true);
                     if !matches!(content, Content::Empty) {
                         pass.byte_count -= content.count_bytes();

@@ -1,0 +1,21 @@
+# A redirect to a follower stranded its consumer
+
+**Found by** a model-written tester, with `rack_consumer_stalls_on_silent_node.py` and `kafkajs_rack_consumer_stalls_after_restart.py`.
+
+**Symptom.** librdkafka with `client.rack` stopped for 60 s when the rack's only node was paused. kafkajs with `rackId` stopped for 5 minutes after that node's restart.
+
+**Cause.** The redirects moved all partitions to one node, so no live node had a Fetch in which to report its silence. kafkajs keeps a redirect whatever happens.
+
+**Fix.** A leader that would direct several partitions of a connection all to one follower keeps the last. No response
+helps kafkajs once it is redirected, so only a client that names its software, begins with ApiVersions 0, or fetches with version 12 gets a redirect. A wrong
+guess costs only traffic between racks. `follower_reads_enabled=false` turns redirects off.
+
+**Failed attempt.** The leaders closed the idle connections that they had redirected once a node went silent. The script still failed: librdkafka
+sends its Metadata request to a connected broker, and only the silent one was left.
+
+**Not fixed.** A consumer with exactly one partition on each of several leaders can still end up on one node. A leader cannot tell it from a consumer
+of one partition, for which the redirect adds no risk. Keeping that partition too would end follower reads for both.
+
+**Tests.** The last three of `tests/kafka_api/test_follower_reads.py`.
+
+**Cost.** kafkajs reads from leaders. Up to one partition of a consumer on each leader crosses racks. Not measured.
