@@ -89,7 +89,7 @@ impl NameResolver {
             self.resolve(principal, TopicKey::Id(target.get_id()), Permission::Use).await?;
         }
         self.cluster.wait_for_map_lease().await?;
-        principal.check_unchanged(&self.cluster)
+        principal.confirm_unchanged(&self.cluster).await
     }
 
     /// Returns the name of the parent of the fork `fork_id` of `owner`, as `principal` may see it.

@@ -115,6 +115,15 @@ impl Principal {
         Ok(())
     }
 
+    /// Like [`Self::check_unchanged`]. An agent also needs the controller's lease, which bounds how long
+    /// a node that is cut off can miss its revocation. Production must work without the controller.
+    pub async fn confirm_unchanged(&self, cluster: &Cluster) -> Result<()> {
+        if self.is_agent() && self.is_authenticated() {
+            cluster.wait_for_agent_lease().await?;
+        }
+        self.check_unchanged(cluster)
+    }
+
     /// Whether it can see the fork `fork_id` of `owner` only through a share.
     pub fn is_sharee_of(&self, fork_id: TopicId, owner: &str) -> bool {
         matches!(self.get_fork_scope(), ForkScope::User(user) if !user.is_owner(owner, fork_id))

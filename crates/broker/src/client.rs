@@ -85,7 +85,7 @@ impl Client {
         let cluster = &self.access.cluster;
         // Without the lease, each partition gets a retriable error.
         let _ = cluster.wait_for_map_lease().await;
-        let result = self.principal.check_unchanged(cluster);
+        let result = self.principal.confirm_unchanged(cluster).await;
         result.map_err(|error| io::Error::new(io::ErrorKind::ConnectionAborted, error.message))
     }
 

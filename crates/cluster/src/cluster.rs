@@ -99,7 +99,7 @@ impl Cluster {
         };
         Ok(Arc::new(Self {
             peers: Peers::new(dialer, &config, &map),
-            freshness: FreshnessState::new(&map, config.is_authentication_required()),
+            freshness: FreshnessState::new(&map, &config),
             map: ArcSwap::from_pointee(map),
             gossip: Gossip::new(&environment),
             slow_store_reads: SlowStoreReads::default(),

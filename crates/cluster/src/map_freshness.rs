@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use forklog_api::NodeConfig;
 use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
 use forklog_replication::HeldLease;
@@ -18,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::Cluster;
 use crate::error::{RequestError, Result};
 use crate::map::{fetch_map, wait_for_map};
+use crate::map_lease::{AGENT_LEASE, can_serve};
 use crate::protocol::{GetMapState, GetMapVersion, MapState};
 use crate::round_queue::RoundQueue;
 use crate::traffic_class::TrafficClass;
@@ -57,19 +59,26 @@ impl std::ops::Deref for FreshMap {
 pub(crate) struct FreshnessState {
     pub lease: HeldLease,
     pub lease_rounds: RoundQueue,
+    /// An append has found the lease about to end, and its round has not finished.
+    pub is_renewal_requested: AtomicBool,
+    /// Each of `controller_rounds` extends it.
+    pub agent_lease: HeldLease,
     /// By [`TrafficClass`].
     controller_rounds: [RoundQueue; 2],
     stored_version: AtomicU64,
-    /// The node began without a map, so its lost disk can have had a later one than it has now.
+    /// The node can have had a later map than it has now, and no peer need show that. It began without
+    /// a map, or with one by which it is a quorum alone, as on a copy from before the cluster's growth.
     may_have_forgotten: AtomicBool,
     /// The map is from the disk, which can be a copy from before a revocation. The first lease clears it.
     pub has_unconfirmed_users: AtomicBool,
 }
 
 impl FreshnessState {
-    pub fn new(stored_map: &ClusterMap, requires_authentication: bool) -> Self {
+    pub fn new(stored_map: &ClusterMap, config: &NodeConfig) -> Self {
+        let is_sole_grantor = can_serve(&stored_map.topology, |id| id == config.node_id);
+        let requires_authentication = config.is_authentication_required();
         Self {
-            may_have_forgotten: (stored_map.version == 0).into(),
+            may_have_forgotten: (stored_map.version == 0 || is_sole_grantor).into(),
             has_unconfirmed_users: (stored_map.version > 0 && requires_authentication).into(),
             ..Self::default()
         }
@@ -124,21 +133,24 @@ async fn fetch_map_of_majority(cluster: &Cluster, class: TrafficClass) -> Result
 pub(crate) async fn run_controller_rounds(cluster: Arc<Cluster>, class: TrafficClass) {
     loop {
         let round = cluster.freshness.controller_rounds[class as usize].start_round().await;
+        let request_time = cluster.environment.get_time_since_boot();
         if let Ok(Ok(version)) =
             timeout(CONTROLLER_TIMEOUT, cluster.call_controller(class, GetMapVersion)).await
             && wait_for_map(&cluster, version).await.is_ok()
         {
+            cluster.freshness.agent_lease.extend(request_time, AGENT_LEASE);
             round.report_success();
         }
     }
 }
 
-/// Lets a storage node that began without a map answer polls, once its map is current.
+/// Lets a storage node that may have forgotten a map answer polls and store its map, once that is current.
 pub(crate) async fn confirm_first_map(cluster: Arc<Cluster>) {
     let freshness = Freshness::Linearizable(TrafficClass::Production);
     while cluster.freshness.may_have_forgotten.load(SeqCst) {
         if cluster.map.load().version > 0 && cluster.read_map(freshness).await.is_ok() {
             cluster.freshness.may_have_forgotten.store(false, SeqCst);
+            cluster.gossip.map_changed.notify_one();
         }
         sleep(RETRY_DELAY).await;
     }
@@ -169,11 +181,15 @@ impl Cluster {
         Ok(FreshMap(self.map.load_full()))
     }
 
+    /// Until it is false, the map must not be stored: the next start would take it for confirmed.
+    pub fn may_have_forgotten_map(&self) -> bool {
+        self.freshness.may_have_forgotten.load(SeqCst)
+    }
+
     /// This node's answer to a poll.
     pub fn get_map_state(&self) -> MapState {
-        let may_have_forgotten = self.freshness.may_have_forgotten.load(SeqCst);
         MapState {
-            version: if may_have_forgotten { 0 } else { self.map.load().version },
+            version: if self.may_have_forgotten_map() { 0 } else { self.map.load().version },
             stored_version: self.freshness.stored_version.load(SeqCst),
             uptime: self.environment.get_time_since_boot().saturating_sub(self.start_time),
             has_majority: self.gossip.get_view().has_majority,

@@ -1,7 +1,7 @@
 //! A node's lease on its cluster map. Storage nodes that [can serve](can_serve) among themselves grant
 //! it, by showing that they have no later map.
 //!
-//! A storage node needs it for Metadata and once after its start, and renews it on demand. A replay node needs
+//! A storage node needs it for Metadata, for appends, and once after its start, and renews it on demand. A replay node needs
 //! it for every request, and renews it all the time. That also shows when the storage nodes can have been restored
 //! from a backup: a restore reuses IDs, indexes and terms, but it ends every storage process.
 
@@ -15,12 +15,14 @@ use forklog_core::NodeId;
 use forklog_core::membership::Topology;
 use forklog_replication::LeaseDuration;
 use futures::StreamExt;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::error::Result;
 use crate::map::fetch_map;
-use crate::map_freshness::{Freshness, POLL_TIMEOUT, create_unleased_map_error, poll_map_states};
+use crate::map_freshness::{
+    Freshness, POLL_TIMEOUT, RETRY_DELAY, create_unleased_map_error, poll_map_states,
+};
 use crate::traffic_class::TrafficClass;
 
 /// Release 0.3 waits this long for a node that does not confirm added partitions.
@@ -29,6 +31,11 @@ pub(crate) const STORAGE_MAP_LEASE: LeaseDuration =
 pub(crate) const REPLAY_MAP_LEASE: LeaseDuration =
     LeaseDuration::from_holder_duration(Duration::from_secs(2));
 const REPLAY_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
+/// An append renews a lease that ends sooner, so that a steady producer never waits for one.
+const RENEWAL_MARGIN: Duration = Duration::from_millis(225);
+/// A node serves a revoked agent for this long at most, whichever nodes it reaches.
+pub(crate) const AGENT_LEASE: LeaseDuration =
+    LeaseDuration::from_holder_duration(Duration::from_secs(5));
 
 /// Whether the nodes that pass `is_counted` are most storage nodes, or most voters of a shard.
 pub(crate) fn can_serve(topology: &Topology, is_counted: impl Fn(NodeId) -> bool) -> bool {
@@ -92,11 +99,12 @@ pub(crate) async fn renew_storage_map_lease(cluster: Arc<Cluster>) {
     let run_rounds = async {
         loop {
             let round = cluster.freshness.lease_rounds.start_round().await;
-            if cluster.holds_map_lease()
+            if cluster.holds_map_lease_for(RENEWAL_MARGIN)
                 || renew_lease(&cluster, &mut None).await == Renewal::Granted
             {
                 round.report_success();
             }
+            cluster.freshness.is_renewal_requested.store(false, SeqCst);
         }
     };
     futures::join!(request_first_lease, run_rounds);
@@ -118,10 +126,53 @@ pub async fn renew_replay_map_lease(cluster: &Cluster) {
 
 impl Cluster {
     pub(crate) fn holds_map_lease(&self) -> bool {
+        self.holds_map_lease_for(Duration::ZERO)
+    }
+
+    fn holds_map_lease_for(&self, duration: Duration) -> bool {
         // No change waits for a storage node's lease after its removal, of which it may not learn.
-        self.freshness.lease.is_valid(self.environment.get_time_since_boot())
+        self.freshness.lease.is_valid(self.environment.get_time_since_boot() + duration)
             && (self.config.is_replay_node()
                 || self.map.load().get_node_state(self.config.node_id) == Some(NodeState::Active))
+    }
+
+    /// Whether the cached map is [`Freshness::Leased`]. It renews the lease before that ends.
+    pub fn holds_append_lease(&self) -> bool {
+        if self.holds_map_lease_for(RENEWAL_MARGIN) {
+            return true;
+        }
+        let is_held = self.holds_map_lease();
+        if is_held && !self.freshness.is_renewal_requested.swap(true, SeqCst) {
+            self.freshness.lease_rounds.request_round();
+        }
+        is_held
+    }
+
+    /// Call it before an append reads its topic's configs. An isolated node fails at once, so that its
+    /// producers turn to another.
+    pub async fn wait_for_append_lease(&self) -> Result<()> {
+        if self.holds_append_lease() {
+            return Ok(());
+        }
+        let wait_for_isolation = async {
+            sleep(RETRY_DELAY).await;
+            while !self.gossip.get_view().is_isolated {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = Box::pin(self.read_map(Freshness::Leased)) => result.map(drop),
+            () = Box::pin(wait_for_isolation) => Err(create_unleased_map_error()),
+        }
+    }
+
+    /// Afterwards, the cached map has each revocation that is older than `AGENT_LEASE`.
+    pub async fn wait_for_agent_lease(&self) -> Result<()> {
+        if self.freshness.agent_lease.is_valid(self.environment.get_time_since_boot()) {
+            return Ok(());
+        }
+        Box::pin(self.read_map(Freshness::Linearizable(TrafficClass::Fork))).await.map(drop)
     }
 
     /// Whether the cached map may authorize a request. A revocation waits for each storage node, so

@@ -4,19 +4,22 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 
 const MAX_WAITERS_PER_ROUND: usize = 4096;
 
+/// `None` requests a round without waiting for it.
+type Waiter = Option<oneshot::Sender<()>>;
+
 /// A waiter takes no lock, so fork work cannot hold up production.
 pub(crate) struct RoundQueue {
-    sender: mpsc::UnboundedSender<oneshot::Sender<()>>,
-    receiver: Mutex<mpsc::UnboundedReceiver<oneshot::Sender<()>>>,
+    sender: mpsc::UnboundedSender<Waiter>,
+    receiver: Mutex<mpsc::UnboundedReceiver<Waiter>>,
 }
 
 /// The waiters of one round. Dropping it reports a failure.
 #[derive(Default)]
-pub(crate) struct Round(Vec<oneshot::Sender<()>>);
+pub(crate) struct Round(Vec<Waiter>);
 
 impl Round {
     pub fn report_success(self) {
-        self.0.into_iter().for_each(|waiter| _ = waiter.send(()));
+        self.0.into_iter().flatten().for_each(|waiter| _ = waiter.send(()));
     }
 }
 
@@ -31,8 +34,12 @@ impl RoundQueue {
     /// Returns whether the next round succeeds. It starts after this call.
     pub async fn join_round(&self) -> bool {
         let (waiter, result) = oneshot::channel();
-        let _ = self.sender.send(waiter);
+        let _ = self.sender.send(Some(waiter));
         result.await.is_ok()
+    }
+
+    pub fn request_round(&self) {
+        let _ = self.sender.send(None);
     }
 
     /// Returns once a request waits. It is safe to cancel.
@@ -40,7 +47,7 @@ impl RoundQueue {
         let (mut receiver, mut waiters) = (self.receiver.lock().await, Vec::new());
         while waiters.is_empty() {
             receiver.recv_many(&mut waiters, MAX_WAITERS_PER_ROUND).await;
-            waiters.retain(|waiter| !waiter.is_closed());
+            waiters.retain(|waiter| !waiter.as_ref().is_some_and(oneshot::Sender::is_closed));
         }
         Round(waiters)
     }

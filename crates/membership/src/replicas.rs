@@ -72,6 +72,9 @@ impl Reconciler {
     }
 
     async fn reconcile(&mut self, membership: &Membership, map: &ClusterMap) -> io::Result<()> {
+        // In this order, the first stored map is at least the one that has been confirmed.
+        let is_storable = !membership.cluster.may_have_forgotten_map()
+            && (self.stored_version > 0 || membership.cluster.map.load().version == map.version);
         if self.stored_version == 0 {
             let cluster = &membership.cluster;
             store_cluster_uid(&cluster.environment, &cluster.config, map.cluster_uid).await?;
@@ -113,7 +116,7 @@ impl Reconciler {
             )
             .await?;
         }
-        if self.stored_version < map.version {
+        if self.stored_version < map.version && is_storable {
             store_map(&membership.cluster.environment, &membership.cluster.config, map).await?;
             self.stored_version = map.version;
             membership.cluster.record_stored_map(map.version);

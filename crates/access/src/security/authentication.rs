@@ -32,6 +32,12 @@ fn create_outdated_users_error() -> RequestError {
     RequestError::not_leader("this node's users may be outdated; retry")
 }
 
+fn create_unconfirmed_users_error() -> RequestError {
+    RequestError::not_leader(format!(
+        "too few storage nodes have confirmed this node's users; retry, or log in as {CONFIG_ADMIN_NAME}"
+    ))
+}
+
 impl Security {
     /// Returns the principal of a client of a cluster that does not require authentication.
     pub fn identify_client(&self, client_id: &str) -> Principal {
@@ -160,6 +166,14 @@ impl Security {
 
     /// Call it once the client has proved that it knows the password of `login.hash`.
     pub async fn finish_login(&self, login: Login) -> Result<Principal> {
+        // The stored users can be from before a revocation. That of the config must be able to recover
+        // a node that gets no lease.
+        if login.user_name != CONFIG_ADMIN_NAME {
+            self.cluster
+                .wait_for_map_lease()
+                .await
+                .map_err(|_| create_unconfirmed_users_error())?;
+        }
         let identity = match login.identity.ok_or(SaslError::WrongCredential)? {
             // The user can have changed since the login started.
             Identity::User(user) => {

@@ -77,7 +77,7 @@ pub async fn execute_admin(
         access.cluster.wait_for_first_map().await?;
         access.cluster.wait_for_map_lease().await?;
     }
-    principal.check_unchanged(&access.cluster)?;
+    principal.confirm_unchanged(&access.cluster).await?;
     let _uses = access.track_admin_request(principal, &request);
     if !is_open_to_all_roles(&request) {
         let check_role = || async { principal.require_admin() };
