@@ -29,9 +29,10 @@ counts in no poll until the controller has confirmed its map.
 **Failed attempt.** The first version required the lease for forks too. `suspend_ends_a_lease` failed, since a fork must resolve under its descriptor lease alone.
 
 **Cost.** A Metadata request takes a round trip if the node has answered none in 450 ms. On a node that has just been cut off, it waits for up to 2 s before its connection is closed.
-Adding partitions takes 0.5 s longer while a storage node is down. A replay node asks three nodes for each renewal instead of one. Appends and fetches do no more work. None of this was measured.
+Adding partitions takes 0.5 s longer while a storage node is down. A replay node asks three nodes for each renewal instead of one. Fetches do no more work. None of this was measured.
+[Appends](../bugs/producers/resumed-node-uses-old-configs.md) have since come to need the lease too.
 
-**Not covered.** A node forgets that its first map is unconfirmed if it restarts once more before it reaches the controller. A list of topics requires the `FreshMap` that
+**Not covered.** A list of topics requires the `FreshMap` that
 `read_map` returns, but a refusal does not: `NameResolver::resolve` and the role checks return plain errors, which their callers confirm. DescribeLogDirs had omitted that.
 
 **Tests.** `scenarios::controller::map_leases`.

@@ -13,24 +13,6 @@ use crate::log_access::LogAccess;
 use crate::principal::Principal;
 
 impl LogAccess {
-    /// Appends one encoded batch, if `condition` holds.
-    /// A batch with a producer ID is also deduplicated. The caller has authorized the write.
-    ///
-    /// The inner error is the shard's decision, and nothing was appended. After the outer error
-    /// REQUEST_TIMED_OUT the outcome is unknown.
-    pub async fn append_batch(
-        &self,
-        principal: &Principal,
-        target: &Target,
-        partition: impl Into<i64>,
-        batch: Bytes,
-        condition: AppendCondition,
-    ) -> Result<AppendResult> {
-        let partition = target.check_partition(partition)?;
-        let batch = self.prepare_batch(target, batch)?;
-        self.append_trusted_batch(principal, target, partition, batch, condition).await
-    }
-
     /// Checks `batch` against the rules of `target`, and gives it the append time if they say so.
     pub fn prepare_batch(&self, target: &Target, batch: Bytes) -> Result<Bytes> {
         target.check_writable()?;
@@ -46,8 +28,11 @@ impl LogAccess {
         Ok(batch)
     }
 
-    /// Like [`Self::append_batch`], for a batch that the node has built, which can be sparse or a
-    /// gap. It checks neither `batch` nor `partition`.
+    /// Appends a batch that the node has built, which can be sparse or a gap, if `condition` holds.
+    /// The caller has authorized the write, and has checked `batch` and `partition`.
+    ///
+    /// The inner error is the shard's decision, and nothing was appended. After the outer error
+    /// REQUEST_TIMED_OUT the outcome is unknown.
     pub async fn append_trusted_batch(
         &self,
         principal: &Principal,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use forklog_access::{AuditedAction, Permission};
-use forklog_api::TOPIC_ID_TAG;
+use forklog_api::{CLEANUP_POLICY, TOPIC_ID_TAG};
 use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::CatalogCommand;
@@ -274,6 +274,12 @@ fn check_new_start(log: &ConfirmedLog, offset: i64) -> Result<i64> {
             "a fork's records stay while it exists",
         ));
     }
+    if let Some(policy) =
+        log.target.get_kafka_config(CLEANUP_POLICY).filter(|policy| !policy.contains("delete"))
+    {
+        let message = format!("{CLEANUP_POLICY}={policy} keeps each key's latest record");
+        return Err(RequestError::new(ResponseError::PolicyViolation, message));
+    }
     match offset {
         LATEST => Ok(log.contents.end),
         _ if (0..=log.contents.end).contains(&offset) => Ok(offset.max(log.contents.start)),
@@ -311,7 +317,10 @@ pub(crate) async fn delete_records(
         .iter()
         .map(|t| (&t.name, t.partitions.iter().map(|p| p.partition_index).collect()))
         .collect();
+    // The topics' policies decide.
+    let lease = client.access.cluster.wait_for_append_lease().await;
     let logs = confirm_logs(client, topics, Permission::Manage).await;
+    let logs = Vec::from_iter(logs.into_iter().map(|log| lease.clone().and(log)));
     let (mut name_checks, mut is_relative) = (BTreeMap::new(), false);
     let (mut starts, mut results) = (BTreeMap::<ShardId, Vec<_>>::new(), Vec::new());
     let mut advanced_topics = BTreeMap::<TopicId, (String, Vec<_>)>::new();

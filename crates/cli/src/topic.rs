@@ -272,7 +272,13 @@ async fn delete_records(
     }
     let deletions = offsets.into_iter().map(|(index, offset)| async move {
         let partition = TopicPartition::new(name, index.try_into()?);
-        anyhow::Ok((index, client.delete_records(&partition, offset).await?))
+        match client.delete_records(&partition, offset).await {
+            // The response has no field for a message.
+            Err(error) if error.get_code() == Some(ResponseError::PolicyViolation) => {
+                Err(error).context("it is a fork, or its cleanup.policy lacks delete")
+            }
+            result => anyhow::Ok((index, result?)),
+        }
     });
     let start_offsets = BTreeMap::from_iter(try_join_all(deletions).await?);
     output.print_result(&json!({"name": name, "start_offsets": start_offsets}), || {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use forklog_access::{AuditedAction, LogAccess, Permission, Principal, check_reference};
 use forklog_api::{
-    CLEANUP_POLICY, MESSAGE_TIMESTAMP_AFTER_MAX_MS, NAME_REUSE, RETENTION_BYTES, RETENTION_MS,
+    CLEANUP_POLICY, COMPRESSION_TYPE, MAX_MESSAGE_BYTES, MESSAGE_TIMESTAMP_AFTER_MAX_MS,
+    MESSAGE_TIMESTAMP_BEFORE_MAX_MS, MESSAGE_TIMESTAMP_TYPE, NAME_REUSE, PARTITIONER,
+    PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS,
 };
 use forklog_cluster::protocol::TopicKey;
 use forklog_cluster::{
@@ -26,6 +28,17 @@ use crate::topic_configs::set_config;
 
 const MAX_PARTITION_COUNT: u32 = 100_000;
 pub(crate) const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The configs that any node applies to an append or copies into a fork, by its own map.
+const APPEND_CONFIGS: [&str; 8] = [
+    CLEANUP_POLICY,
+    COMPRESSION_TYPE,
+    MAX_MESSAGE_BYTES,
+    MESSAGE_TIMESTAMP_AFTER_MAX_MS,
+    MESSAGE_TIMESTAMP_BEFORE_MAX_MS,
+    MESSAGE_TIMESTAMP_TYPE,
+    PARTITIONER,
+    PRODUCER_IDEMPOTENCE_REQUIRED,
+];
 
 pub(crate) fn check_partition_count(partition_count: u32) -> Result<()> {
     if !(1..=MAX_PARTITION_COUNT).contains(&partition_count) {
@@ -80,7 +93,7 @@ fn check_config(access: &LogAccess, config: &TopicConfig) -> Result<()> {
         }
     }
     if config.key_placement.partitioner.is_some() {
-        access.cluster.require_feature(Feature::PartitionerConfig, forklog_api::PARTITIONER)?;
+        access.cluster.require_feature(Feature::PartitionerConfig, PARTITIONER)?;
     }
     if config.max_timestamp_lead_ms.is_some() {
         access.cluster.require_feature(Feature::TimestampLimits, MESSAGE_TIMESTAMP_AFTER_MAX_MS)?;
@@ -182,6 +195,10 @@ pub async fn alter_topic(
         let command = CatalogCommand::AlterTopic { topic_id, expected, config };
         change_map(&access.cluster, access.guards.audit_command(principal, action, command))
             .await?;
+        if !is_incremental || changes.iter().any(|(name, _)| APPEND_CONFIGS.contains(name)) {
+            let side = enforce_map(&access.cluster, access.cluster.map.load().version).await?;
+            check_no_other_side_serves(side, "configs", &format!("{name} now has the new ones"))?;
+        }
         if may_raise_retention {
             confirm_topic_starts(access, principal, topic_id).await?;
         }
@@ -189,12 +206,16 @@ pub async fn alter_topic(
     Ok(())
 }
 
-/// Fails if there is a `side` of nodes that can answer Metadata from an old map. `outcome` ends the
-/// error's message.
-fn check_no_other_side_serves(side: Option<Vec<NodeId>>, outcome: &str) -> Result<()> {
+/// Fails if there is a `side` of nodes that can serve producers by an old map. `subject` is what has
+/// changed, and `outcome` ends the error's message.
+fn check_no_other_side_serves(
+    side: Option<Vec<NodeId>>,
+    subject: &str,
+    outcome: &str,
+) -> Result<()> {
     let Some(node_ids) = side else { return Ok(()) };
     Err(RequestError::timed_out(format!(
-        "the nodes {node_ids:?} do not respond, and can give producers the old partition count \
+        "the nodes {node_ids:?} do not respond, and can give producers the old {subject} \
          until they are back or removed; {outcome}"
     )))
 }
@@ -226,7 +247,7 @@ pub async fn add_partitions(
             true => enforce_map(&access.cluster, version).await?,
             false => find_side_without_map(&access.cluster, version).await?,
         };
-        check_no_other_side_serves(side, &outcome)?;
+        check_no_other_side_serves(side, "partition count", &outcome)?;
     }
     if partition_count <= current_count {
         return Err(CatalogError::PartitionCountNotHigher { current_count, partition_count }.into());
@@ -250,7 +271,7 @@ pub async fn add_partitions(
         committed.result?;
         let outcome = format!("{name} now has {partition_count} partitions");
         let side = enforce_map(&access.cluster, committed.map_version).await?;
-        check_no_other_side_serves(side, &outcome)?;
+        check_no_other_side_serves(side, "partition count", &outcome)?;
     }
     Ok(())
 }

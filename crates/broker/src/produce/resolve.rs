@@ -37,6 +37,10 @@ impl TargetResolver {
         client: &mut Client,
         request: &ProduceRequest,
     ) -> Vec<ResolvedTopic> {
+        let lease = match client.access.cluster.holds_append_lease() {
+            true => Ok(()),
+            false => Box::pin(wait_for_topic_configs(client, request)).await,
+        };
         let (mut targets, mut unknown) = (Vec::with_capacity(request.topic_data.len()), Vec::new());
         for data in &request.topic_data {
             let topic = RequestedTopic { name: data.name.clone(), uuid: data.topic_id };
@@ -61,6 +65,9 @@ impl TargetResolver {
             }
         }
         for (_, result) in &mut targets {
+            if let (Ok(Target::Topic(_)), Err(error)) = (&*result, &lease) {
+                *result = Err(error.clone());
+            }
             if let (Ok(target), Some(fork_id)) = (&*result, client.profile.get_bound_fork_id())
                 && let Err(error) =
                     check_bound_fork(client.principal.get_visible_name(target), target, fork_id)
@@ -101,6 +108,20 @@ impl TargetResolver {
         }
         checked_ids.insert(target.get_id());
         Ok(())
+    }
+}
+
+/// Returns once the map has each acknowledged change of configs. A fork's configs never change, and
+/// this node can reach a fork under its descriptor lease alone.
+async fn wait_for_topic_configs(client: &Client, request: &ProduceRequest) -> Result<()> {
+    let is_topic = |data: &TopicProduceData| {
+        let key = client.create_key(&data.name, data.topic_id);
+        key.is_ok_and(|key| client.access.directory.find_topic(&key).is_some())
+    };
+    match request.topic_data.iter().any(is_topic) {
+        true => client.access.cluster.wait_for_append_lease().await,
+        // A topic that the map lacks is found only through the controller.
+        false => Ok(()),
     }
 }
 

@@ -12,7 +12,8 @@ use super::cluster_map::is_routing_change_recent;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyPlacement {
     pub partitioner: Option<Partitioner>,
-    /// How often a partitioner was replaced or removed.
+    /// How often it was set, replaced or removed after the creation. Without a value, each request
+    /// names its own, so the first value is a change too.
     pub change_count: u32,
     /// When that last happened.
     pub change_time_ms: i64,
@@ -20,11 +21,11 @@ pub struct KeyPlacement {
 
 impl KeyPlacement {
     pub fn with_partitioner(self, partitioner: Option<Partitioner>, now_ms: i64) -> Self {
-        match self.partitioner.is_some() && self.partitioner != partitioner {
+        match self.partitioner != partitioner {
             true => {
                 Self { partitioner, change_count: self.change_count + 1, change_time_ms: now_ms }
             }
-            false => Self { partitioner, ..self },
+            false => self,
         }
     }
 

@@ -143,6 +143,8 @@ async fn attempt_creation(
 ) -> Result<(TopicId, u32)> {
     let parent_name = configs[FORK_PARENT].trim();
     let sorted_edits = &group_edits(&access.cluster, edits, &[parent_name], Some(parent_name))?[0];
+    // The fork copies its parent's configs, which the catalog does not validate.
+    access.cluster.read_map(forklog_cluster::Freshness::Leased).await?;
     let parent =
         access.names.resolve_request_target(principal, parent_name, Permission::Use).await?;
     let parent_partition_count = parent.get_placement().partition_count;

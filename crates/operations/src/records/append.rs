@@ -8,6 +8,7 @@ use forklog_api::{
     AdminError, AdminErrorKind, AppendReceipt, AppendRequest, MAX_IDEMPOTENCY_KEY_LENGTH, NewRecord,
 };
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_core::catalog::ClusterMap;
 use forklog_core::compute_digest;
 use forklog_core::shard::{AppendCondition, AppendError, IdempotencyKey, KeyOwner, KeyRouting};
 use forklog_kafka::protocol::ResponseError;
@@ -46,7 +47,7 @@ fn describe_invalid_record((index, record): (usize, &NewRecord)) -> Option<Strin
     Some(format!("records[{index}].{problem}"))
 }
 
-pub(super) fn check_request(request: &AppendRequest) -> Result<()> {
+fn check_request(request: &AppendRequest) -> Result<()> {
     let key_length = request.idempotency_key.as_ref().map(String::len);
     let message = match (key_length, request.expected_offset) {
         (None, None) => {
@@ -86,7 +87,7 @@ pub(crate) fn build_batch<'a>(
     builder.finish(Compression::None, ProducerStamp::NONE)
 }
 
-/// For a condition that never appends. No config refuses its key or its timestamp.
+/// For a condition that never appends.
 pub(super) fn build_placeholder_batch() -> Bytes {
     let record = NewRecord {
         key: Some(Default::default()),
@@ -109,44 +110,35 @@ pub(super) fn convert_refusal(error: AppendError) -> AdminError {
     AdminError::new(kind, error.to_string())
 }
 
-/// Whether the topic maps keys otherwise than when `condition` selected its partition. Fences cover
-/// only recent changes, and a node that was down can have missed any earlier one.
-pub(super) fn is_selection_outdated(
-    cluster: &Cluster,
-    (target, partition): (&Target, u32),
-    condition: AppendCondition,
-) -> Result<bool> {
+/// Whether the topic maps keys otherwise than when `condition` selected its partition.
+fn is_selection_outdated(cluster: &Cluster, target: &Target, condition: AppendCondition) -> bool {
     let routing = condition.idempotency_key.map(|key| key.routing);
     let (Target::Topic(_), Some(KeyRouting::Selected { version })) = (target, routing) else {
-        return Ok(false);
+        return false;
     };
-    let (view, map) = (cluster.gossip.get_view(), cluster.map.load());
-    // The report that names the leader also has the leader's map version.
-    if view.get_shard(target.get_shard_id(cluster, partition)).leader.is_none() {
-        return Err(RequestError::not_leader(format!("partition {partition} has no leader")));
-    }
-    if view.live_nodes.values().any(|report| report.map_version > map.version) {
-        return Err(RequestError::not_leader("this node's cluster map is outdated; retry"));
-    }
-    let topic = map.get_topic_by_id(target.get_id());
-    Ok(topic.is_some_and(|topic| {
+    cluster.map.load().get_topic_by_id(target.get_id()).is_some_and(|topic| {
         topic.config.key_placement.get_version(topic.placement.partition_count) > version
-    }))
+    })
 }
 
-/// Returns the batch's offset, or the shard's refusal.
+/// Returns the batch's offset, or the shard's refusal. Without `batch`, `condition` must be one that
+/// never appends, and no config can refuse it.
 async fn append_with_retries(
     access: &LogAccess,
     principal: &Principal,
     (target, partition): (&Target, u32),
-    batch: &Bytes,
+    batch: Option<&Bytes>,
     condition: AppendCondition,
 ) -> Result<Result<i64, AppendError>> {
     let append = |target: Target| async move {
-        if is_selection_outdated(&access.cluster, (&target, partition), condition)? {
+        if is_selection_outdated(&access.cluster, &target, condition) {
             return Ok(Ok(Err(AppendError::KeyFenced)));
         }
-        match access.append_batch(principal, &target, partition, batch.clone(), condition).await {
+        let batch = match batch {
+            Some(batch) => access.prepare_batch(&target, batch.clone())?,
+            None => target.check_writable().map(|()| build_placeholder_batch())?,
+        };
+        match access.append_trusted_batch(principal, &target, partition, batch, condition).await {
             // Without a key, a second attempt could report its predecessor as a conflict.
             Err(error)
                 if error.is(ResponseError::RequestTimedOut)
@@ -171,17 +163,16 @@ pub(super) async fn fence_key(
     key: IdempotencyKey,
 ) -> Result<Option<i64>, AdminError> {
     let condition = AppendCondition { expected_offset: None, idempotency_key: Some(key) };
-    let batch = build_placeholder_batch();
-    match append_with_retries(access, principal, (target, partition), &batch, condition).await? {
+    match append_with_retries(access, principal, (target, partition), None, condition).await? {
         Ok(base_offset) => Ok(Some(base_offset)),
         Err(AppendError::KeyFenced) => Ok(None),
         Err(error) => Err(convert_refusal(error)),
     }
 }
 
-/// Answers a request that a limit refuses with `refusal`, unless `condition` shows that it can be the
-/// retry of a stored one.
-async fn look_up_earlier_attempt(
+/// Answers a request that a limit or a config refuses with `refusal`, unless `condition` shows that it
+/// can be the retry of a stored one.
+pub(super) async fn look_up_earlier_attempt(
     access: &LogAccess,
     principal: &Principal,
     destination: (&Target, u32),
@@ -190,8 +181,7 @@ async fn look_up_earlier_attempt(
 ) -> Result<Result<i64, AppendError>> {
     let lookup =
         AppendCondition { expected_offset: Some(AppendCondition::LOOKUP_OFFSET), ..condition };
-    let batch = build_placeholder_batch();
-    match append_with_retries(access, principal, destination, &batch, lookup).await? {
+    match append_with_retries(access, principal, destination, None, lookup).await? {
         Err(AppendError::UnexpectedOffset { end_offset, .. }) => match condition.expected_offset {
             Some(expected_offset) if expected_offset != end_offset => {
                 Ok(Err(AppendError::UnexpectedOffset { expected_offset, end_offset }))
@@ -203,15 +193,25 @@ async fn look_up_earlier_attempt(
     }
 }
 
+/// Checks `request`, and returns its target with each config change that has been acknowledged.
+pub(super) async fn resolve_append_target(
+    access: &LogAccess,
+    principal: &Principal,
+    request: &AppendRequest,
+) -> Result<Target> {
+    check_request(request)?;
+    access.cluster.wait_for_append_lease().await?;
+    let target =
+        access.names.resolve_request_target(principal, &request.name, Permission::Write).await?;
+    access.guards.check_name_not_reused(principal, &target).await.map(|()| target)
+}
+
 pub(crate) async fn append_records(
     access: &LogAccess,
     principal: &Principal,
     request: AppendRequest,
 ) -> Result<AppendReceipt, AdminError> {
-    check_request(&request)?;
-    let mut target =
-        access.names.resolve_request_target(principal, &request.name, Permission::Write).await?;
-    access.guards.check_name_not_reused(principal, &target).await?;
+    let mut target = resolve_append_target(access, principal, &request).await?;
     for _ in 0..MAX_FENCED_ATTEMPT_COUNT {
         match attempt_append(access, principal, &target, &request).await? {
             (_, Err(AppendError::KeyFenced)) => sleep(FENCED_RETRY_DELAY).await,
@@ -224,6 +224,11 @@ pub(crate) async fn append_records(
         target = access.directory.revalidate(target.get_id()).await?;
     }
     Err(convert_refusal(AppendError::KeyFenced))
+}
+
+/// Returns `target` with the configs of `map`, so that a confirmation of its version covers them.
+pub(super) fn select_current_target(map: &ClusterMap, target: &Target) -> Target {
+    map.get_topic_by_id(target.get_id()).cloned().map_or(target.clone(), Target::Topic)
 }
 
 /// The result lacks its `request_digest`.
@@ -261,9 +266,7 @@ async fn attempt_append(
     let AppendRequest { partition, ref records, ref idempotency_key, expected_offset, .. } =
         *request;
     let map = access.cluster.map.load_full();
-    // The map's version must be that of the topic's configs.
-    let target =
-        &map.get_topic_by_id(target.get_id()).cloned().map_or(target.clone(), Target::Topic);
+    let target = &select_current_target(&map, target);
     let router = KeyRouter::new(&map, target, request);
     let version = router.get_version();
     let (selection, routing) = match partition {
@@ -306,12 +309,17 @@ async fn attempt_append(
     let is_undated = records.iter().any(|record| record.timestamp_ms.is_none());
     let batch = build_batch(records, access.cluster.read_current_time_ms(is_undated).await?);
     let destination = (target, partition);
-    let admission = access.directory.check_append_limits(target, &batch);
-    let result = match admission {
-        Ok(()) => append_with_retries(access, principal, destination, &batch, condition).await?,
-        Err(refusal) => {
-            look_up_earlier_attempt(access, principal, destination, condition, refusal).await?
+    let refusal = match access.directory.check_append_limits(target, &batch) {
+        Err(refusal) => refusal,
+        Ok(()) => {
+            match append_with_retries(access, principal, destination, Some(&batch), condition).await
+            {
+                Err(error) if !error.is_retriable() => error,
+                result => return Ok((partition, result?)),
+            }
         }
     };
+    let result =
+        look_up_earlier_attempt(access, principal, destination, condition, refusal).await?;
     Ok((partition, result))
 }

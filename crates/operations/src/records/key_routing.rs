@@ -72,8 +72,8 @@ impl<'a> KeyRouter<'a> {
     /// Without an idempotency key, nothing fences an attempt that selected another partition.
     pub fn check_selection_is_stable(&self) -> Result<(), AdminError> {
         let has_grown = matches!(self.target, Target::Topic(topic) if !topic.earlier_partition_counts.is_empty());
-        if (has_grown || self.placement.change_count > 0) && self.request.idempotency_key.is_none()
-        {
+        let has_new_partitioner = self.placement.change_count > 0 && self.partition_count > 1;
+        if (has_grown || has_new_partitioner) && self.request.idempotency_key.is_none() {
             let message = "the topic has gained partitions or changed its partitioner, so an earlier \
                            attempt can be stored in another partition than the records' keys select \
                            now: name the partition that expected_offset refers to, or send an \
@@ -90,7 +90,8 @@ impl<'a> KeyRouter<'a> {
             counts.extend(topic.iter_recent_partition_counts(now_ms).map(|(count, _)| count));
         }
         let list_mappings = |count| {
-            let partitioners = match self.placement.has_recent_change(now_ms) {
+            // With one partition, a request needs no partitioner, and can name any.
+            let partitioners = match count == 1 || self.placement.has_recent_change(now_ms) {
                 true => Partitioner::ALL.to_vec(),
                 false => Vec::from_iter(self.resolve_partitioner(count)),
             };

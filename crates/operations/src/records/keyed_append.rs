@@ -4,20 +4,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
+use arc_swap::ArcSwap;
 use bytes::Bytes;
-use forklog_access::{Direction, LogAccess, Permission, Principal};
+use forklog_access::{Direction, LogAccess, Principal};
 use forklog_api::{AdminError, AdminErrorKind, AppendRequest, KeyedAppendReceipt, Partitioner};
 use forklog_cluster::protocol::AppendToShard;
 use forklog_cluster::{RequestError, Result};
-use forklog_core::catalog::select_key_partition;
+use forklog_core::catalog::{ClusterMap, select_key_partition};
 use forklog_core::shard::{AppendCondition, AppendError, AppendItem, IdempotencyKey, KeyRouting};
-use forklog_core::{Feature, ShardId, compute_digest};
+use forklog_core::{Feature, Placement, ShardId, compute_digest};
 use forklog_logs::Target;
 use futures::future::join_all;
 
 use super::append::{
-    append_records, build_batch, build_placeholder_batch, check_request, convert_refusal,
-    create_idempotency_key, fence_key, is_selection_outdated,
+    append_records, build_batch, build_placeholder_batch, convert_refusal, create_idempotency_key,
+    fence_key, look_up_earlier_attempt, resolve_append_target, select_current_target,
 };
 use super::key_routing::KeyRouter;
 use crate::forks::{resolve_inherited_offsets, retry_on_target};
@@ -25,6 +26,21 @@ use crate::forks::{resolve_inherited_offsets, retry_on_target};
 /// These stand for the partition in a key's digest. No log has that many partitions.
 const MAPPING_SCOPE: u32 = u32::MAX;
 const SHARD_SCOPE: u32 = u32::MAX - 1;
+
+/// A shard's key stands for all of the request's partitions in that shard, so the groups must come
+/// from one version of `map`. A shard refuses a group that has a partition which it has passed on.
+fn group_by_shard(
+    map: &ArcSwap<ClusterMap>,
+    placement: &Placement,
+    partitions: impl Iterator<Item = u32>,
+) -> BTreeMap<ShardId, Vec<u32>> {
+    let (map, mut shards) = (map.load(), BTreeMap::<_, Vec<_>>::new());
+    for partition in partitions {
+        let shard_id = map.shard_table.get_shard_id(placement, partition);
+        shards.entry(shard_id).or_default().push(partition);
+    }
+    shards
+}
 
 struct KeyedAppend<'a> {
     access: &'a LogAccess,
@@ -43,22 +59,28 @@ impl KeyedAppend<'_> {
 
     /// Returns the partition count and the partitioner of the first attempt. The shard of partition
     /// 0 stores them in the digest of a key, and refuses any other.
-    async fn fix_mapping(&self, router: &KeyRouter<'_>) -> Result<(u32, Partitioner), AdminError> {
+    async fn fix_mapping(
+        &self,
+        router: &KeyRouter<'_>,
+        map_version: u64,
+    ) -> Result<(u32, Partitioner), AdminError> {
         let Self { access, principal, target, .. } = *self;
-        let routing = KeyRouting::Selected { version: router.get_version() };
-        let idempotency_key = Some(self.create_key(MAPPING_SCOPE, 0, routing));
-        let condition = AppendCondition { expected_offset: None, idempotency_key };
-        let check_map =
-            |_| async { is_selection_outdated(&access.cluster, (target, 0), condition) };
-        if retry_on_target(&access.directory, target, check_map).await? {
-            return Err(convert_refusal(AppendError::KeyFenced));
-        }
-        let current = router.get_mapping()?;
+        let current = match router.get_mapping() {
+            Ok(mapping) => Some(mapping),
+            Err(refusal) => {
+                // No mapping has this digest, so the shard reports a reuse if it has the key.
+                let idempotency_key = Some(self.create_key(MAPPING_SCOPE, 0, KeyRouting::Named));
+                let condition = AppendCondition { expected_offset: None, idempotency_key };
+                let _ = look_up_earlier_attempt(access, principal, (target, 0), condition, refusal)
+                    .await?;
+                None
+            }
+        };
         let recent = router.list_recent_mappings(
             access.cluster.gossip.get_view().clock.get_expiry_time_ms().unwrap_or(i64::MIN),
         );
         for mapping in
-            [current].into_iter().chain(recent.into_iter().filter(move |m| *m != current))
+            current.into_iter().chain(recent.into_iter().filter(move |m| Some(*m) != current))
         {
             let digest = u64::from_le_bytes(compute_digest(&(self.records_digest, mapping)));
             let key = self.create_key(MAPPING_SCOPE, digest, KeyRouting::Superseded { version: 0 });
@@ -67,16 +89,13 @@ impl KeyedAppend<'_> {
                 result => return result.map(|_| mapping),
             }
         }
+        // The first attempt can have used a mapping that this node does not know yet.
+        Box::pin(access.confirmer.confirm_configs(principal, map_version)).await?;
         Err(convert_refusal(AppendError::IdempotencyKeyReused))
     }
 
     fn group_by_shard(&self, partitions: impl Iterator<Item = u32>) -> BTreeMap<ShardId, Vec<u32>> {
-        let mut shards = BTreeMap::<_, Vec<_>>::new();
-        for partition in partitions {
-            let shard_id = self.target.get_shard_id(&self.access.cluster, partition);
-            shards.entry(shard_id).or_default().push(partition);
-        }
-        shards
+        group_by_shard(&self.access.cluster.map, &self.target.get_placement(), partitions)
     }
 
     fn prepare_batches(&self, batches: &mut BTreeMap<u32, Bytes>) -> Result<()> {
@@ -162,10 +181,9 @@ pub(crate) async fn append_keyed_records(
     if !(request.may_span_partitions() && access.cluster.supports(Feature::KeyedAppends)) {
         return append_records(access, principal, request).await.map(Into::into);
     }
-    check_request(&request)?;
-    let target =
-        access.names.resolve_request_target(principal, &request.name, Permission::Write).await?;
-    access.guards.check_name_not_reused(principal, &target).await?;
+    let target = resolve_append_target(access, principal, &request).await?;
+    let map = access.cluster.map.load_full();
+    let target = select_current_target(&map, &target);
     let append = KeyedAppend {
         access,
         principal,
@@ -173,8 +191,8 @@ pub(crate) async fn append_keyed_records(
         key_text: request.idempotency_key.as_deref().expect("it has no `expected_offset`"),
         records_digest: u64::from_le_bytes(compute_digest(&request.records)),
     };
-    let router = KeyRouter::new(&access.cluster.map.load(), &target, &request);
-    let (partition_count, partitioner) = append.fix_mapping(&router).await?;
+    let router = KeyRouter::new(&map, &target, &request);
+    let (partition_count, partitioner) = append.fix_mapping(&router, map.version).await?;
     let mut partitions = BTreeMap::<_, Vec<_>>::new();
     for record in &request.records {
         let key = record.key.as_deref().unwrap_or_default();
@@ -223,4 +241,33 @@ pub(crate) async fn append_keyed_records(
         base_offset: None,
         next_offset: None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use forklog_core::ShardSplit;
+
+    use super::*;
+
+    #[test]
+    fn split_during_the_grouping_divides_no_shard() {
+        let (map, placement) = (ArcSwap::<ClusterMap>::default(), Placement::new(1, 4, 0, 1));
+        let finish_split = || {
+            let mut next = ClusterMap::default();
+            let split = ShardSplit {
+                child_id: 1,
+                first_partition: 2,
+                last_root_id: 1,
+                ..Default::default()
+            };
+            next.shard_table.add_split(0, split);
+            map.store(Arc::new(next));
+        };
+        let partitions = (0..4).inspect(|&partition| _ = (partition == 3).then(finish_split));
+        assert_eq!(group_by_shard(&map, &placement, partitions), [(0, vec![0, 1, 2, 3])].into());
+        let expected = [(0, vec![0, 1]), (1, vec![2, 3])].into();
+        assert_eq!(group_by_shard(&map, &placement, 0..4), expected);
+    }
 }
