@@ -1,6 +1,7 @@
 """Consumers that read from followers (KIP-392)."""
 
 import contextlib
+import statistics
 import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -140,20 +141,24 @@ def test_leader_keeps_one_of_several_partitions_that_one_follower_would_get(
 ) -> None:
     """Its fetches let the leader report that follower's silence."""
     confluent.create_topic(name, 12)
-    leader_id = raw.find_leader(name)
-    indexes = [index for index in range(12) if raw.find_leader(name, index) == leader_id]
-    request = build_fetch(name, 0, max_wait_ms=0)
-    request.rack_id = f"rack-{leader_id % 3 + 1}"
-    request.topics[0].partitions = [
-        build_fetch(name, 0, index).topics[0].partitions[0] for index in indexes
-    ]
 
-    def count_redirects() -> int:
+    def count_redirects() -> tuple[int, int] | None:
+        leader_ids = [raw.find_leader(name, index) for index in range(12)]
+        leader_id = statistics.mode(leader_ids)
+        request = build_fetch(name, 0, max_wait_ms=0)
+        request.rack_id = f"rack-{leader_id % 3 + 1}"
+        request.topics[0].partitions = [
+            build_fetch(name, 0, index).topics[0].partitions[0]
+            for index, node_id in enumerate(leader_ids)
+            if node_id == leader_id
+        ]
         results = raw.connect_node(leader_id).call(request).responses[0].partitions
-        return sum(result.preferred_read_replica >= 0 for result in results)
+        count = sum(result.preferred_read_replica >= 0 for result in results)
+        has_error = any(result.error_code for result in results)
+        return (count, len(results)) if count and not has_error else None
 
-    assert len(indexes) > 1
-    assert 0 < wait_until(count_redirects, "a redirect") < len(indexes)
+    redirect_count, partition_count = wait_until(count_redirects, "a redirect")
+    assert redirect_count < partition_count
 
 
 def test_setting_turns_redirects_off(tmp_path: Path) -> None:

@@ -8,7 +8,7 @@ remains for services and administrators, which the script uses.
 **Cause.** A storage node authorizes from its own map, so that production needs no controller. Agents got the same treatment for their reads of topics.
 
 **Fix.** A node serves an authenticated agent or branch only within 5 s of the start of a read that the controller has confirmed. The check is in each
-request, and before a waiting read returns records.
+request, and before a waiting read returns records. The status and the traffic figures are exempt, since they explain an outage.
 
 **Why it remains for services.** The cut-off nodes have the same disks and receive the same messages in these two histories, for any length of time:
 

@@ -116,7 +116,10 @@ pub(super) fn redirect_slots(
     {
         let view = cluster.gossip.get_view();
         let mut kept_count: usize = topics.iter().map(|topic| topic.member_count).sum();
-        for (slot_index, content) in &mut pass.contents {
+        // So the kept partition is the highest, in whatever order the client lists them.
+        let mut contents = Vec::from_iter(&mut pass.contents);
+        contents.sort_by_key(|(slot_index, _)| slots[*slot_index as usize].partition);
+        for (slot_index, content) in contents {
             let slot = &mut slots[*slot_index as usize];
             if (has_rack || redirects.hot_slots.contains(slot_index))
                 && slot.redirect_time.is_none_or(|time| now >= time + MIN_REDIRECT_INTERVAL)

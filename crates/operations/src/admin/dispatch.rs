@@ -76,8 +76,9 @@ pub async fn execute_admin(
     if dependence != MapDependence::None {
         access.cluster.wait_for_first_map().await?;
         access.cluster.wait_for_map_lease().await?;
+        principal.confirm_unchanged(&access.cluster).await?;
     }
-    principal.confirm_unchanged(&access.cluster).await?;
+    principal.check_unchanged(&access.cluster)?;
     let _uses = access.track_admin_request(principal, &request);
     if !is_open_to_all_roles(&request) {
         let check_role = || async { principal.require_admin() };
