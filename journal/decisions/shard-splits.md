@@ -29,8 +29,8 @@ Only the last was built. The others were reasoned about, and not measured.
 - **Objects are shared.** One holds chunks of several partitions, so copying them would multiply the history by the number of children. A shared
   object that loses its last reference in a shard is only forgotten, like one in a manifest, and the uploader's sweep asks its descendants.
 - **A forced recovery starts with one entry that adds the map's splits,** since its survivor can lack any step. A parent without its freeze would acknowledge appends
-  that its release deletes. A child without its import continues empty. Importing again from a parent that has not released was designed, and not built:
-  it helps only if the same recovery forces both, and the parent would have to hold back its uploads and its collector meanwhile.
+  that its release deletes. If the child lacks its import and the parent has not released, the recovery
+  [reopens the split](../bugs/restores/recovery-empties-split-partitions.md). Otherwise such a child continues empty.
 - **Coordinators** count splits in their term, so they load their groups again as after an election.
 
 ## What failed

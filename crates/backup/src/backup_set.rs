@@ -45,17 +45,23 @@ impl BackupSet {
             "{} has no backup; `forklog backup create` makes one from copies of data directories too",
             directory.display()
         );
-        let set = Self(manifests);
+        let mut set = Self(manifests);
         set.check_one_cluster()?;
         set.check_completeness(excluded_ids)?;
         set.check_one_time()?;
+        // Such a node has no replica, and its map can be later than the backup's catalog.
+        let map_version = set.get_latest_state().map_version;
+        set.0.retain(|_, manifest| manifest.state.map_version <= map_version);
+        set.check_quorums()?;
         Ok(set)
     }
 
-    /// Returns the state with the latest cluster map.
+    /// Returns the state with the latest cluster map among the nodes with replicas. Only their disks
+    /// show whether they were backed up at one time.
     pub fn get_latest_state(&self) -> &DirectoryState {
         let states = self.0.values().map(|manifest| &manifest.state);
-        states.max_by_key(|state| state.map_version).expect("the set is not empty")
+        let latest = states.max_by_key(|state| (state.has_replicas(), state.map_version));
+        latest.expect("the set is not empty")
     }
 
     pub fn get_summary(&self) -> BackupSummary {
@@ -93,7 +99,11 @@ impl BackupSet {
              those nodes in --without-nodes",
             Vec::from_iter(missing_ids)
         );
-        for (group, assignment) in topology.iter_groups() {
+        Ok(())
+    }
+
+    fn check_quorums(&self) -> Result<()> {
+        for (group, assignment) in self.get_latest_state().topology.iter_groups() {
             ensure!(
                 assignment.configuration.has_quorum(|node_id| self.0.contains_key(&node_id)),
                 "the backup is incomplete: {group} needs a majority of the nodes {:?}",

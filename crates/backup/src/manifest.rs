@@ -38,6 +38,14 @@ pub(crate) struct DirectoryState {
     pub disks: BTreeMap<String, DiskSummary>,
 }
 
+impl DirectoryState {
+    /// Whether the node's own map has it as a member of a group.
+    pub fn has_replicas(&self) -> bool {
+        let mut groups = self.topology.iter_groups();
+        groups.any(|(_, group)| group.configuration.iter_members().any(|id| id == self.node_id))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub state: DirectoryState,

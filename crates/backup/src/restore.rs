@@ -17,8 +17,8 @@ use crate::creation::is_ignored;
 use crate::manifest::{Manifest, read_value};
 use crate::plan::RestorePlan;
 
-/// Release 0.3 refuses a directory that has a file of this version.
-const STATE_FILE_VERSION: u32 = 4;
+/// Release 0.4 refuses a directory that has a file of this version.
+const STATE_FILE_VERSION: u32 = 5;
 
 async fn write_uid_file(environment: &Environment, path: &Path, cluster_uid: u64) -> Result<()> {
     write_checked_file(environment, path, &encode(&cluster_uid)).await?;
@@ -46,8 +46,8 @@ async fn extract_node(
     let map_path = data_directory.join(CLUSTER_MAP_FILE_NAME);
     let mut map: ClusterMap =
         read_value(environment, &map_path).await?.context("the backup has no cluster map")?;
+    map.protocol_version = map.protocol_version.max(Feature::RestoreIsolation.get_version());
     map.set_restored_identity(plan.cluster_uid, plan.predecessor_uids.clone());
-    map.protocol_version = map.protocol_version.max(Feature::Restores.get_version());
     write_checked_file(environment, &map_path, &encode(&map)).await?;
     for name in manifest.state.disks.keys() {
         mark_as_restored(environment, &data_directory.join(name)).await?;

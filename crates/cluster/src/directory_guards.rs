@@ -31,7 +31,8 @@ pub async fn lock_data_directory(
 fn describe_superseded_directory(config: &NodeConfig) -> String {
     format!(
         "a cluster that was restored from a backup has replaced this node's cluster; erase the data \
-         directory to join it, or, if that restore was abandoned, delete {}",
+         directory to join it, or, if that restore was abandoned, delete {}, and the object \
+         \"owner\" if it has claimed an object store",
         config.data_dir.join(SUPERSEDED_FILE_NAME).display()
     )
 }

@@ -91,7 +91,7 @@ impl Peers {
     /// Keeps the connections to peers whose address is unchanged. Calls must not overlap.
     pub fn set_addresses(&self, config: &NodeConfig, map: &ClusterMap) {
         let mut addresses = self.list_addresses(config, map);
-        let replay_nodes = map.replay.iter_members();
+        let replay_nodes = map.replay.iter_registered_members();
         addresses.extend(replay_nodes.map(|(id, node)| (id, node.addresses.peer_address.clone())));
         let (previous, mut clients) = (self.clients.load(), BTreeMap::new());
         for &channel in RPC_CHANNELS {

@@ -53,6 +53,10 @@ impl ClientRoutes {
         if self.are_to_replay_nodes() {
             return self.list_replay_brokers(self.map.replay.iter_serving_ids().next().is_none());
         }
+        self.list_storage_brokers()
+    }
+
+    fn list_storage_brokers(&self) -> Vec<BrokerEntry<'_>> {
         let absent = self.view.absent_nodes.iter().filter(|_| !self.view.has_majority);
         let absent = absent.map(|(node_id, absence)| (node_id, &absence.last_report));
         let reports = self.view.live_nodes.iter().chain(absent);
@@ -64,7 +68,7 @@ impl ClientRoutes {
     }
 
     fn list_replay_brokers(&self, includes_unavailable: bool) -> Vec<BrokerEntry<'_>> {
-        let nodes = self.map.replay.iter_members().filter(|(_, node)| {
+        let nodes = self.map.replay.iter_registered_members().filter(|(_, node)| {
             node.state == NodeState::Active && (node.is_available || includes_unavailable)
         });
         Vec::from_iter(nodes.map(|(node_id, node)| BrokerEntry {
@@ -76,10 +80,10 @@ impl ClientRoutes {
 
     /// The value of `bootstrap.servers` for a new credential.
     pub fn format_bootstrap_servers(&self) -> String {
-        let brokers = match self.are_to_replay_nodes() {
-            true => self.list_replay_brokers(true),
-            false => self.list_brokers(),
-        };
+        let mut brokers = self.list_replay_brokers(true);
+        if brokers.is_empty() || !self.are_to_replay_nodes() {
+            brokers = self.list_storage_brokers();
+        }
         Vec::from_iter(brokers.iter().map(|broker| broker.kafka_address)).join(",")
     }
 

@@ -106,4 +106,8 @@ define_features! {
 
     /// A leader tells whether a fork can have gained records since a promotion was sent.
     PromotionAge since 7,
+    /// A restore clears the replay nodes' addresses, and the map names the UID of the last claim.
+    RestoreIsolation since 7,
+    /// A forced recovery repeats a split whose import the child's survivor lacks.
+    ReopenedSplits since 7,
 }

@@ -28,6 +28,7 @@ use forklog_shards::{ShardMachine, ShardService};
 use crate::formation::explain_missing_map;
 use crate::membership::Membership;
 use crate::rewind::{create_overtaken_error, rewind_catalog};
+use crate::split_recovery::reopen_splits;
 
 type Survivors = Vec<(NodeId, ReplicaSummary)>;
 
@@ -364,6 +365,7 @@ pub async fn recover_groups(
     }
     adopt_latest_map(cluster, lost_ids).await?;
     // The controller is first, since each shard's recovery needs it.
+    let forced_groups = groups.clone();
     let mut pending = groups.iter_mut().zip(requests).peekable();
     let (map, view) = (cluster.map.load_full(), cluster.gossip.get_view().clone());
     let seen_index = view.highest_catalog_index;
@@ -380,6 +382,7 @@ pub async fn recover_groups(
         let command = CatalogCommand::Topology(TopologyCommand::SkipUsedIds { last_id });
         commit_command(cluster, TrafficClass::Production, command).await?.result?;
     }
+    reopen_splits(cluster, &forced_groups).await?;
     for (group, request) in pending {
         let shard_id = group.shard_id.expect("only the first group is the controller");
         rewind_catalog(cluster, (shard_id, request.version), group).await?;

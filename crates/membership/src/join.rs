@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::NodeRole;
-use forklog_cluster::protocol::JoinCluster;
+use forklog_cluster::protocol::{GetMap, JoinCluster};
 use forklog_cluster::{
     Cluster, Freshness, PeerVerification, RequestError, Result, TrafficClass, change_topology,
     describe_duplicate, list_peer_addresses, publish_map, wait_for_map_everywhere,
@@ -185,7 +185,16 @@ async fn send_request(
     if request.is_new && are_contacts_in_different_clusters(cluster).await {
         return Err(RequestError::not_leader("seed_addresses has nodes of different clusters"));
     }
-    let contact = contacts[index];
+    let (contact, own_uid) = (contacts[index], cluster.get_process_identity().cluster_uid);
+    // A member that was restored without a backup has only the UID. With the map, it can announce
+    // another address like the other members.
+    if map.version == 0 && own_uid != 0 {
+        let other = cluster.peers.call_address(contact, GetMap).await?;
+        if other.cluster_uid == own_uid && other.topology.nodes.contains_key(&cluster.config.node_id) {
+            publish_map(cluster, other);
+            return Ok(());
+        }
+    }
     let result = cluster.peers.call_address(contact, request).await;
     let newer_map = result.map_err(|error| RequestError {
         message: format!("{contact}: {}", error.message),

@@ -14,6 +14,7 @@ mod readiness;
 mod replicas;
 mod requests;
 mod rewind;
+mod split_recovery;
 mod succession;
 mod tasks;
 

@@ -23,6 +23,7 @@ use crate::join::{answer_join, check_guest};
 use crate::latency::take_latency_report;
 use crate::load::create_load_report;
 use crate::membership::{Membership, list_replica_statuses};
+use crate::split_recovery::has_moved_state;
 
 impl Membership {
     /// Answers a process that is not known to be a member.
@@ -86,6 +87,9 @@ impl Membership {
                     list_end_offsets(&self.shards, shard_id)
                 })
                 .await
+            }
+            MembershipRequest::CheckMovedState(request) => {
+                respond(request, |request| has_moved_state(&self.shards, request)).await
             }
             MembershipRequest::ForceSoleVoter(request) => {
                 respond(request, |ForceSoleVoter { group, version, term }| {

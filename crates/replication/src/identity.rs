@@ -17,8 +17,10 @@ use serde::{Deserialize, Serialize};
 use crate::replica::recovery::RecoveryCause;
 use crate::wal_record::SUSPECT_INCARNATION;
 
-/// A peer that remembers an older boot causes a needless, but safe, recovery.
+/// A peer that remembers an evicted boot causes a needless, but safe, recovery.
 const MAX_REMEMBERED_BOOTS: usize = 256;
+/// Of an entry that stands for consecutive evicted boots, and keeps the end of the boot before them.
+const EVICTED_BOOT_ID: u64 = 0;
 /// A running node writes the time to its WAL every second.
 const MAX_UNRECORDED_MS: i64 = 2000;
 const FILE_NAME: &str = "identity";
@@ -167,6 +169,29 @@ impl BootHistory {
         self.boots.iter().any(|boot| boot.start_sequence > last_sequence)
     }
 
+    /// Evicts the oldest boots that have written no more than a later one. So any number of failed
+    /// starts leaves the last working boot, which the peers remember.
+    fn add_boot(&mut self, boot: Boot) {
+        let boots = &mut self.boots;
+        boots.push(boot);
+        while boots.len() > MAX_REMEMBERED_BOOTS {
+            let (mut evicted_index, mut max_record_count) = (None, 0);
+            let pairs = boots.windows(2).enumerate().rev();
+            for (index, pair) in pairs.filter(|(_, pair)| pair[0].id != EVICTED_BOOT_ID) {
+                let record_count = pair[1].start_sequence.saturating_sub(pair[0].start_sequence);
+                if record_count <= max_record_count && index < boots.len() / 2 {
+                    evicted_index = Some(index);
+                }
+                max_record_count = max_record_count.max(record_count);
+            }
+            match evicted_index {
+                Some(index) => boots[index].id = EVICTED_BOOT_ID,
+                None => _ = boots.remove(0),
+            }
+            boots.dedup_by_key(|boot| boot.id);
+        }
+    }
+
     fn includes(&self, position: DiskPosition) -> bool {
         self.includes_before(position, u64::MAX)
     }
@@ -255,10 +280,7 @@ impl DiskIdentity {
         (history.directory_identity, history.boot_time_ms) =
             (directory_identity, environment.get_wall_time_ms());
         let id = environment.generate_random_u64();
-        history.boots.push(Boot { id, start_sequence: wal.last_sequence });
-        if history.boots.len() > MAX_REMEMBERED_BOOTS {
-            history.boots.remove(0);
-        }
+        history.add_boot(Boot { id, start_sequence: wal.last_sequence });
         if let Some(reason) = mismatch {
             tracing::warn!(directory = %directory.display(), reason, "replicas will recover from peers");
         }
@@ -338,5 +360,22 @@ mod tests {
         assert!(!includes(5, 71, 101), "the copy was made during the boot");
         assert!(!includes(5, 73, 1), "the copy was made before a later boot");
         assert!(!includes(6, 71, 1), "the copy was made before a later incarnation");
+    }
+
+    #[test]
+    fn failed_starts_leave_the_last_working_boot_and_its_end() {
+        for records_per_failure in [0, 3] {
+            let mut history = BootHistory::default();
+            (1..=1000).for_each(|id| history.add_boot(Boot { id, start_sequence: id * 100 }));
+            for index in 0..5000 {
+                let start_sequence = 100_050 + index * records_per_failure;
+                history.add_boot(Boot { id: 1001 + index, start_sequence });
+            }
+            let includes = |wal_sequence| {
+                history.includes(DiskPosition { incarnation: 0, boot_id: 1000, wal_sequence })
+            };
+            assert!(includes(100_050) && !includes(100_051));
+            assert!(history.boots.len() <= MAX_REMEMBERED_BOOTS);
+        }
     }
 }

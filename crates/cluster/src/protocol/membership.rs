@@ -41,6 +41,9 @@ define_requests! {
         /// Like `ForceSoleVoter` for the controller.
         ForceController { version: u64, term: u64, replacement: SuffixReplacement } -> () = 11;
         GetSeenCounters -> SeenCounters = 12;
+        /// Whether the node's replica of `shard_id`, the parent or the child of a split, would have the
+        /// moved state after a forced recovery. It needs `Feature::ReopenedSplits`.
+        CheckMovedState { shard_id: ShardId, child_id: ShardId } -> bool = 13;
         /// Only for a node whose release has `Feature::Restores`.
         ConfirmDisk -> () = 70;
         TakeLatencyReport -> LatencyReport = 90;

@@ -36,6 +36,9 @@ impl Catalog {
             TopologyCommand::FinishSplit { parent_id, split } => {
                 self.finish_split(parent_id, split)
             }
+            TopologyCommand::ReopenSplit { parent_id, child_id } => {
+                self.reopen_split(parent_id, child_id)
+            }
             TopologyCommand::RecordLeader { boot_id } => {
                 let previous_version = self.map.version;
                 let lineage = &mut self.get_map_mut().lineage;

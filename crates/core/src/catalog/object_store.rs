@@ -7,7 +7,7 @@ use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, CatalogError};
-use crate::NodeId;
+use crate::{Feature, NodeId};
 
 /// The owner commits each claim, and then writes it to the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,9 @@ pub struct StoreBinding {
     pub owner_disks: BTreeMap<NodeId, u64>,
     #[tag(70)]
     pub last_move: Option<StoreMove>,
+    /// The UID of the restored cluster that has committed the last claim, or 0.
+    #[tag(71)]
+    pub claimant_uid: u64,
 }
 
 #[wire_format]
@@ -82,7 +85,10 @@ impl Catalog {
             (Some(binding), StoreCommand::Claim(claim))
                 if claim.generation > binding.claim.generation =>
             {
-                StoreBinding { claim, ..binding }
+                let is_named =
+                    self.map.is_restored() && self.map.supports(Feature::RestoreIsolation);
+                let claimant_uid = if is_named { self.map.cluster_uid } else { 0 };
+                StoreBinding { claim, claimant_uid, ..binding }
             }
             (Some(binding), StoreCommand::Move(last_move))
                 if last_move.claim.generation > binding.claim.generation =>

@@ -3,6 +3,7 @@
 use forklog_api::AuditEvent;
 
 use super::{Catalog, ClusterMap};
+use crate::Feature;
 
 /// A restore skips up to twice this many IDs, at random, since a backup can be restored again.
 pub(super) const ABANDONED_ID_COUNT: u64 = 1 << 27;
@@ -22,6 +23,9 @@ impl ClusterMap {
         // The new cluster can be given any copy of the prefix.
         if let Some(binding) = &mut self.object_store {
             binding.last_move = None;
+        }
+        if self.supports(Feature::RestoreIsolation) {
+            self.replay.clear_addresses();
         }
     }
 }

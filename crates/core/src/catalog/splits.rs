@@ -39,6 +39,22 @@ impl Catalog {
         Ok(())
     }
 
+    /// Has no effect if either shard has taken part in a later split.
+    pub(super) fn reopen_split(&mut self, parent_id: ShardId, child_id: ShardId) {
+        let (table, topology) = (&self.map.shard_table, &self.map.topology);
+        if table.get_splits(parent_id).last().is_some_and(|split| split.child_id == child_id)
+            && table.count_splits(child_id) == 0
+            && !topology.is_splitting(parent_id)
+            && !topology.is_splitting(child_id)
+        {
+            let map = self.get_map_mut();
+            let split = map.shard_table.remove_last_split(parent_id);
+            let pending = ShardSplit { first_object_epoch: 0, term_offset: 0, ..split };
+            map.topology.pending_splits.insert(parent_id, pending);
+            self.release_index = self.counters.index;
+        }
+    }
+
     pub(super) fn finish_split(&mut self, parent_id: ShardId, split: ShardSplit) {
         if self.map.topology.find_pending_parent(split.child_id) == Some(parent_id) {
             let map = self.get_map_mut();

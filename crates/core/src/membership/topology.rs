@@ -80,6 +80,11 @@ pub enum TopologyCommand {
         parent_id: ShardId,
         split: ShardSplit,
     } = 121,
+    /// Makes the last split of `parent_id` pending again, for a forced recovery of both its shards.
+    ReopenSplit {
+        parent_id: ShardId,
+        child_id: ShardId,
+    } = 122,
 }
 
 #[wire_format]
@@ -243,6 +248,7 @@ impl Topology {
             | TopologyCommand::SetSlowNodes(_)
             | TopologyCommand::StartSplit { .. }
             | TopologyCommand::FinishSplit { .. }
+            | TopologyCommand::ReopenSplit { .. }
             | TopologyCommand::SkipAbandonedIds { .. }
             | TopologyCommand::SkipUsedIds { .. } => {}
         }

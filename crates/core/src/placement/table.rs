@@ -55,6 +55,14 @@ impl ShardTable {
         Arc::make_mut(&mut self.parent_ids).insert(split.child_id, parent_id);
     }
 
+    pub(crate) fn remove_last_split(&mut self, parent_id: ShardId) -> ShardSplit {
+        let splits = Arc::make_mut(&mut self.splits);
+        let split = splits.get_mut(&parent_id).and_then(Vec::pop).expect("the shard has split");
+        splits.retain(|_, splits| !splits.is_empty());
+        Arc::make_mut(&mut self.parent_ids).remove(&split.child_id);
+        split
+    }
+
     pub fn get_splits(&self, parent_id: ShardId) -> &[ShardSplit] {
         self.splits.get(&parent_id).map_or(&[], Vec::as_slice)
     }

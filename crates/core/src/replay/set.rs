@@ -74,6 +74,20 @@ impl ReplaySet {
         self.nodes.iter().filter(|(_, node)| node.is_serving()).map(|(node_id, _)| *node_id)
     }
 
+    /// The members that have registered with this cluster, and not only with its predecessor.
+    pub fn iter_registered_members(&self) -> impl Iterator<Item = (NodeId, &ReplayNode)> {
+        self.iter_members().filter(|(_, node)| node.addresses != ReplayAddresses::default())
+    }
+
+    /// For a restored cluster: the nodes at the stored addresses can still serve the original.
+    pub(crate) fn clear_addresses(&mut self) {
+        let previous = self.clone();
+        for node in self.nodes.values_mut() {
+            *node = ReplayNode { state: node.state, ..ReplayNode::default() };
+        }
+        self.advance_versions(&previous);
+    }
+
     /// Includes the nodes that are drained.
     pub fn iter_available_ids(&self) -> impl Iterator<Item = NodeId> {
         self.iter_members().filter(|(_, node)| node.is_available).map(|(node_id, _)| node_id)

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use forklog_cluster::protocol::ObjectStatus;
-use forklog_cluster::{Result, commit_change, wait_for_map};
+use forklog_cluster::{Result, commit_change, mark_as_superseded, wait_for_map};
 use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogCommand, PrefixClaim};
 use parking_lot::Mutex;
@@ -78,6 +78,17 @@ impl Ownership {
             }
             _ => Err(COPY_MESSAGE.into()),
         }
+    }
+
+    /// Returns the UID of a restored cluster that has taken the prefix from this one. A restored
+    /// cluster that has never claimed it, such as a drill, has no successor.
+    fn find_successor(&self) -> Option<u64> {
+        let (marker, map) = (self.get_marker().ok()?, self.client.cluster.map.load());
+        let binding = map.object_store.as_ref()?;
+        let was_owner = !map.is_restored() || binding.claimant_uid == map.cluster_uid;
+        let is_taken = was_owner && !binding.claim.covers(marker.claim);
+        let is_later = |uid: &u64| *uid != map.cluster_uid && !map.predecessor_uids.contains(uid);
+        marker.restored_uid.filter(|uid| is_taken && is_later(uid))
     }
 
     /// Explains why the node, whose disk has `incarnation`, must not write, evict or delete.
@@ -171,6 +182,11 @@ impl Ownership {
             {
                 refresh_time = Instant::now();
                 self.refresh_marker().await;
+            }
+            if let Some(successor_uid) = self.find_successor() {
+                let environment = &cluster.environment;
+                let reason = mark_as_superseded(environment, &cluster.config, successor_uid).await;
+                return environment.stop_node(&reason).await;
             }
             let marker = self.get_marker().and_then(|m| self.client.check_use(&m).map(|()| m));
             let result = match (&cluster.map.load_full().object_store, marker) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use forklog_cluster::{Freshness, Result, TrafficClass};
 use forklog_core::shard::{ShardCommand, SplitCommand, SplitExport};
-use forklog_core::{ShardId, ShardSplit, TopicId, encode};
+use forklog_core::{Feature, ShardId, ShardSplit, TopicId, encode};
 use forklog_storage::SegmentError;
 
 use crate::service::ShardService;
@@ -14,6 +14,9 @@ impl ShardService {
     /// and a child without its origin would coordinate no group.
     pub async fn create_split_recovery(&self, shard_id: ShardId) -> Result<Option<Bytes>> {
         let map = self.cluster.read_map(Freshness::Linearizable(TrafficClass::Production)).await?;
+        if map.supports(Feature::ReopenedSplits) && map.topology.find_pending_parent(shard_id).is_some() {
+            return Ok(Some(encode(&ShardCommand::Split(SplitCommand::AwaitImport))));
+        }
         let pending = map.topology.pending_splits.get(&shard_id);
         // The child can have imported topics that the survivor does not know.
         let pending = pending.map(|split| ShardSplit { last_root_id: TopicId::MAX, ..*split });

@@ -11,8 +11,9 @@ use forklog_groups::GroupKey;
 
 pub use self::export::SplitExport;
 use super::checkpoint::Key;
-use super::{AppendItem, ReadError, Shard, ShardOutput};
-use crate::{LogId, ShardSplit, TopicId};
+use super::command::decode_entry;
+use super::{AppendItem, ReadError, Shard, ShardCommand, ShardOutput};
+use crate::{LogId, ShardId, ShardSplit, TopicId};
 
 /// Keys and values of a checkpoint.
 pub type ImportPage = Vec<(Bytes, Bytes)>;
@@ -30,6 +31,9 @@ pub enum SplitCommand {
     /// The first entry of a forced recovery, whose survivor can lack any step of a split. It freezes
     /// those of `splits` that the shard does not have, and imports `origin` unless it has one.
     Recover { origin: Option<ImportPage>, splits: Vec<ShardSplit> } = 4,
+    /// That entry for a pending child. Until its import, it refuses the requests of nodes that still
+    /// have the map from before the split was reopened.
+    AwaitImport = 5,
 }
 
 #[wire_format]
@@ -44,6 +48,9 @@ pub(super) struct SplitState {
     origin: Option<ShardSplit>,
     /// See [`Shard::get_seal_offset`].
     seal_offset: u64,
+    /// See [`SplitCommand::AwaitImport`].
+    #[tag(1)]
+    is_awaiting_import: bool,
     #[serde(skip)]
     pub import_pages: BTreeMap<u32, ImportPage>,
     #[serde(skip)]
@@ -79,6 +86,19 @@ impl Shard {
         })
     }
 
+    /// Whether the shard has begun to delete what it has passed to `child_id`, or will once it has
+    /// applied `later_entries`.
+    pub fn may_have_released(&self, child_id: ShardId, later_entries: &[Bytes]) -> bool {
+        let find_split = |entry: &Bytes| match decode_entry(entry).ok()?.1 {
+            ShardCommand::Split(SplitCommand::Release(split)) => Some(split),
+            _ => None,
+        };
+        let splits = self.get_splits().iter().copied();
+        // A freeze has no `term_offset`.
+        let mut splits = splits.chain(later_entries.iter().filter_map(find_split));
+        splits.any(|split| split.child_id == child_id && split.term_offset != 0)
+    }
+
     pub fn is_frozen(&self) -> bool {
         self.split_state.released_count < self.split_state.splits.len()
     }
@@ -98,7 +118,11 @@ impl Shard {
 
     /// Fails if the partition has moved, since its missing logs would look like unwritten ones.
     pub fn check_partition(&self, root_id: TopicId, partition: u32) -> Result<(), ReadError> {
-        let has_moved = self.get_splits().iter().any(|s| s.has_partition(root_id, partition));
+        self.check_not_moved(|split| split.has_partition(root_id, partition))
+    }
+
+    fn check_not_moved(&self, has_taken: impl Fn(&ShardSplit) -> bool) -> Result<(), ReadError> {
+        let has_moved = self.split_state.is_awaiting_import || self.get_splits().iter().any(has_taken);
         if has_moved { Err(ReadError::Moved) } else { Ok(()) }
     }
 
@@ -108,14 +132,14 @@ impl Shard {
 
     /// Fails if the group or the transactional ID with `key_hash` has moved.
     pub fn check_key_hash(&self, key_hash: u32) -> Result<(), ReadError> {
-        let has_moved = self.get_splits().iter().any(|split| split.has_key(key_hash));
-        if has_moved { Err(ReadError::Moved) } else { Ok(()) }
+        self.check_not_moved(|split| split.has_key(key_hash))
     }
 
     /// Fails unless the sender of a request for the whole shard knows all `split_count` children, and
     /// so sends it to them too. Call it after the request's command.
     pub fn check_split_count(&self, split_count: usize) -> Result<(), ReadError> {
-        if self.get_splits().len() == split_count { Ok(()) } else { Err(ReadError::Moved) }
+        let is_known = self.get_splits().len() == split_count && !self.split_state.is_awaiting_import;
+        if is_known { Ok(()) } else { Err(ReadError::Moved) }
     }
 
     pub(super) fn has_moved_log(&self, item: &AppendItem) -> bool {
@@ -149,6 +173,10 @@ impl Shard {
             }
             SplitCommand::Import { page_index, entries, is_last } => {
                 return self.import_page(page_index, entries, is_last);
+            }
+            SplitCommand::AwaitImport => {
+                self.split_state.is_awaiting_import = self.get_origin().is_none();
+                self.changes.set(&Key::SplitState, &self.split_state);
             }
             SplitCommand::Release(split) => return self.release_split(split),
             SplitCommand::Recover { origin, splits } => {

@@ -2,7 +2,7 @@
 
 mod commands;
 mod copied_disks;
-mod old_cluster;
+pub mod old_cluster;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};

@@ -38,7 +38,7 @@ async fn check_map_of_backup(node: &Node) -> Result<()> {
 }
 
 /// Waits until `node` has stopped itself, and lets it start again.
-async fn expect_superseded(node: &Node) -> Result<()> {
+pub async fn expect_superseded(node: &Node) -> Result<()> {
     wait_for_stop_reason(node, SUPERSEDED_REASON).await?;
     node.host.start_process();
     node.host.kill_process();

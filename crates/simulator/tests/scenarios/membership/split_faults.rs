@@ -155,7 +155,7 @@ fn survivor_of_any_step_of_a_split_keeps_its_records_and_serves_groups() {
 
 /// The survivor's shard replicas stop at the freeze, but its controller replica and its map go on.
 #[test]
-fn survivor_that_lacks_the_import_of_a_finished_split_continues_the_child_empty() {
+fn survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent() {
     run_scenario(async |scenario| {
         scenario.append_records(TOPIC, 0..100).await?;
         scenario.create_fork(FORK, TOPIC).await?;
@@ -170,10 +170,11 @@ fn survivor_that_lacks_the_import_of_a_finished_split_continues_the_child_empty(
         disk.set_write_failure(directory, ErrorKind::StorageFull, 0);
         scenario.recover_from_survivor(survivor).await?;
         scenario.check_groups_work(7).await?;
-        ensure!(scenario.client.try_get_topic_metadata(FORK).await.is_err());
+        scenario.check_records(FORK, 0..100).await?;
         scenario.append_records(TOPIC, 100..200).await?;
         scenario.restart_cluster().await?;
-        scenario.check_records(TOPIC, 100..200).await?;
+        scenario.check_records(TOPIC, 0..200).await?;
+        scenario.client.delete_topic(FORK).await?;
         scenario.client.delete_topic(TOPIC).await?;
         scenario.cluster.wait_until_segments_are_deleted().await
     });

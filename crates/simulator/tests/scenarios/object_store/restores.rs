@@ -4,6 +4,7 @@ use forklog_api::AdminRequest;
 use tokio::time::sleep;
 
 use super::*;
+use crate::backups::old_cluster::expect_superseded;
 
 const CLAIM_ADVICE: &str = "forklog cluster claim-objects";
 
@@ -49,18 +50,26 @@ fn a_drill_that_starts_before_its_original_changes_no_object_and_suspends_nothin
 
 #[test]
 fn each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner() {
-    run_store_scenario(async |scenario| {
+    run_unsupervised(&create_settings(|_| ()), async |scenario| {
         scenario.append_evicted_records(0..300).await?;
         let backup = scenario.back_up_cluster().await?;
-        let resume_original = scenario.take_volume_snapshots();
+        let mut previous_owners = Vec::new();
         for _ in 0..2 {
+            previous_owners.push(scenario.take_volume_snapshots());
             scenario.restore_cluster(&backup).await?;
             scenario.run_drill().await?;
             scenario.claim_after_drill().await?;
         }
         let resume_owner = scenario.take_volume_snapshots();
-        resume_original();
-        scenario.run_drill().await?;
+        for resume_previous_owner in previous_owners {
+            resume_previous_owner();
+            let expected = scenario.get_store().list_objects();
+            scenario.cluster.start_servers()?;
+            for node in &scenario.cluster.nodes {
+                expect_superseded(node).await?;
+            }
+            assert_eq!(scenario.get_store().list_objects(), expected);
+        }
         resume_owner();
         scenario.restart_cluster().await?;
         scenario.client.delete_topic(TOPIC).await?;

@@ -1,0 +1,19 @@
+# Old nodes acknowledged records after a restored cluster had claimed their store
+
+**Found by** the audit of 0.4.0 (L7), and shown by a model-written tester: `old_cluster_acknowledges_after_claim`.
+
+**Symptom.** 60 s after `claim-objects`, the old nodes acknowledged offset 1, which the restored cluster had given to another record.
+
+**Cause.** A lost claim only suspended uploads. A node stopped only if it reached the restored nodes.
+
+**Fix.** A node that finds a later restored cluster in `owner` marks its directory as superseded, and exits. A restored cluster must not take
+the claim of an earlier restore for that of a successor, so the catalog records which UID has committed the last claim. One that has never
+claimed, such as a drill, never stops.
+
+**What remains.** Old nodes acknowledge until their next read of `owner`, up to 15 s, and for ever if they reach neither the store nor a
+restored node. They then receive the same messages as a cluster that nobody has restored and whose store is down. That one must go on,
+since production does not depend on the store.
+
+**Test.** `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner`, which expected the old owner to serve before.
+
+**Cost.** A tagged field at protocol version 7. `claim-objects` in a drill now stops the original; the manual says how to undo that.
