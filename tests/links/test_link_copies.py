@@ -257,11 +257,12 @@ def test_cutover_replaces_no_offset_that_was_committed_in_the_target(link: Link)
     admin = open_admin(source)
     admin.delete_consumer_groups([deleted])[deleted].result()
     error = link.get_error("cutover", f"--keep-offsets={moved}")
-    assert f'["{pilot}"] have committed other offsets' in error
+    assert f'["{deleted}", "{pilot}"] have offsets in this cluster' in error
     assert link.run_command("status")["state"] == "following"
     produce_records(source, name, 1)
     admin = open_admin(target)
-    admin.delete_consumer_groups([pilot])[pilot].result()
+    for future in admin.delete_consumer_groups([pilot, deleted]).values():
+        future.result()
     link.run_command("cutover", f"--keep-offsets={moved}")
     assert [fetch_offset(target, group_id, name) for group_id in groups] == [9, 3, None]
     assert len(read_contents(target, name)) == 11

@@ -85,6 +85,8 @@ def read_contents(cluster: Source, topic: str) -> Contents:
     """The committed records, as librdkafka reads them."""
     contents: Contents = {}
     config = {"enable_partition_eof": True, "enable_auto_commit": False, "fetch_wait_max_ms": 20}
+    # The start of a new copy moves past its first gap, also between a lookup and a fetch.
+    config["auto_offset_reset"] = "earliest"
     with open_consumer(cluster, "reader", check_crcs=True, **config) as consumer:
         unread = set(consumer.list_topics(topic, TIMEOUT_S).topics[topic].partitions)
         assert unread, f"{topic} has no partitions"

@@ -7,6 +7,7 @@
 mod status;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use forklog_encoding::wire_format;
@@ -99,7 +100,7 @@ pub struct LinkedPartitionId {
 pub struct LinkPosition {
     /// The source's start offset when the copy began. The log has only a gap below it.
     pub first_offset: i64,
-    /// The source's last stable offset at `report_time_ms`.
+    /// The source's high watermark at `report_time_ms`.
     pub source_end_offset: i64,
     /// The leader epoch of the source's batch that ends where the copy does.
     pub source_epoch: Option<i32>,
@@ -115,6 +116,19 @@ pub struct LinkPosition {
     /// Until the copy has caught up, it skips what the source has deleted.
     pub accepts_data_loss: bool,
     pub stop_reason: Option<String>,
+    /// Responses omit it, since a link process of release 0.4 cannot decode it.
+    #[tag(1)]
+    pub compaction: SourceCompaction,
+}
+
+/// What the reports have shown of the source's compaction.
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SourceCompaction {
+    /// The lowest `delete.retention.ms` since the copy last reached the source's end.
+    pub tombstone_retention_ms: Option<i64>,
+    /// A record of these offsets can have been removed for a later one of them before it was copied.
+    pub offsets: Range<i64>,
 }
 
 #[wire_format]
@@ -138,6 +152,24 @@ pub struct SourceReport {
     /// The time since the read began.
     pub age_ms: u32,
     /// The source's `delete.retention.ms`, if its compaction has removed records of the copied range.
+    pub tombstone_retention_ms: Option<i64>,
+    /// Only for a cluster at [`READ_DETAILS_PROTOCOL_VERSION`].
+    #[tag(1)]
+    pub details: Option<ReadDetails>,
+}
+
+pub const READ_DETAILS_PROTOCOL_VERSION: u32 = 7;
+
+#[wire_format]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReadDetails {
+    /// The cluster's append time before the read began. Unlike `age_ms`, it covers the time in transit.
+    pub start_time_ms: i64,
+    /// The source's last stable offset, which its compaction does not pass.
+    pub stable_offset: i64,
+    /// Compaction can have removed records of the copied range.
+    pub has_holes: bool,
+    /// The latest known `delete.retention.ms`, if the source compacts the topic.
     pub tombstone_retention_ms: Option<i64>,
 }
 
@@ -213,8 +245,8 @@ pub enum LinkRequest {
         name: String,
         changes: Vec<CopyChange>,
     } = 7,
-    /// Replaces the copied offsets of `groups`, which were read after the link had `epoch`. Returns
-    /// the groups that keep an offset of their own which differs from the source's.
+    /// Updates the copied offsets of `groups`, which were read after the link had `epoch`. Returns
+    /// the groups that keep an offset which the source does not have.
     CopyOffsets {
         name: String,
         epoch: u64,

@@ -110,4 +110,6 @@ define_features! {
     RestoreIsolation since 7,
     /// A forced recovery repeats a split whose import the child's survivor lacks.
     ReopenedSplits since 7,
+    /// A link deletes no copied group offset, and its reports have `ReadDetails`.
+    LinkReadDetails since 7,
 }

@@ -20,12 +20,16 @@ impl CommittedOffset {
 
 impl GroupStore {
     /// Replaces the copied offsets that a production group has in `topic_ids`, which ascend. Returns
-    /// whether one of `offsets` differs from an offset that a client has committed.
+    /// whether the group keeps an offset there that `offsets` does not have.
+    ///
+    /// `keeps_absent_offsets` is false only below protocol version 7. A copied offset that `offsets`
+    /// lacks is then deleted, and a client's is no conflict.
     pub fn copy_offsets(
         &mut self,
         group_id: String,
         topic_ids: &[u64],
         mut offsets: BTreeMap<PartitionId, CommittedOffset>,
+        keeps_absent_offsets: bool,
         now_ms: i64,
     ) -> bool {
         let key = GroupKey { namespace: String::new(), group_id };
@@ -34,7 +38,9 @@ impl GroupStore {
         let (mut has_conflict, mut partitions) = (false, Vec::new());
         if let Some(group) = self.get_group(&key) {
             for (id, offset) in group.iter_offsets().filter(|(id, _)| is_linked(id)) {
-                if group.offsets.get_offset(id).is_some_and(|o| o.leader_epoch != COPIED_EPOCH) {
+                if keeps_absent_offsets && !offsets.contains_key(&id) {
+                    has_conflict = true;
+                } else if group.offsets.get_offset(id).is_some_and(|o| o.leader_epoch != COPIED_EPOCH) {
                     has_conflict |= offsets.remove(&id).is_some_and(|copy| copy.offset != offset);
                 } else if !offsets.contains_key(&id) {
                     partitions.push(id);

@@ -9,6 +9,7 @@ use forklog_api::{
 use forklog_client::{Client, ClientError};
 
 use crate::Clients;
+use crate::fetch_session::check_topic_id;
 use crate::source_topics::describe_source_topic;
 
 /// From this version, a forklog source refuses a fetch with a leader epoch from before a forced recovery.
@@ -40,8 +41,13 @@ pub async fn create_link(
     let group_patterns = group_patterns.or(existing.map(|link| link.settings.group_patterns));
     let mut topics = Vec::new();
     for name in topic_names {
-        let describe =
-            async { describe_source_topic(source, &*source.get_topic_metadata(name).await?).await };
+        let describe = async {
+            let metadata = source.get_topic_metadata(name).await?;
+            if let Ok(node_id) = metadata.get_leader(0) {
+                check_topic_id(&source.get_connection(node_id).await?, metadata.topic_id)?;
+            }
+            describe_source_topic(source, &metadata).await
+        };
         topics.push(describe.await.with_context(|| format!("cannot read {name} in the source"))?);
     }
     if let Some(topic_name) = topic_names.first() {

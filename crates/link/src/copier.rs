@@ -4,9 +4,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use forklog_api::{AdminError, AdminErrorKind, CopyChange, CopyStep};
+use forklog_api::{AdminError, AdminErrorKind, CopyChange, CopyState, CopyStep, SourceReport};
 use forklog_client::{ClientError, Connection, OffsetQuery, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -15,6 +17,7 @@ use crate::Clients;
 use crate::cursor::{Action, Assignment, Cursor};
 use crate::error_log::ErrorLog;
 use crate::fetch_session::FetchSession;
+use crate::source_topics::read_tombstone_retention_ms;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
@@ -32,6 +35,24 @@ pub(crate) struct CopierContext {
     pub link_name: String,
     /// A copier has had an error that new metadata can cure.
     pub failure: Notify,
+    /// The target's protocol version has [`SourceReport::details`].
+    pub accepts_details: AtomicBool,
+}
+
+/// The target's append time had reached `time_ms` at `receive_time`.
+#[derive(Clone, Copy)]
+struct ClockSample {
+    time_ms: i64,
+    receive_time: Instant,
+}
+
+impl ClockSample {
+    /// Returns a lower bound of the target's append time at `time`.
+    fn convert_time(self, time: Instant) -> i64 {
+        let later_ms = time.saturating_duration_since(self.receive_time).as_millis() as i64;
+        let earlier_ms = self.receive_time.saturating_duration_since(time).as_millis() as i64;
+        self.time_ms + later_ms - earlier_ms
+    }
 }
 
 /// By the index of the cursor.
@@ -47,6 +68,8 @@ struct Copier {
     /// When the fetch of `changes` began.
     fetch_time: Instant,
     heartbeat_time: Instant,
+    /// Renewed with each heartbeat, so that the rates of the two clocks do not matter.
+    target_clock: ClockSample,
     errors: ErrorLog,
 }
 
@@ -63,6 +86,7 @@ pub(crate) async fn run_copier(
         changes: Changes::new(),
         fetch_time: Instant::now(),
         heartbeat_time: Instant::now(),
+        target_clock: ClockSample { time_ms: 0, receive_time: Instant::now() },
         errors: ErrorLog::default(),
     };
     loop {
@@ -78,9 +102,9 @@ pub(crate) async fn run_copier(
 /// Returns whether each of `changes` was applied. Their fetch began at `fetch_time`.
 async fn send_changes(
     target: &Connection,
-    link_name: &str,
+    context: &CopierContext,
     mut changes: Vec<CopyChange>,
-    fetch_time: Instant,
+    (fetch_time, target_clock): (Instant, ClockSample),
 ) -> Result<Vec<Result<bool, AdminError>>> {
     if changes.is_empty() {
         return Ok(Vec::new());
@@ -88,9 +112,13 @@ async fn send_changes(
     for change in &mut changes {
         if let CopyStep::Append(report) = &mut change.step {
             report.age_ms = fetch_time.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
+            report.details.take_if(|_| !context.accepts_details.load(Relaxed));
+            if let Some(details) = &mut report.details {
+                details.start_time_ms = target_clock.convert_time(fetch_time);
+            }
         }
     }
-    execute_link!(target, ChangeCopies { name: link_name.into(), changes })
+    execute_link!(target, ChangeCopies { name: context.link_name.clone(), changes })
 }
 
 impl Copier {
@@ -113,6 +141,20 @@ impl Copier {
         }
     }
 
+    async fn read_copies(
+        &mut self,
+        target: &Connection,
+        indexes: &[usize],
+    ) -> Result<Vec<Result<CopyState, AdminError>>> {
+        let partition_ids =
+            indexes.iter().map(|index| self.cursors[*index].assignment.id).collect();
+        let copies = execute_link!(target, GetCopies { partition_ids })?;
+        if let Some(time_ms) = copies.iter().flatten().map(|copy| copy.read_time_ms).max() {
+            self.target_clock = ClockSample { time_ms, receive_time: Instant::now() };
+        }
+        Ok(copies)
+    }
+
     async fn load_cursors(&mut self, target: &Connection) -> Result<()> {
         let is_due =
             |index: &usize| self.cursors[*index].is_load_due() && !self.changes.contains_key(index);
@@ -120,9 +162,7 @@ impl Copier {
         if indexes.is_empty() {
             return Ok(());
         }
-        let partition_ids =
-            indexes.iter().map(|index| self.cursors[*index].assignment.id).collect();
-        let copies = execute_link!(target, GetCopies { partition_ids })?;
+        let copies = self.read_copies(target, &indexes).await?;
         for (index, copy) in indexes.into_iter().zip(copies) {
             let action = copy.map_err(Into::into).and_then(|c| self.cursors[index].load_copy(c));
             self.handle_action(index, action);
@@ -152,7 +192,7 @@ impl Copier {
         let changes = std::mem::take(&mut self.changes);
         let offsets = Vec::from_iter(changes.iter().map(|(index, c)| (*index, c.expected_offset)));
         let previous_fetch_time = std::mem::replace(&mut self.fetch_time, Instant::now());
-        let (link_name, changes) = (&self.context.link_name, changes.into_values().collect());
+        let changes = changes.into_values().collect();
         let fetch = async {
             match self.session.as_mut().filter(|_| is_fetching) {
                 Some(session) => session.fetch_partitions(&self.cursors).await,
@@ -163,7 +203,7 @@ impl Copier {
             }
         };
         let (results, partitions) = futures::try_join!(
-            send_changes(target, link_name, changes, previous_fetch_time),
+            send_changes(target, &self.context, changes, (previous_fetch_time, self.target_clock)),
             fetch
         )?;
 
@@ -180,8 +220,38 @@ impl Copier {
             }
             self.handle_action(index, action);
         }
-        self.add_heartbeats();
-        Ok(())
+        self.add_current_retentions().await;
+        self.add_heartbeats(target).await
+    }
+
+    /// The source can have changed its configs since the link last followed them, so a report of a
+    /// hole needs those from after its fetch too.
+    async fn add_current_retentions(&mut self) {
+        let (source, mut results) = (self.context.clients.source.clone(), BTreeMap::new());
+        for index in Vec::from_iter(self.changes.keys().copied()) {
+            let Some(CopyStep::Append(SourceReport { tombstone_retention_ms, details: Some(details), .. })) =
+                self.changes.get_mut(&index).map(|change| &mut change.step)
+            else {
+                continue;
+            };
+            if !details.has_holes {
+                continue;
+            }
+            let topic = self.cursors[index].assignment.partition.topic.clone();
+            if !results.contains_key(&topic) {
+                results.insert(topic.clone(), read_tombstone_retention_ms(&source, &topic).await);
+            }
+            match results[&topic].clone() {
+                Ok(current_ms) => {
+                    *tombstone_retention_ms = tombstone_retention_ms.iter().copied().chain(current_ms).min();
+                    details.tombstone_retention_ms = current_ms;
+                }
+                Err(error) => {
+                    self.changes.remove(&index);
+                    self.handle_action(index, Err(error));
+                }
+            }
+        }
     }
 
     fn handle_result(
@@ -214,14 +284,20 @@ impl Copier {
         Ok(start.offset..end.offset)
     }
 
-    fn add_heartbeats(&mut self) {
-        if self.heartbeat_time.elapsed() >= HEARTBEAT_INTERVAL {
-            self.heartbeat_time = Instant::now();
-            for (index, cursor) in self.cursors.iter().enumerate() {
-                if let Some(heartbeat) = cursor.create_heartbeat() {
-                    self.changes.entry(index).or_insert(heartbeat);
-                }
+    async fn add_heartbeats(&mut self, target: &Connection) -> Result<()> {
+        let is_throttled = self.session.as_ref().is_some_and(|session| session.is_throttled);
+        if self.heartbeat_time.elapsed() < HEARTBEAT_INTERVAL {
+            return Ok(());
+        }
+        self.heartbeat_time = Instant::now();
+        for (index, cursor) in self.cursors.iter().enumerate() {
+            if let Some(heartbeat) = cursor.create_heartbeat().filter(|_| !is_throttled) {
+                self.changes.entry(index).or_insert(heartbeat);
             }
         }
+        if let Some(&index) = self.changes.keys().next() {
+            self.read_copies(target, &[index]).await?;
+        }
+        Ok(())
     }
 }

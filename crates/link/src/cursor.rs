@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_api::{CopyChange, CopyState, CopyStep, LinkedPartitionId, SourceReport};
+use forklog_api::{CopyChange, CopyState, CopyStep, LinkedPartitionId, ReadDetails, SourceReport};
 use forklog_client::{ClientError, ResponseError, TopicPartition, check_error_code};
 use forklog_kafka::protocol::messages::fetch_response::PartitionData;
 use forklog_kafka::records::BatchError;
@@ -140,7 +140,9 @@ impl Cursor {
     /// Tells the target that the source has not grown since the last response.
     pub fn create_heartbeat(&self) -> Option<CopyChange> {
         let end_offset = self.source_end_offset.filter(|_| self.phase == Phase::Copying)?;
-        let report = SourceReport { end_offset, epoch: self.source_epoch, ..Default::default() };
+        let tombstone_retention_ms = self.assignment.tombstone_retention_ms;
+        let details = Some(ReadDetails { tombstone_retention_ms, ..Default::default() });
+        let report = SourceReport { end_offset, epoch: self.source_epoch, details, ..Default::default() };
         Some(self.create_change(CopyStep::Append(report), Bytes::new()))
     }
 
@@ -244,11 +246,10 @@ impl Cursor {
         data: &PartitionData,
     ) -> Result<CopyChange, BatchError> {
         // A recreated topic of forklog starts above 0, and answers a lower offset without an error.
-        if self.fetch_offset == 0
-            && data.log_start_offset == data.high_watermark
-            && batches.is_empty()
-        {
-            self.fetch_offset = data.log_start_offset.max(0);
+        if self.fetch_offset == 0 {
+            let first = batches.iter().find(|source| source.has_committed_records);
+            let first_offset = first.map_or(i64::MAX, |source| source.batch.base_offset);
+            self.fetch_offset = data.log_start_offset.min(first_offset).max(0);
         }
         let copy = copy_batches(batches, self.end_offset, self.fetch_offset)?;
         if copy.end_offset > self.end_offset {
@@ -257,13 +258,19 @@ impl Cursor {
         }
         let report = SourceReport {
             start_offset: data.log_start_offset.min(copy.first_batch_offset.unwrap_or(i64::MAX)),
-            end_offset: data.last_stable_offset,
+            end_offset: data.high_watermark,
             epoch: self.source_epoch,
             age_ms: 0,
             tombstone_retention_ms: self
                 .assignment
                 .tombstone_retention_ms
                 .filter(|_| copy.has_holes),
+            details: Some(ReadDetails {
+                start_time_ms: 0,
+                stable_offset: data.last_stable_offset,
+                has_holes: copy.has_holes,
+                tombstone_retention_ms: self.assignment.tombstone_retention_ms,
+            }),
         };
         self.source_end_offset = Some(report.end_offset);
         let change = self.create_change(CopyStep::Append(report), copy.bytes.into());

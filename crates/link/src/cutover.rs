@@ -168,12 +168,12 @@ impl Cutover<'_> {
     async fn copy_final_offsets(&self, link: &Link) -> Result<()> {
         let groups = read_source_offsets(self.clients, link, true).await?;
         let ends = &self.idle_source.as_ref().expect("the clusters were compared").ends;
-        let mut group_ids = commit_offsets(&self.clients.target, link, groups, ends).await?;
+        let mut group_ids = commit_offsets(self.clients, link, groups, ends).await?;
         group_ids.retain(|id| !matches_any_pattern(&self.options.kept_group_patterns, id));
         group_ids.is_empty().then_some(()).ok_or_else(|| {
             anyhow!(
-                "the groups {group_ids:?} have committed other offsets in this cluster than in the \
-                 source: name those that have moved here in --keep-offsets, and remove the offsets \
+                "the groups {group_ids:?} have offsets in this cluster that the source lacks or \
+                 hides: name those that continue from them in --keep-offsets, and remove the offsets \
                  of the others with `forklog group drop`"
             )
         })

@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use forklog_client::{Connection, Result, TopicPartition, check_error_code};
+use forklog_client::{ClientError, Connection, ResponseError, Result, check_error_code};
 use forklog_kafka::protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use forklog_kafka::protocol::messages::fetch_response::PartitionData;
 use forklog_kafka::protocol::messages::{FetchRequest, TopicName};
 use tokio::time::Instant;
+use uuid::Uuid;
 
 use crate::cursor::Cursor;
 
@@ -22,8 +23,8 @@ const MAX_RESPONSE_BYTES: i32 = 8 << 20;
 const MIN_RESPONSE_BYTES: i32 = 256 << 10;
 const MAX_TRANSFER_TIME: Duration = Duration::from_secs(4);
 const READ_COMMITTED: i8 = 1;
-const LAST_FETCHED_EPOCH_VERSION: i16 = 12;
-const TOPIC_ID_VERSION: i16 = 13;
+/// The first that names topics by their IDs.
+const FETCH_VERSION: i16 = 13;
 
 /// Returns the limit after a response with `byte_count` bytes of records that took `duration`.
 fn adjust_response_limit(limit: i32, byte_count: usize, duration: Duration) -> i32 {
@@ -35,7 +36,8 @@ fn adjust_response_limit(limit: i32, byte_count: usize, duration: Duration) -> i
 
 pub(crate) struct FetchSession {
     pub connection: Connection,
-    version: i16,
+    /// A quota has emptied the last response, so it does not show that the partitions are unchanged.
+    pub is_throttled: bool,
     /// 0 without a session.
     session_id: i32,
     next_epoch: i32,
@@ -43,25 +45,26 @@ pub(crate) struct FetchSession {
     positions: Vec<Option<(i64, Option<i32>)>>,
     request_count: usize,
     max_response_bytes: i32,
-    /// The index of each cursor, by the topic ID and the partition that responses have for it.
-    indexes: BTreeMap<(uuid::Uuid, TopicPartition), usize>,
+    /// The index of each cursor, by its topic ID and partition.
+    indexes: BTreeMap<(Uuid, i32), usize>,
+}
+
+/// A fetch by name would continue in a topic that was recreated since the previous one.
+pub(crate) fn check_topic_id(connection: &Connection, topic_id: Uuid) -> Result<()> {
+    if topic_id.is_nil() || !connection.supports_version::<FetchRequest>(FETCH_VERSION) {
+        let message = "a link needs a source that fetches by topic ID: Kafka 3.1 or later";
+        return Err(ClientError::Broker { code: ResponseError::UnsupportedVersion, message: Some(message.into()) });
+    }
+    Ok(())
 }
 
 impl FetchSession {
     pub fn new(connection: Connection, cursors: &[Cursor]) -> Result<Self> {
-        let uses_ids = connection.supports_version::<FetchRequest>(TOPIC_ID_VERSION)
-            && cursors.iter().all(|cursor| !cursor.assignment.source_uuid.is_nil());
-        let version =
-            if uses_ids { TOPIC_ID_VERSION } else { connection.get_version::<FetchRequest>()? };
-        let create_key = |Cursor { assignment, .. }: &Cursor| match uses_ids {
-            true => {
-                (assignment.source_uuid, TopicPartition::new("", assignment.partition.partition))
-            }
-            false => (uuid::Uuid::nil(), assignment.partition.clone()),
-        };
+        cursors.iter().try_for_each(|cursor| check_topic_id(&connection, cursor.assignment.source_uuid))?;
+        let create_key = |Cursor { assignment, .. }: &Cursor| (assignment.source_uuid, assignment.partition.partition);
         Ok(Self {
             connection,
-            version,
+            is_throttled: false,
             session_id: 0,
             next_epoch: 0,
             positions: vec![None; cursors.len()],
@@ -92,7 +95,6 @@ impl FetchSession {
                     FetchTopic::default().with_topic(name).with_topic_id(assignment.source_uuid),
                 );
             }
-            let epoch = epoch.filter(|_| self.version >= LAST_FETCHED_EPOCH_VERSION);
             let entry = FetchPartition::default()
                 .with_partition(assignment.partition.partition)
                 .with_current_leader_epoch(assignment.leader_epoch)
@@ -120,12 +122,14 @@ impl FetchSession {
         let request = self.build_request(cursors);
         let timeout = self.connection.get_config().request_timeout + MAX_WAIT;
         let start_time = Instant::now();
-        let response = self.connection.send_with_version(&request, self.version, timeout).await?;
+        let response = self.connection.send_with_version(&request, FETCH_VERSION, timeout).await?;
         let partitions = response.responses.iter().flat_map(|topic| &topic.partitions);
         let byte_count = partitions.flat_map(|data| &data.records).map(|bytes| bytes.len()).sum();
         self.max_response_bytes =
             adjust_response_limit(self.max_response_bytes, byte_count, start_time.elapsed());
+        let response = self.connection.send_with_version(&request, FETCH_VERSION, timeout).await?;
         check_error_code(response.error_code, None)?;
+        self.is_throttled = response.throttle_time_ms > 0 && response.responses.is_empty();
         self.session_id = response.session_id;
         self.next_epoch = match response.session_id {
             0 => 0,
@@ -134,12 +138,8 @@ impl FetchSession {
         let mut partitions = Vec::new();
         for topic in response.responses {
             for data in topic.partitions {
-                let partition = TopicPartition {
-                    topic: topic.topic.0.clone(),
-                    partition: data.partition_index,
-                };
-                partitions
-                    .extend(self.indexes.get(&(topic.topic_id, partition)).map(|&i| (i, data)));
+                let index = self.indexes.get(&(topic.topic_id, data.partition_index));
+                partitions.extend(index.map(|&index| (index, data)));
             }
         }
         Ok(partitions)

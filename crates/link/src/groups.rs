@@ -8,7 +8,7 @@ use forklog_api::{
     CopyState, Link, LinkedGroups, LinkedOffset, LinkedPartitionId, matches_any_pattern,
 };
 use forklog_client::{
-    Client, ClientError, Connection, GroupListing, OffsetQuery, ResponseError, TopicPartition,
+    Client, ClientError, Connection, FetchOptions, GroupListing, OffsetQuery, ResponseError, TopicPartition,
     check_error_code,
 };
 use forklog_kafka::protocol::messages::{
@@ -57,8 +57,7 @@ async fn fetch_offsets(
     Ok(offsets)
 }
 
-/// It also asks for the target's groups, so that a group which the source has deleted loses its
-/// copied offsets.
+/// With `is_final`, it also asks for the target's groups, whose offsets the source can lack.
 pub(crate) async fn read_source_offsets(
     Clients { source, target }: &Clients,
     link: &Link,
@@ -69,7 +68,8 @@ pub(crate) async fn read_source_offsets(
         return Ok(LinkedGroups::new());
     }
     let source_groups = source.list_groups().await.context("cannot list the source's groups")?;
-    let group_ids = source_groups.keys().cloned().chain(target.list_groups().await?.into_keys());
+    let target_groups = if is_final { target.list_groups().await? } else { BTreeMap::new() };
+    let group_ids = source_groups.keys().cloned().chain(target_groups.into_keys());
     let group_ids = BTreeSet::from_iter(group_ids.filter(|id| matches_any_pattern(patterns, id)));
     let topic_ids = link.topics.iter().map(|topic| (topic.source.name.as_str(), topic.topic_id));
     let (topic_ids, source_groups) = (&BTreeMap::from_iter(topic_ids), &source_groups);
@@ -109,10 +109,42 @@ pub(crate) async fn read_source_ends(source: &Client, link: &Link) -> Result<Vec
     Ok(ends.iter().map(|end| end.offset).collect())
 }
 
+/// Whether the source serves a fetch at `offset`, which is below its start. A recreated topic of
+/// forklog does.
+async fn is_offset_served(source: &Client, partition: &TopicPartition, offset: i64) -> Result<bool> {
+    let options = FetchOptions { max_wait: Duration::ZERO, partition_max_bytes: 1, ..Default::default() };
+    match source.get_leader_connection(partition).await?.fetch(partition, offset, options).await {
+        Err(error) if error.get_code() == Some(ResponseError::OffsetOutOfRange) => Ok(false),
+        result => Ok(result.map(|_| true)?),
+    }
+}
+
+/// Raises each offset that the copy would refuse, but from which the source reads its first record.
+async fn raise_early_offsets(clients: &Clients, link: &Link, groups: &mut LinkedGroups) -> Result<()> {
+    let copies = link.iter_partitions().zip(read_copies(&clients.target, link).await?);
+    let starts = copies.map(|((topic, id), copy)| (id, (topic, copy.position.first_offset)));
+    let (starts, mut results) = (BTreeMap::from_iter(starts), BTreeMap::new());
+    for LinkedOffset { partition_id: id, offset, .. } in groups.values_mut().flatten() {
+        let Some(&(topic, start)) = starts.get(id).filter(|(_, start)| *offset < *start) else {
+            continue;
+        };
+        let partition = TopicPartition::new(&topic.source.name, id.partition as i32);
+        let is_served = match results.get(id) {
+            Some(&is_served) => is_served,
+            None => is_offset_served(&clients.source, &partition, *offset).await?,
+        };
+        results.insert(*id, is_served);
+        if is_served {
+            *offset = start;
+        }
+    }
+    Ok(())
+}
+
 /// The copy has reached `ends`, which were read after `groups`. Returns the groups that keep an
-/// offset of their own which differs from the source's.
+/// offset which the source does not have.
 pub(crate) async fn commit_offsets(
-    target: &Client,
+    clients: &Clients,
     link: &Link,
     mut groups: LinkedGroups,
     ends: &[i64],
@@ -122,8 +154,9 @@ pub(crate) async fn commit_offsets(
     for linked in groups.values_mut().flatten() {
         linked.offset = ends.get(&linked.partition_id).map_or(0, |end| linked.offset.min(**end));
     }
+    raise_early_offsets(clients, link, &mut groups).await?;
     let (name, epoch) = (link.settings.name.clone(), link.epoch);
-    Ok(execute_link!(target, CopyOffsets { name, epoch, groups })?)
+    Ok(execute_link!(clients.target, CopyOffsets { name, epoch, groups })?)
 }
 
 /// Copies the offsets once. They take effect only after all partitions have reached the ends that
@@ -145,7 +178,7 @@ pub(crate) async fn follow_groups(clients: &Clients, link: &Link) -> Result<()> 
         let copies = read_copies(target, link).await?;
         let has_reached_ends = copies.iter().zip(&ends).all(|(copy, end)| copy.end_offset >= *end);
         if has_reached_ends && is_read_since(&copies, &earlier) {
-            return commit_offsets(target, link, groups, &ends).await.map(drop);
+            return commit_offsets(clients, link, groups, &ends).await.map(drop);
         }
         if copies.iter().any(|copy| copy.position.stop_reason.is_some()) {
             return Ok(());

@@ -4,15 +4,16 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use forklog_api::{Link, LinkState};
+use forklog_api::{Link, LinkState, READ_DETAILS_PROTOCOL_VERSION, execute_admin};
 use forklog_client::{Client, ClientError, TopicPartition};
 use forklog_env::Pool;
 use futures::future::RemoteHandle;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
 use crate::Clients;
@@ -29,6 +30,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(400);
 /// Limits the refreshes that the errors of copiers cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
+const VERSION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 struct Process {
     context: Arc<CopierContext>,
@@ -37,6 +39,8 @@ struct Process {
     /// It takes every `count`th partition from `index`.
     share: Option<Share>,
     copiers: BTreeMap<Leaders, (Vec<Assignment>, RemoteHandle<()>)>,
+    /// When to ask for the target's protocol version, unless that is known to be current.
+    version_check_time: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,9 +62,9 @@ pub(crate) async fn run_process(
     process_id: Option<u64>,
 ) -> Result<()> {
     let context =
-        CopierContext { clients: clients.clone(), link_name: name.into(), failure: Notify::new() };
+        CopierContext { clients: clients.clone(), link_name: name.into(), failure: Notify::new(), accepts_details: false.into() };
     let mut process =
-        Process { context: Arc::new(context), process_id, share: None, copiers: BTreeMap::new() };
+        Process { context: Arc::new(context), process_id, share: None, copiers: BTreeMap::new(), version_check_time: Instant::now() };
     let (sender, receiver) = watch::channel(None);
     let topic_step = |link| async move { follow_topics(clients, &link).await.map(drop) };
     let group_step = |link| async move { follow_groups(clients, &link).await };
@@ -146,7 +150,18 @@ impl Process {
         Ok(())
     }
 
+    async fn update_target_version(&mut self) -> Result<()> {
+        let CopierContext { clients, accepts_details, .. } = &*self.context;
+        if !accepts_details.load(Relaxed) && self.version_check_time <= Instant::now() {
+            let version = execute_admin!(clients.target, ClusterStatus)?.protocol_version;
+            accepts_details.store(version >= READ_DETAILS_PROTOCOL_VERSION, Relaxed);
+            self.version_check_time = Instant::now() + VERSION_CHECK_INTERVAL;
+        }
+        Ok(())
+    }
+
     async fn update_copiers(&mut self, link: &Link) -> Result<()> {
+        self.update_target_version().await?;
         let Clients { source, target } = &self.context.clients.clone();
         // A process that cannot reach the source does not register, so the others take its share.
         let source_topics = read_source_metadata(source, link).await?;
@@ -181,7 +196,7 @@ impl Process {
                     leader_epoch: source_topic.get_partition(index).map_or(-1, |p| p.leader_epoch),
                     is_recreated,
                     is_initial: id.partition < topic.initial_partition_count,
-                    tombstone_retention_ms: get_tombstone_retention_ms(&topic.source),
+                    tombstone_retention_ms: get_tombstone_retention_ms(&topic.source.configs),
                 });
             }
         }

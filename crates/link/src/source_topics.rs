@@ -13,18 +13,10 @@ const MAX_BATCH_BYTES: u64 = 16 << 20;
 
 /// For the configs that decide which records a topic has, it also takes the source's defaults.
 fn select_configs(configs: BTreeMap<String, ConfigEntry>) -> BTreeMap<String, String> {
-    let policy = configs.get("cleanup.policy").and_then(|entry| entry.value.as_deref());
-    let has_policy = |name| policy.unwrap_or("delete").contains(name);
     let selected = configs.iter().filter_map(|(name, ConfigEntry { value, is_default })| {
         let value = value.as_ref().filter(|value| !value.is_empty())?;
         let is_selected = match name.as_str() {
-            "retention.ms" | "retention.bytes" if !has_policy("delete") => {
-                return Some((name.clone(), "-1".into()));
-            }
-            "retention.ms" | "retention.bytes" | "cleanup.policy" | "message.timestamp.type" => {
-                true
-            }
-            "delete.retention.ms" => has_policy("compact"),
+            "retention.ms" | "retention.bytes" | "cleanup.policy" | "delete.retention.ms" | "message.timestamp.type" => true,
             MAX_MESSAGE_BYTES => {
                 !is_default && value.parse().is_ok_and(|n: u64| n <= MAX_BATCH_BYTES)
             }
@@ -40,9 +32,16 @@ fn select_configs(configs: BTreeMap<String, ConfigEntry>) -> BTreeMap<String, St
 }
 
 /// `None` unless the source compacts the topic.
-pub(crate) fn get_tombstone_retention_ms(topic: &SourceTopic) -> Option<i64> {
-    topic.configs.get("cleanup.policy").filter(|policy| policy.contains("compact"))?;
-    topic.configs.get("delete.retention.ms")?.parse().ok()
+pub(crate) fn get_tombstone_retention_ms(configs: &BTreeMap<String, String>) -> Option<i64> {
+    configs.get("cleanup.policy").filter(|policy| policy.contains("compact"))?;
+    configs.get("delete.retention.ms")?.parse().ok()
+}
+
+pub(crate) async fn read_tombstone_retention_ms(
+    source: &Client,
+    topic_name: &str,
+) -> Result<Option<i64>, ClientError> {
+    Ok(get_tombstone_retention_ms(&select_configs(source.describe_configs(topic_name).await?)))
 }
 
 pub(crate) fn is_recreated(topic: &LinkedTopic, metadata: &TopicMetadata) -> bool {

@@ -2,7 +2,7 @@
 
 use forklog_cluster::{Cluster, Result};
 use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
-use forklog_kafka::records::{AbortedBatches, StoredBatch};
+use forklog_kafka::records::{AbortedBatches, StoredBatch, create_gap_batches};
 use forklog_storage::MAX_BLOCK_LENGTH;
 use smallvec::SmallVec;
 
@@ -121,6 +121,15 @@ impl ReadPlan {
         isolation: Isolation,
     ) -> Result<Self, ReadError> {
         Self::plan_pieces(shard, source, (offsets.clone(), offsets.end), max_bytes, isolation)
+    }
+
+    /// Has only a gap batch that ends at `end_offset`.
+    pub(crate) fn create_gap(end_offset: i64) -> Self {
+        let offsets = end_offset - 1..end_offset;
+        let batches = Vec::from_iter(create_gap_batches(offsets.clone(), 0));
+        let byte_count = batches[0].bytes.len();
+        let pieces = [Piece::new(Location::Cached(batches), offsets, byte_count)].into();
+        Self { pieces, byte_count, is_full: true, ..Self::default() }
     }
 
     fn plan_pieces(

@@ -80,6 +80,10 @@ impl ShardAccess<'_> {
         let fetch_offset = source.find_read_offset(read.fetch_offset, offsets.range.start);
         let end_offset = offsets.get_end_offset(context.isolation);
         if (end_offset..=offsets.range.end).contains(&fetch_offset) {
+            // Only a batch moves the client's position to the first offset.
+            if read.fetch_offset < fetch_offset {
+                return Ok((offsets, SlotState::Readable(ReadPlan::create_gap(fetch_offset))));
+            }
             let flags = self.watch_slot(context, read);
             let is_stopped = offsets.is_stopped && fetch_offset == offsets.range.end;
             return Ok((offsets, SlotState::AtEnd { lease: lease.clone(), flags, is_stopped }));

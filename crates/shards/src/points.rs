@@ -135,11 +135,22 @@ impl Cut {
     }
 }
 
+/// See [`Shard::get_source_compacted_offsets`] for `compacted`.
+fn check_linked_point(partition: u32, prefix: &Prefix, compacted: std::ops::Range<i64>) -> Result<()> {
+    if (prefix.start.max(compacted.start) + 1..compacted.end).contains(&prefix.end) {
+        return Err(RequestError::invalid_config(format!(
+            "the fork point {} of partition {partition} is below {}, up to which the link's source may have been compacted, so the fork would lack keys; choose a later point, or wait until the link has copied that far",
+            prefix.end, compacted.end
+        )));
+    }
+    Ok(())
+}
+
 pub(crate) async fn answer_point_query(
     service: &ShardService,
     query: QueryPoints,
 ) -> Result<Vec<(u32, Prefix)>> {
-    let QueryPoints { catalog_index, principal_key, history_ms, shards } = query;
+    let QueryPoints { catalog_index, principal_key, history_ms, shards, is_for_new_fork } = query;
     let now_ms = service.cluster.read_current_time_ms(history_ms.is_some()).await?;
     let answer_shard = |(shard_id, mut partitions): (ShardId, Vec<PartitionQuery>)| async move {
         let create_reader = |source| {
@@ -170,6 +181,11 @@ pub(crate) async fn answer_point_query(
                 let (offsets, is_resolved) = (contents.start..contents.end, contents.is_resolved());
                 let cut = Cut { point: *point, history_ms, now_ms };
                 let bounded = cut.bound_prefix(&machine.shard, source, &contents)?;
+                let compacted = match is_for_new_fork && !matches!(point, PointRequest::Continuous) {
+                    true => machine.shard.get_source_compacted_offsets(source),
+                    false => 0..0,
+                };
+                let bounded = bounded.filter(|prefix| prefix.end_timestamp.is_none() || compacted.is_empty());
                 let pending_cut = bounded.is_none().then(|| (cut, source.clone()));
                 let contents = bounded.unwrap_or(contents);
                 let is_below_end = match point {
@@ -180,7 +196,7 @@ pub(crate) async fn answer_point_query(
                     PointRequest::Timestamp(_) => contents.end < offsets.end,
                     _ => false,
                 };
-                let answer = (source.log_id.partition, contents, pending_cut);
+                let answer = (source.log_id.partition, contents, pending_cut, compacted);
                 Ok((is_confirmed || is_below_end).then_some(answer))
             };
             partitions.iter().map(read_partition).collect::<Result<Option<Vec<_>>>>().transpose()
@@ -191,7 +207,7 @@ pub(crate) async fn answer_point_query(
             read_shard,
         );
         let mut prefixes = Vec::new();
-        for (partition, mut prefix, pending_cut) in read.await?? {
+        for (partition, mut prefix, pending_cut, compacted) in read.await?? {
             if let Some((cut, source)) = pending_cut {
                 let reader = create_reader(source);
                 prefix = match cut.point {
@@ -201,6 +217,7 @@ pub(crate) async fn answer_point_query(
                     _ => Box::pin(cut.resolve_prefix(&reader, prefix)).await?,
                 };
             }
+            check_linked_point(partition, &prefix, compacted)?;
             prefixes.push((partition, prefix));
         }
         Result::<_>::Ok(prefixes)

@@ -142,7 +142,10 @@ fn accept_result(
         Err(error) => return pass.add_failure(read.slot_index, error),
     };
     let slot = &mut session.slots[read.slot_index as usize];
-    slot.fetch_offset = read.address.source.find_read_offset(read.fetch_offset, offsets.start);
+    let read_offset = read.address.source.find_read_offset(read.fetch_offset, offsets.start);
+    // Without a record to read, each fetch below the first offset gets a gap batch.
+    let has_records = read_offset < unstable_offset.unwrap_or(offsets.end);
+    slot.fetch_offset = if has_records { read_offset } else { read.fetch_offset };
     (slot.offsets, slot.continuation_offset) = (offsets, Some(slot.fetch_offset));
     slot.unstable_offset = unstable_offset;
     let was_end_reported = session.stopped_slots.remove(&read.slot_index) == Some(true);

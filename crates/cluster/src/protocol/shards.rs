@@ -32,6 +32,9 @@ define_requests! {
             principal_key: u64,
             history_ms: Option<i64>,
             shards: BTreeMap<ShardId, Vec<PartitionQuery>>,
+            /// Refuses a point that lacks keys. It needs `Feature::LinkReadDetails`.
+            #[tag(40)]
+            is_for_new_fork: bool,
         } -> Vec<(u32, Prefix)> = 0;
         AllocateProducerId { shard_id: ShardId, class: TrafficClass } -> i64 = 1;
         /// For each `split_count`, see `Shard::check_split_count`.

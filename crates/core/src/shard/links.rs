@@ -34,6 +34,9 @@ pub enum LinkChange {
     GroupOffsets {
         topic_ids: Vec<TopicId>,
         groups: LinkedGroups,
+        /// See [`GroupStore::copy_offsets`](forklog_groups::GroupStore::copy_offsets).
+        #[tag(1)]
+        keeps_absent_offsets: bool,
     } = 1,
     /// Refuses all later entries of the link that have a lower epoch.
     Fence {
@@ -65,6 +68,27 @@ fn create_source(log_id: LogId) -> LogSource {
     LogSource { log_id, root_id: log_id.owner_id, prefix: Prefix::create_empty(0), first_offset: 0 }
 }
 
+/// Returns the lowest `delete.retention.ms` with which compaction can have made the holes of `report`.
+fn find_hole_retention(position: &LinkPosition, report: &SourceReport) -> Option<i64> {
+    let has_holes = report.details.as_ref().is_some_and(|details| details.has_holes);
+    let earlier_ms = position.compaction.tombstone_retention_ms.filter(|_| has_holes);
+    report.tombstone_retention_ms.into_iter().chain(earlier_ms).min()
+}
+
+/// `offsets` are those that `report` has appended.
+fn record_compaction(position: &mut LinkPosition, report: &SourceReport, offsets: Range<i64>) {
+    let Some(details) = &report.details else { return };
+    let has_compacted_range = find_hole_retention(position, report).is_some();
+    let compaction = &mut position.compaction;
+    if has_compacted_range {
+        let start = if compaction.offsets.is_empty() { offsets.start } else { compaction.offsets.start };
+        compaction.offsets = start..compaction.offsets.end.max(details.stable_offset);
+    }
+    let earlier_ms = compaction.tombstone_retention_ms.filter(|_| offsets.end < report.end_offset);
+    compaction.tombstone_retention_ms =
+        details.tombstone_retention_ms.into_iter().chain(earlier_ms).min();
+}
+
 /// Compaction removes a record before its tombstone, which it then keeps for `delete.retention.ms`.
 /// So a copy that is further behind can have the one and never receive the other.
 fn check_tombstones(
@@ -73,7 +97,7 @@ fn check_tombstones(
     time_ms: i64,
 ) -> Option<String> {
     let (retention_ms, lag_ms) =
-        (report.tombstone_retention_ms?, time_ms - position.complete_time_ms);
+        (find_hole_retention(position, report)?, time_ms - position.complete_time_ms);
     (position.last_record.is_some() && !position.accepts_data_loss && lag_ms > retention_ms).then(
         || {
             format!(
@@ -86,7 +110,8 @@ fn check_tombstones(
 
 /// The copy ends at `end_offset` after the append of `report`.
 fn record_report(position: &mut LinkPosition, report: SourceReport, end_offset: i64, now_ms: i64) {
-    let time_ms = now_ms - i64::from(report.age_ms);
+    let start_time_ms = report.details.as_ref().map_or(i64::MAX, |details| details.start_time_ms);
+    let time_ms = start_time_ms.min(now_ms - i64::from(report.age_ms));
     if position.last_record.is_none() {
         position.first_offset = position.first_offset.max(report.start_offset.min(end_offset));
     }
@@ -113,6 +138,18 @@ impl Log {
 }
 
 impl Shard {
+    /// The offsets of `source` among which a fork would lack keys, because the source of its topic's
+    /// link had compacted them. The first and the end are complete points.
+    pub fn get_source_compacted_offsets(&self, source: &LogSource) -> Range<i64> {
+        let log = self.get_log(LogId { owner_id: source.root_id, ..source.log_id });
+        let get_offsets = |log: &Log| Some(log.get_state().link_position.as_ref()?.compaction.offsets.clone());
+        let offsets = log.and_then(get_offsets).unwrap_or_default();
+        // A fork's point was complete, and its own records do not have the topic's offsets.
+        let is_bounded = source.log_id.owner_id != source.root_id && !source.prefix.is_continuous;
+        let inherited_end = source.prefix.tails.first().map_or(source.prefix.end, |tail| tail.0);
+        offsets.start..if is_bounded { offsets.end.min(inherited_end) } else { offsets.end }
+    }
+
     pub fn get_copy_state(&self, log_id: LogId, read_time_ms: i64) -> Result<CopyState, ReadError> {
         let end_offset = self.get_offsets(&create_source(log_id), 0)?.end;
         let position = self.get_log(log_id).and_then(|log| log.get_state().link_position.clone());
@@ -151,7 +188,7 @@ impl Shard {
                 let batches = item.batch_sizes.iter().map(split).collect();
                 self.change_copy(item, batches, time_ms, on_change)
             })),
-            LinkChange::GroupOffsets { mut topic_ids, groups } => {
+            LinkChange::GroupOffsets { mut topic_ids, groups, keeps_absent_offsets } => {
                 topic_ids.retain(|topic_id| !self.is_dropped(*topic_id));
                 Vec::from_iter(groups.into_iter().map(|(group_id, offsets)| {
                     let offsets = offsets.into_iter().map(|linked| {
@@ -159,7 +196,7 @@ impl Shard {
                         let offset = CommittedOffset::create_copy(linked.offset, linked.metadata);
                         (PartitionId { topic_id: id.topic_id, index: id.partition }, offset)
                     });
-                    self.groups.copy_offsets(group_id, &topic_ids, offsets.collect(), time_ms)
+                    self.groups.copy_offsets(group_id, &topic_ids, offsets.collect(), keeps_absent_offsets, time_ms)
                 }))
             }
             LinkChange::Fence { .. } => {
@@ -203,6 +240,7 @@ impl Shard {
                 is_applied = position.stop_reason.is_none();
                 if is_applied {
                     let end_offset = self.append_copies(log_id, batches, time_ms, on_change);
+                    record_compaction(&mut position, &report, expected_offset..end_offset);
                     record_report(&mut position, report, end_offset, time_ms);
                     position.last_record = last_record.or(position.last_record);
                 }

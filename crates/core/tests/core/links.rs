@@ -1,7 +1,7 @@
 //! The entries of links in a shard, and the transitions of a link in the catalog.
 
 use forklog_api::{
-    CopyState, CopyStep, LinkSettings, LinkState, LinkedOffset, LinkedPartitionId, SourceReport,
+    CopyState, CopyStep, LinkSettings, LinkState, LinkedOffset, LinkedPartitionId, ReadDetails, SourceReport,
     SourceTopic,
 };
 use forklog_core::LogId;
@@ -84,7 +84,7 @@ fn link_fence_refuses_late_records_and_group_offsets() {
     let partition_id = LinkedPartitionId { topic_id: 1, partition: 0 };
     let offsets = vec![LinkedOffset { partition_id, offset: 0, metadata: String::new() }];
     let groups = [("group".into(), offsets)].into();
-    let change = LinkChange::GroupOffsets { topic_ids: vec![1], groups };
+    let change = LinkChange::GroupOffsets { topic_ids: vec![1], groups, keeps_absent_offsets: true };
     for (epoch, expected_count) in [(1, 0), (3, 1)] {
         shard.epoch = epoch;
         shard.apply_change(LinkChange::Fence { split_count: 0 }, &[]);
@@ -127,6 +127,31 @@ fn link_stops_at_a_hole_after_a_lag_above_the_tombstone_retention() {
         shard.apply_step(3, CopyStep::Resume { accepts_data_loss });
     }
     assert_eq!(shard.apply_step(3, append_hole), Some(true));
+}
+
+/// The report of a read at `start_time_ms` that reaches the source's end at `end_offset`.
+fn create_read(end_offset: i64, start_time_ms: i64, retention_ms: i64, has_holes: bool) -> CopyStep {
+    let (stable_offset, tombstone_retention_ms) = (end_offset, Some(retention_ms));
+    CopyStep::Append(SourceReport {
+        end_offset,
+        tombstone_retention_ms: tombstone_retention_ms.filter(|_| has_holes),
+        details: Some(ReadDetails { start_time_ms, stable_offset, has_holes, tombstone_retention_ms }),
+        ..SourceReport::default()
+    })
+}
+
+#[test]
+fn link_stops_at_a_hole_after_a_delayed_report_or_a_raised_tombstone_retention() {
+    for (delay_ms, idle_ms, later_retention_ms, expected) in
+        [(0, 400, 500, true), (400, 400, 500, false), (0, 800, 9000, false)]
+    {
+        let mut shard = LinkedShard::new();
+        shard.time_ms += delay_ms;
+        assert_eq!(shard.apply_step(0, create_read(1, 1000, 500, false)), Some(true));
+        shard.time_ms += idle_ms;
+        let step = create_read(2, shard.time_ms, later_retention_ms, true);
+        assert_eq!(shard.apply_step(1, step), Some(expected), "{delay_ms}, {idle_ms}");
+    }
 }
 
 #[test]

@@ -264,7 +264,7 @@ pub(crate) async fn prepare_fork(
         .iter()
         .map(|partition| (*partition, select_point(*partition, get_point(partition))))
         .collect();
-    let rows = query_points(access, principal, parent, &points, options.history_ms).await?;
+    let rows = query_points(access, principal, parent, &points, (options.history_ms, true)).await?;
     check_continuous_depth(&rows)?;
     let prefixes = PrefixTable::new(&rows);
     if prefixes.get_heap_size() > MAX_DESCRIPTOR_BYTES {

@@ -9,7 +9,7 @@ use forklog_admission::{ForkWork, MemoryUse};
 use forklog_cluster::protocol::{PointRequest, QueryPoints};
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::fork::Prefix;
-use forklog_core::{NodeId, ShardId};
+use forklog_core::{Feature, NodeId, ShardId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{LogDirectory, Target};
 use futures::future::try_join_all;
@@ -27,11 +27,12 @@ pub(crate) async fn query_points(
     principal: &Principal,
     target: &Target,
     points: &[(u32, PointRequest)],
-    history_ms: Option<i64>,
+    (history_ms, is_for_new_fork): (Option<i64>, bool),
 ) -> Result<Vec<(u32, Prefix)>> {
+    let options = (history_ms, is_for_new_fork && access.cluster.supports(Feature::LinkReadDetails));
     access.admission.pacer.charge_work(principal.key, ForkWork::Partitions { count: points.len() });
     let query =
-        |target| async move { query_leaders(access, principal, &target, points, history_ms).await };
+        |target| async move { query_leaders(access, principal, &target, points, options).await };
     retry_on_target(&access.directory, target, query).await
 }
 
@@ -44,7 +45,7 @@ pub(crate) async fn query_prefixes(
     point: PointRequest,
 ) -> Result<Vec<(u32, Prefix)>> {
     let points: Vec<_> = partitions.into_iter().map(|partition| (partition, point)).collect();
-    query_points(access, principal, target, &points, None).await
+    query_points(access, principal, target, &points, (None, false)).await
 }
 
 /// Returns the confirmed readable offsets of each of `partitions`.
@@ -139,7 +140,7 @@ async fn query_leaders(
     principal: &Principal,
     target: &Target,
     points: &[(u32, PointRequest)],
-    history_ms: Option<i64>,
+    (history_ms, is_for_new_fork): (Option<i64>, bool),
 ) -> Result<Vec<(u32, Prefix)>> {
     let byte_count = points.len() * QUERY_BYTES_PER_PARTITION;
     let _permit =
@@ -163,6 +164,7 @@ async fn query_leaders(
             principal_key: principal.key,
             history_ms,
             shards,
+            is_for_new_fork,
         };
         access.cluster.call(leader, TrafficClass::Fork, query).await
     });

@@ -11,7 +11,7 @@ use forklog_api::{
 use forklog_cluster::protocol::{CommitLinkEntry, GetCopyStates, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, find_group_shard};
 use forklog_core::shard::{CopyItem, LinkChange, LinkEntry};
-use forklog_core::{LogId, ShardId};
+use forklog_core::{Feature, LogId, ShardId};
 use forklog_groups::GroupKey;
 use forklog_kafka::records::split_batches;
 use forklog_logs::{MAX_BATCH_BYTES, Target};
@@ -141,6 +141,11 @@ pub(super) async fn change_copies(
                 "this node's map of the link lacks the partition",
             ));
         }
+        if matches!(&change.step, CopyStep::Append(report) if report.details.is_some())
+            && !cluster.supports(Feature::LinkReadDetails)
+        {
+            return Err(RequestError::not_leader("this node's map has an earlier protocol version"));
+        }
         Ok((find_shard(cluster, change.partition_id)?, validate_change(change)?))
     };
     let items = changes.iter().map(prepare_item).collect();
@@ -166,7 +171,7 @@ fn record_append(access: &LogAccess, principal: &Principal, change: &CopyChange)
     }
 }
 
-/// Returns the groups that keep an offset of their own which differs from the source's.
+/// Returns the groups that keep an offset which the source does not have.
 pub(super) async fn copy_offsets(
     cluster: &Cluster,
     link: &Link,
@@ -190,7 +195,8 @@ pub(super) async fn copy_offsets(
     let commit_groups = |(shard_id, groups): (ShardId, LinkedGroups)| async move {
         let group_ids = Vec::from_iter(groups.keys().cloned());
         let topic_ids = link.topics.iter().map(|topic| topic.topic_id).collect();
-        let change = LinkChange::GroupOffsets { topic_ids, groups };
+        let keeps_absent_offsets = cluster.supports(Feature::LinkReadDetails);
+        let change = LinkChange::GroupOffsets { topic_ids, groups, keeps_absent_offsets };
         let conflicts = commit_entry(cluster, shard_id, (link, epoch), change, Vec::new()).await?;
         let groups = group_ids.into_iter().zip(conflicts).filter(|(_, is_conflict)| *is_conflict);
         Result::Ok(Vec::from_iter(groups.map(|(group_id, _)| group_id)))

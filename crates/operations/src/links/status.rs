@@ -7,6 +7,7 @@ use forklog_api::{
     LinkedTopicStatus,
 };
 use forklog_cluster::Cluster;
+use forklog_core::catalog::ClusterMap;
 use futures::future::join_all;
 
 use super::copies::{READ_TIMEOUT, read_copies};
@@ -47,10 +48,30 @@ pub(super) async fn get_status(cluster: &Cluster, link: &Link) -> LinkStatus {
     describe_link(cluster, link, |_| true, READ_TIMEOUT).await
 }
 
-fn find_problem(LinkStatus { name, state, topics, .. }: &LinkStatus) -> Option<String> {
+/// The time for which no process has read the partition. `additions` are its topic's
+/// `earlier_partition_counts`, of which only the oldest expire.
+fn compute_report_age(
+    status: &LinkedPartitionStatus,
+    (topic_time_ms, additions): (i64, &[(u32, i64)]),
+    now_ms: i64,
+) -> Option<i64> {
+    let addition = additions.iter().rfind(|(count, _)| *count <= status.partition);
+    let creation_time_ms = addition.map_or(topic_time_ms, |(_, time_ms)| *time_ms);
+    let is_unread = status.state == LinkedPartitionState::NotStarted;
+    status.report_age_ms.or(is_unread.then_some(now_ms - creation_time_ms))
+}
+
+fn find_report_age(map: &ClusterMap, status: &LinkedTopicStatus, now_ms: i64) -> Option<i64> {
+    let topic = map.get_topic(&status.name)?;
+    let creation = (topic.created_at_ms, &topic.earlier_partition_counts[..]);
+    status.partitions.iter().filter_map(|status| compute_report_age(status, creation, now_ms)).max()
+}
+
+fn find_problem(map: &ClusterMap, status: &LinkStatus, now_ms: i64) -> Option<String> {
+    let LinkStatus { name, state, topics, .. } = status;
     let partitions = topics.iter().flat_map(|topic| &topic.partitions);
-    let stopped_count = partitions.clone().filter(|p| p.stop_reason.is_some()).count();
-    let report_age_ms = partitions.filter_map(|p| p.report_age_ms).max().unwrap_or(0);
+    let stopped_count = partitions.filter(|p| p.stop_reason.is_some()).count();
+    let report_age_ms = topics.iter().filter_map(|topic| find_report_age(map, topic, now_ms)).max().unwrap_or(0);
     if stopped_count > 0 {
         Some(format!(
             "the link {name} has stopped {stopped_count} of its partitions, and copies no group \
@@ -78,9 +99,26 @@ pub(crate) async fn summarize_links(
     let links = map.links.values().filter(|link| link.state != LinkState::CutOver);
     let reads = Vec::from_iter(links.map(|link| describe_link(cluster, link, |_| true, max_wait)));
     let mut statuses = join_all(reads).await;
-    let problems = statuses.iter().filter_map(find_problem).collect();
+    let now_ms = cluster.gossip.get_view().clock.get_append_time_ms();
+    let problems = statuses.iter().filter_map(|status| find_problem(&map, status, now_ms)).collect();
     for topic in statuses.iter_mut().flat_map(|status| &mut status.topics) {
         topic.partitions.retain(|partition| partition.stop_reason.is_some());
     }
     (statuses, problems)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unread_partition_counts_from_its_creation() {
+        let find_age = |partition, state| {
+            let status = LinkedPartitionStatus { partition, state, ..Default::default() };
+            compute_report_age(&status, (1000, &[(2, 5000), (4, 8000)]), 9000)
+        };
+        let ages = [1, 2, 4].map(|index| find_age(index, LinkedPartitionState::NotStarted));
+        assert_eq!(ages, [Some(8000), Some(4000), Some(1000)]);
+        assert_eq!(find_age(0, LinkedPartitionState::Unavailable), None);
+    }
 }

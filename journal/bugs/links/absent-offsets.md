@@ -1,0 +1,19 @@
+# A link took an absent group offset for a deleted one, or for no conflict
+
+**Found by** a model-written tester: `revoked_group_grant_erases_copied_offsets`, `moved_group_loses_copied_offsets` and `cutover_accepts_trial_offset`.
+
+**Symptom.** A lost grant, or the drop of a group that had moved early, erased its copied offsets, and the group skipped records. A cut-over
+kept a trial's offsets if the source's group had none.
+
+**Cause.** The link sent an empty list for each group that the source did not show. Apply deleted the copied offsets that a list lacked, and saw
+a conflict only between two offsets.
+
+**Fix.** Apply deletes nothing. Any offset that the list lacks is a conflict, whether a client or the link wrote it. Only the cut-over asks
+for the groups that the source does not list, so it fails until the operator keeps or drops each.
+
+**Rejected.** Keeping stale copies silently. A group that was dropped in the source in order to start again would then skip its input.
+
+**Tests.** `test_offset_stays_after_the_source_has_stopped_listing_its_group`, `test_cutover_refuses_an_offset_that_only_the_target_has`.
+
+**Cost.** A tagged field at protocol version 7. A dropped group stays in the copy until it expires, and a group that has only run on the copy
+needs `--keep-offsets`.

@@ -1,0 +1,80 @@
+"""The group offsets that a link keeps, raises and reports as conflicts."""
+
+from confluent_kafka import TopicPartition
+
+from support.cluster import Cluster
+from support.links import (
+    Link,
+    commit_offsets,
+    create_topic,
+    fetch_offset,
+    open_admin,
+    open_consumer,
+    open_link,
+    produce_records,
+)
+from support.waiting import wait_until
+
+
+def wait_for_offset(link: Link, group_id: str, expected: int) -> None:
+    def has_offset() -> bool:
+        return fetch_offset(link.target, group_id, link.name) == expected
+
+    wait_until(has_offset, f"the offset {expected} of {group_id}", interval_s=0.2)
+
+
+def recreate_topic(cluster: Cluster, name: str) -> None:
+    """Both partitions then start at 50."""
+    create_topic(cluster, name, 2)
+    produce_records(cluster, name, 50, [1])
+    cluster.run_text_command("topic", "drop", name)
+    create_topic(cluster, name, 2)
+
+
+def test_offset_stays_after_the_source_has_stopped_listing_its_group(link: Link) -> None:
+    source, name, other_id = link.source, link.name, f"{link.name}-other"
+    create_topic(source, name)
+    produce_records(source, name, 10)
+    commit_offsets(source, name, name, {0: 4})
+    link.create()
+    link.start_process()
+    wait_for_offset(link, name, 4)
+    admin = open_admin(source)
+    admin.delete_consumer_groups([name])[name].result()
+    commit_offsets(source, other_id, name, {0: 1})
+    wait_for_offset(link, other_id, 1)
+    link.run_command("cutover", f"--keep-offsets={name}")
+    assert fetch_offset(link.target, name, name) == 4
+
+
+def test_cutover_refuses_an_offset_that_only_the_target_has(link: Link) -> None:
+    create_topic(link.source, link.name)
+    produce_records(link.source, link.name, 10)
+    link.create()
+    commit_offsets(link.target, link.name, link.name, {0: 10})
+    assert f'["{link.name}"] have offsets in this cluster' in link.get_error("cutover")
+
+
+def test_offset_of_an_earlier_source_topic_becomes_the_first_offset(
+    second_cluster: Cluster, target: Cluster, name: str
+) -> None:
+    recreate_topic(second_cluster, name)
+    commit_offsets(second_cluster, name, name, {0: 5})
+    produce_records(second_cluster, name, 5)
+    with open_link(second_cluster, target, name) as link:
+        link.create()
+        link.run_command("cutover")
+    assert fetch_offset(target, name, name) == 50
+
+
+def test_consumer_below_the_first_offset_reaches_the_end_of_an_empty_partition(
+    second_cluster: Cluster, name: str
+) -> None:
+    recreate_topic(second_cluster, name)
+    with open_consumer(second_cluster, name, enable_partition_eof=True) as consumer:
+        consumer.assign([TopicPartition(name, 0, 0)])
+        [end] = wait_until(lambda: consumer.consume(1, 0.2), "the end of the partition")
+        assert (end.error().name(), end.offset()) == ("_PARTITION_EOF", 50)
+        produce_records(second_cluster, name, 1)
+        [record] = wait_until(lambda: consumer.consume(1, 0.2), "the first record")
+        assert (record.error(), record.offset()) == (None, 50)
