@@ -54,7 +54,9 @@ def test_lag_counts_the_records_behind_an_open_transaction(link: Link) -> None:
     create_topic(link.source, link.name)
     link.create()
     link.start_process()
-    producer = open_producer(link.source, transactional_id=link.name, transaction_timeout_ms=600_000)
+    producer = open_producer(
+        link.source, transactional_id=link.name, transaction_timeout_ms=600_000
+    )
     producer.init_transactions(TIMEOUT_S)
     producer.begin_transaction()
     producer.produce(link.name, b"open")

@@ -60,7 +60,9 @@ def test_node_without_a_backup_joins_at_another_address(cluster: Cluster) -> Non
     back_up_nodes(cluster, [1, 2])
     seeds = ",".join(node.peer_address for node in cluster.select_nodes([1, 2]))
     cluster.update_settings(initial_nodes=None, seed_addresses=seeds)
-    cluster.nodes[3].update_settings(**{key: cluster.allocate_address() for key in ADDRESS_SETTINGS})
+    cluster.nodes[3].update_settings(
+        **{key: cluster.allocate_address() for key in ADDRESS_SETTINGS}
+    )
     restore_nodes(cluster, "--without-nodes=3")
     assert cluster.open_failover_http().read_values("orders") == ["first"]
 

@@ -40,7 +40,11 @@ impl GroupStore {
             for (id, offset) in group.iter_offsets().filter(|(id, _)| is_linked(id)) {
                 if keeps_absent_offsets && !offsets.contains_key(&id) {
                     has_conflict = true;
-                } else if group.offsets.get_offset(id).is_some_and(|o| o.leader_epoch != COPIED_EPOCH) {
+                } else if group
+                    .offsets
+                    .get_offset(id)
+                    .is_some_and(|o| o.leader_epoch != COPIED_EPOCH)
+                {
                     has_conflict |= offsets.remove(&id).is_some_and(|copy| copy.offset != offset);
                 } else if !offsets.contains_key(&id) {
                     partitions.push(id);

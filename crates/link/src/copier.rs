@@ -229,8 +229,11 @@ impl Copier {
     async fn add_current_retentions(&mut self) {
         let (source, mut results) = (self.context.clients.source.clone(), BTreeMap::new());
         for index in Vec::from_iter(self.changes.keys().copied()) {
-            let Some(CopyStep::Append(SourceReport { tombstone_retention_ms, details: Some(details), .. })) =
-                self.changes.get_mut(&index).map(|change| &mut change.step)
+            let Some(CopyStep::Append(SourceReport {
+                tombstone_retention_ms,
+                details: Some(details),
+                ..
+            })) = self.changes.get_mut(&index).map(|change| &mut change.step)
             else {
                 continue;
             };
@@ -243,7 +246,8 @@ impl Copier {
             }
             match results[&topic].clone() {
                 Ok(current_ms) => {
-                    *tombstone_retention_ms = tombstone_retention_ms.iter().copied().chain(current_ms).min();
+                    *tombstone_retention_ms =
+                        tombstone_retention_ms.iter().copied().chain(current_ms).min();
                     details.tombstone_retention_ms = current_ms;
                 }
                 Err(error) => {

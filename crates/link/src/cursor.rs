@@ -142,7 +142,8 @@ impl Cursor {
         let end_offset = self.source_end_offset.filter(|_| self.phase == Phase::Copying)?;
         let tombstone_retention_ms = self.assignment.tombstone_retention_ms;
         let details = Some(ReadDetails { tombstone_retention_ms, ..Default::default() });
-        let report = SourceReport { end_offset, epoch: self.source_epoch, details, ..Default::default() };
+        let report =
+            SourceReport { end_offset, epoch: self.source_epoch, details, ..Default::default() };
         Some(self.create_change(CopyStep::Append(report), Bytes::new()))
     }
 

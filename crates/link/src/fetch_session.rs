@@ -53,15 +53,22 @@ pub(crate) struct FetchSession {
 pub(crate) fn check_topic_id(connection: &Connection, topic_id: Uuid) -> Result<()> {
     if topic_id.is_nil() || !connection.supports_version::<FetchRequest>(FETCH_VERSION) {
         let message = "a link needs a source that fetches by topic ID: Kafka 3.1 or later";
-        return Err(ClientError::Broker { code: ResponseError::UnsupportedVersion, message: Some(message.into()) });
+        return Err(ClientError::Broker {
+            code: ResponseError::UnsupportedVersion,
+            message: Some(message.into()),
+        });
     }
     Ok(())
 }
 
 impl FetchSession {
     pub fn new(connection: Connection, cursors: &[Cursor]) -> Result<Self> {
-        cursors.iter().try_for_each(|cursor| check_topic_id(&connection, cursor.assignment.source_uuid))?;
-        let create_key = |Cursor { assignment, .. }: &Cursor| (assignment.source_uuid, assignment.partition.partition);
+        cursors
+            .iter()
+            .try_for_each(|cursor| check_topic_id(&connection, cursor.assignment.source_uuid))?;
+        let create_key = |Cursor { assignment, .. }: &Cursor| {
+            (assignment.source_uuid, assignment.partition.partition)
+        };
         Ok(Self {
             connection,
             is_throttled: false,

@@ -8,8 +8,8 @@ use forklog_api::{
     CopyState, Link, LinkedGroups, LinkedOffset, LinkedPartitionId, matches_any_pattern,
 };
 use forklog_client::{
-    Client, ClientError, Connection, FetchOptions, GroupListing, OffsetQuery, ResponseError, TopicPartition,
-    check_error_code,
+    Client, ClientError, Connection, FetchOptions, GroupListing, OffsetQuery, ResponseError,
+    TopicPartition, check_error_code,
 };
 use forklog_kafka::protocol::messages::{
     ConsumerGroupDescribeRequest, GroupId, OffsetFetchRequest,
@@ -111,8 +111,13 @@ pub(crate) async fn read_source_ends(source: &Client, link: &Link) -> Result<Vec
 
 /// Whether the source serves a fetch at `offset`, which is below its start. A recreated topic of
 /// forklog does.
-async fn is_offset_served(source: &Client, partition: &TopicPartition, offset: i64) -> Result<bool> {
-    let options = FetchOptions { max_wait: Duration::ZERO, partition_max_bytes: 1, ..Default::default() };
+async fn is_offset_served(
+    source: &Client,
+    partition: &TopicPartition,
+    offset: i64,
+) -> Result<bool> {
+    let options =
+        FetchOptions { max_wait: Duration::ZERO, partition_max_bytes: 1, ..Default::default() };
     match source.get_leader_connection(partition).await?.fetch(partition, offset, options).await {
         Err(error) if error.get_code() == Some(ResponseError::OffsetOutOfRange) => Ok(false),
         result => Ok(result.map(|_| true)?),
@@ -120,7 +125,11 @@ async fn is_offset_served(source: &Client, partition: &TopicPartition, offset: i
 }
 
 /// Raises each offset that the copy would refuse, but from which the source reads its first record.
-async fn raise_early_offsets(clients: &Clients, link: &Link, groups: &mut LinkedGroups) -> Result<()> {
+async fn raise_early_offsets(
+    clients: &Clients,
+    link: &Link,
+    groups: &mut LinkedGroups,
+) -> Result<()> {
     let copies = link.iter_partitions().zip(read_copies(&clients.target, link).await?);
     let starts = copies.map(|((topic, id), copy)| (id, (topic, copy.position.first_offset)));
     let (starts, mut results) = (BTreeMap::from_iter(starts), BTreeMap::new());

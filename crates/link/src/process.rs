@@ -61,10 +61,19 @@ pub(crate) async fn run_process(
     name: &str,
     process_id: Option<u64>,
 ) -> Result<()> {
-    let context =
-        CopierContext { clients: clients.clone(), link_name: name.into(), failure: Notify::new(), accepts_details: false.into() };
-    let mut process =
-        Process { context: Arc::new(context), process_id, share: None, copiers: BTreeMap::new(), version_check_time: Instant::now() };
+    let context = CopierContext {
+        clients: clients.clone(),
+        link_name: name.into(),
+        failure: Notify::new(),
+        accepts_details: false.into(),
+    };
+    let mut process = Process {
+        context: Arc::new(context),
+        process_id,
+        share: None,
+        copiers: BTreeMap::new(),
+        version_check_time: Instant::now(),
+    };
     let (sender, receiver) = watch::channel(None);
     let topic_step = |link| async move { follow_topics(clients, &link).await.map(drop) };
     let group_step = |link| async move { follow_groups(clients, &link).await };

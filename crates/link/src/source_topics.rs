@@ -16,7 +16,11 @@ fn select_configs(configs: BTreeMap<String, ConfigEntry>) -> BTreeMap<String, St
     let selected = configs.iter().filter_map(|(name, ConfigEntry { value, is_default })| {
         let value = value.as_ref().filter(|value| !value.is_empty())?;
         let is_selected = match name.as_str() {
-            "retention.ms" | "retention.bytes" | "cleanup.policy" | "delete.retention.ms" | "message.timestamp.type" => true,
+            "retention.ms"
+            | "retention.bytes"
+            | "cleanup.policy"
+            | "delete.retention.ms"
+            | "message.timestamp.type" => true,
             MAX_MESSAGE_BYTES => {
                 !is_default && value.parse().is_ok_and(|n: u64| n <= MAX_BATCH_BYTES)
             }

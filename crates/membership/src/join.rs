@@ -190,7 +190,9 @@ async fn send_request(
     // another address like the other members.
     if map.version == 0 && own_uid != 0 {
         let other = cluster.peers.call_address(contact, GetMap).await?;
-        if other.cluster_uid == own_uid && other.topology.nodes.contains_key(&cluster.config.node_id) {
+        if other.cluster_uid == own_uid
+            && other.topology.nodes.contains_key(&cluster.config.node_id)
+        {
             publish_map(cluster, other);
             return Ok(());
         }

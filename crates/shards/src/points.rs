@@ -136,7 +136,11 @@ impl Cut {
 }
 
 /// See [`Shard::get_source_compacted_offsets`] for `compacted`.
-fn check_linked_point(partition: u32, prefix: &Prefix, compacted: std::ops::Range<i64>) -> Result<()> {
+fn check_linked_point(
+    partition: u32,
+    prefix: &Prefix,
+    compacted: std::ops::Range<i64>,
+) -> Result<()> {
     if (prefix.start.max(compacted.start) + 1..compacted.end).contains(&prefix.end) {
         return Err(RequestError::invalid_config(format!(
             "the fork point {} of partition {partition} is below {}, up to which the link's source may have been compacted, so the fork would lack keys; choose a later point, or wait until the link has copied that far",
@@ -181,11 +185,13 @@ pub(crate) async fn answer_point_query(
                 let (offsets, is_resolved) = (contents.start..contents.end, contents.is_resolved());
                 let cut = Cut { point: *point, history_ms, now_ms };
                 let bounded = cut.bound_prefix(&machine.shard, source, &contents)?;
-                let compacted = match is_for_new_fork && !matches!(point, PointRequest::Continuous) {
+                let compacted = match is_for_new_fork && !matches!(point, PointRequest::Continuous)
+                {
                     true => machine.shard.get_source_compacted_offsets(source),
                     false => 0..0,
                 };
-                let bounded = bounded.filter(|prefix| prefix.end_timestamp.is_none() || compacted.is_empty());
+                let bounded =
+                    bounded.filter(|prefix| prefix.end_timestamp.is_none() || compacted.is_empty());
                 let pending_cut = bounded.is_none().then(|| (cut, source.clone()));
                 let contents = bounded.unwrap_or(contents);
                 let is_below_end = match point {

@@ -39,9 +39,7 @@ pub enum LinkChange {
         keeps_absent_offsets: bool,
     } = 1,
     /// Refuses all later entries of the link that have a lower epoch.
-    Fence {
-        split_count: usize,
-    } = 2,
+    Fence { split_count: usize } = 2,
 }
 
 #[wire_format]
@@ -81,7 +79,8 @@ fn record_compaction(position: &mut LinkPosition, report: &SourceReport, offsets
     let has_compacted_range = find_hole_retention(position, report).is_some();
     let compaction = &mut position.compaction;
     if has_compacted_range {
-        let start = if compaction.offsets.is_empty() { offsets.start } else { compaction.offsets.start };
+        let start =
+            if compaction.offsets.is_empty() { offsets.start } else { compaction.offsets.start };
         compaction.offsets = start..compaction.offsets.end.max(details.stable_offset);
     }
     let earlier_ms = compaction.tombstone_retention_ms.filter(|_| offsets.end < report.end_offset);
@@ -142,7 +141,8 @@ impl Shard {
     /// link had compacted them. The first and the end are complete points.
     pub fn get_source_compacted_offsets(&self, source: &LogSource) -> Range<i64> {
         let log = self.get_log(LogId { owner_id: source.root_id, ..source.log_id });
-        let get_offsets = |log: &Log| Some(log.get_state().link_position.as_ref()?.compaction.offsets.clone());
+        let get_offsets =
+            |log: &Log| Some(log.get_state().link_position.as_ref()?.compaction.offsets.clone());
         let offsets = log.and_then(get_offsets).unwrap_or_default();
         // A fork's point was complete, and its own records do not have the topic's offsets.
         let is_bounded = source.log_id.owner_id != source.root_id && !source.prefix.is_continuous;
@@ -196,7 +196,13 @@ impl Shard {
                         let offset = CommittedOffset::create_copy(linked.offset, linked.metadata);
                         (PartitionId { topic_id: id.topic_id, index: id.partition }, offset)
                     });
-                    self.groups.copy_offsets(group_id, &topic_ids, offsets.collect(), keeps_absent_offsets, time_ms)
+                    self.groups.copy_offsets(
+                        group_id,
+                        &topic_ids,
+                        offsets.collect(),
+                        keeps_absent_offsets,
+                        time_ms,
+                    )
                 }))
             }
             LinkChange::Fence { .. } => {

@@ -1,8 +1,8 @@
 //! The entries of links in a shard, and the transitions of a link in the catalog.
 
 use forklog_api::{
-    CopyState, CopyStep, LinkSettings, LinkState, LinkedOffset, LinkedPartitionId, ReadDetails, SourceReport,
-    SourceTopic,
+    CopyState, CopyStep, LinkSettings, LinkState, LinkedOffset, LinkedPartitionId, ReadDetails,
+    SourceReport, SourceTopic,
 };
 use forklog_core::LogId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, LinkCommand, NewLink};
@@ -84,7 +84,8 @@ fn link_fence_refuses_late_records_and_group_offsets() {
     let partition_id = LinkedPartitionId { topic_id: 1, partition: 0 };
     let offsets = vec![LinkedOffset { partition_id, offset: 0, metadata: String::new() }];
     let groups = [("group".into(), offsets)].into();
-    let change = LinkChange::GroupOffsets { topic_ids: vec![1], groups, keeps_absent_offsets: true };
+    let change =
+        LinkChange::GroupOffsets { topic_ids: vec![1], groups, keeps_absent_offsets: true };
     for (epoch, expected_count) in [(1, 0), (3, 1)] {
         shard.epoch = epoch;
         shard.apply_change(LinkChange::Fence { split_count: 0 }, &[]);
@@ -130,12 +131,22 @@ fn link_stops_at_a_hole_after_a_lag_above_the_tombstone_retention() {
 }
 
 /// The report of a read at `start_time_ms` that reaches the source's end at `end_offset`.
-fn create_read(end_offset: i64, start_time_ms: i64, retention_ms: i64, has_holes: bool) -> CopyStep {
+fn create_read(
+    end_offset: i64,
+    start_time_ms: i64,
+    retention_ms: i64,
+    has_holes: bool,
+) -> CopyStep {
     let (stable_offset, tombstone_retention_ms) = (end_offset, Some(retention_ms));
     CopyStep::Append(SourceReport {
         end_offset,
         tombstone_retention_ms: tombstone_retention_ms.filter(|_| has_holes),
-        details: Some(ReadDetails { start_time_ms, stable_offset, has_holes, tombstone_retention_ms }),
+        details: Some(ReadDetails {
+            start_time_ms,
+            stable_offset,
+            has_holes,
+            tombstone_retention_ms,
+        }),
         ..SourceReport::default()
     })
 }

@@ -29,7 +29,8 @@ pub(crate) async fn query_points(
     points: &[(u32, PointRequest)],
     (history_ms, is_for_new_fork): (Option<i64>, bool),
 ) -> Result<Vec<(u32, Prefix)>> {
-    let options = (history_ms, is_for_new_fork && access.cluster.supports(Feature::LinkReadDetails));
+    let options =
+        (history_ms, is_for_new_fork && access.cluster.supports(Feature::LinkReadDetails));
     access.admission.pacer.charge_work(principal.key, ForkWork::Partitions { count: points.len() });
     let query =
         |target| async move { query_leaders(access, principal, &target, points, options).await };

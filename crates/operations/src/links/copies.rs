@@ -144,7 +144,9 @@ pub(super) async fn change_copies(
         if matches!(&change.step, CopyStep::Append(report) if report.details.is_some())
             && !cluster.supports(Feature::LinkReadDetails)
         {
-            return Err(RequestError::not_leader("this node's map has an earlier protocol version"));
+            return Err(RequestError::not_leader(
+                "this node's map has an earlier protocol version",
+            ));
         }
         Ok((find_shard(cluster, change.partition_id)?, validate_change(change)?))
     };

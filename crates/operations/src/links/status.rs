@@ -71,7 +71,8 @@ fn find_problem(map: &ClusterMap, status: &LinkStatus, now_ms: i64) -> Option<St
     let LinkStatus { name, state, topics, .. } = status;
     let partitions = topics.iter().flat_map(|topic| &topic.partitions);
     let stopped_count = partitions.filter(|p| p.stop_reason.is_some()).count();
-    let report_age_ms = topics.iter().filter_map(|topic| find_report_age(map, topic, now_ms)).max().unwrap_or(0);
+    let report_age_ms =
+        topics.iter().filter_map(|topic| find_report_age(map, topic, now_ms)).max().unwrap_or(0);
     if stopped_count > 0 {
         Some(format!(
             "the link {name} has stopped {stopped_count} of its partitions, and copies no group \
@@ -100,7 +101,8 @@ pub(crate) async fn summarize_links(
     let reads = Vec::from_iter(links.map(|link| describe_link(cluster, link, |_| true, max_wait)));
     let mut statuses = join_all(reads).await;
     let now_ms = cluster.gossip.get_view().clock.get_append_time_ms();
-    let problems = statuses.iter().filter_map(|status| find_problem(&map, status, now_ms)).collect();
+    let problems =
+        statuses.iter().filter_map(|status| find_problem(&map, status, now_ms)).collect();
     for topic in statuses.iter_mut().flat_map(|status| &mut status.topics) {
         topic.partitions.retain(|partition| partition.stop_reason.is_some());
     }

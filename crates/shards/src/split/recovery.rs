@@ -14,7 +14,9 @@ impl ShardService {
     /// and a child without its origin would coordinate no group.
     pub async fn create_split_recovery(&self, shard_id: ShardId) -> Result<Option<Bytes>> {
         let map = self.cluster.read_map(Freshness::Linearizable(TrafficClass::Production)).await?;
-        if map.supports(Feature::ReopenedSplits) && map.topology.find_pending_parent(shard_id).is_some() {
+        if map.supports(Feature::ReopenedSplits)
+            && map.topology.find_pending_parent(shard_id).is_some()
+        {
             return Ok(Some(encode(&ShardCommand::Split(SplitCommand::AwaitImport))));
         }
         let pending = map.topology.pending_splits.get(&shard_id);

@@ -122,7 +122,8 @@ impl Shard {
     }
 
     fn check_not_moved(&self, has_taken: impl Fn(&ShardSplit) -> bool) -> Result<(), ReadError> {
-        let has_moved = self.split_state.is_awaiting_import || self.get_splits().iter().any(has_taken);
+        let has_moved =
+            self.split_state.is_awaiting_import || self.get_splits().iter().any(has_taken);
         if has_moved { Err(ReadError::Moved) } else { Ok(()) }
     }
 
@@ -138,7 +139,8 @@ impl Shard {
     /// Fails unless the sender of a request for the whole shard knows all `split_count` children, and
     /// so sends it to them too. Call it after the request's command.
     pub fn check_split_count(&self, split_count: usize) -> Result<(), ReadError> {
-        let is_known = self.get_splits().len() == split_count && !self.split_state.is_awaiting_import;
+        let is_known =
+            self.get_splits().len() == split_count && !self.split_state.is_awaiting_import;
         if is_known { Ok(()) } else { Err(ReadError::Moved) }
     }
 
