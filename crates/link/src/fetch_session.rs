@@ -134,7 +134,6 @@ impl FetchSession {
         let byte_count = partitions.flat_map(|data| &data.records).map(|bytes| bytes.len()).sum();
         self.max_response_bytes =
             adjust_response_limit(self.max_response_bytes, byte_count, start_time.elapsed());
-        let response = self.connection.send_with_version(&request, FETCH_VERSION, timeout).await?;
         check_error_code(response.error_code, None)?;
         self.is_throttled = response.throttle_time_ms > 0 && response.responses.is_empty();
         self.session_id = response.session_id;
