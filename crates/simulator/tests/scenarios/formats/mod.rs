@@ -260,7 +260,7 @@ fn data_of_release_0_1_moves_to_an_object_store() {
 
 /// Returns `content` with the next format version, and the error that must refuse it.
 fn raise_format_version(content: &[u8]) -> Result<(Bytes, String)> {
-    let version: u32 = if content.starts_with(b"FLOGSTAT") { 4 } else { 1 };
+    let version: u32 = if content.starts_with(b"FLOGSTAT") { 5 } else { 1 };
     let header = [&content[..8], &(version + 1).to_le_bytes()].concat();
     let checksum = crc_fast::crc32_iscsi(&header).to_le_bytes();
     let message = format!(
