@@ -14,22 +14,50 @@ const HEADER_BYTES: usize = 8;
 
 thread_local! {
     /// Outside [`run_with_budget`], there is no limit.
-    static REMAINING_BYTES: Cell<Option<usize>> = const { Cell::new(None) };
+    static REMAINING_BYTES: Cell<Option<isize>> = const { Cell::new(None) };
+    static IS_ENFORCED: Cell<bool> = const { Cell::new(true) };
 }
 
 /// Charges SQLite's allocations during `work` to `remaining_bytes`, and fails those that exceed it.
-pub(crate) fn run_with_budget<T>(remaining_bytes: &mut usize, work: impl FnOnce() -> T) -> T {
+pub(crate) fn run_with_budget<T>(remaining_bytes: &mut isize, work: impl FnOnce() -> T) -> T {
     REMAINING_BYTES.set(Some(*remaining_bytes));
     let result = work();
     *remaining_bytes = REMAINING_BYTES.take().expect("budgets are not nested");
     result
 }
 
+/// For the calls of `rusqlite` that panic if an allocation fails: reading a cell, an argument or a
+/// column's name. Lets each allocation succeed, and fails afterwards if the budget is exceeded.
+pub(crate) fn run_with_deferred_budget<T>(
+    work: impl FnOnce() -> rusqlite::Result<T>,
+) -> rusqlite::Result<T> {
+    IS_ENFORCED.set(false);
+    let result = work();
+    IS_ENFORCED.set(true);
+    match REMAINING_BYTES.get() {
+        Some(..0) => Err(create_sqlite_error(ffi::SQLITE_NOMEM)),
+        _ => result,
+    }
+}
+
+pub(crate) fn create_sqlite_error(code: c_int) -> rusqlite::Error {
+    rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)
+}
+
 /// Returns whether the budget allows the change.
 fn charge_bytes(old_length: usize, new_length: usize) -> bool {
     let Some(remaining_bytes) = REMAINING_BYTES.get() else { return true };
-    let remaining_bytes = (remaining_bytes + old_length).checked_sub(new_length);
-    remaining_bytes.inspect(|_| REMAINING_BYTES.set(remaining_bytes)).is_some()
+    let remaining_bytes = remaining_bytes + old_length as isize - new_length as isize;
+    let can_fail = new_length > old_length && IS_ENFORCED.get();
+    #[cfg(test)]
+    if can_fail && tests::inject_failure() {
+        return false;
+    }
+    if can_fail && remaining_bytes < 0 {
+        return false;
+    }
+    REMAINING_BYTES.set(Some(remaining_bytes));
+    true
 }
 
 fn get_layout(length: usize) -> Layout {
@@ -123,5 +151,65 @@ pub(crate) fn install_allocator() {
             ]
         };
         assert_eq!(codes, [ffi::SQLITE_OK; 2], "SQLite was initialized before its allocator");
+        crate::clock::install_clock();
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::ops::Range;
+    use std::sync::Arc;
+
+    use crate::{Limits, Query, QueryError, RecordBuffer, evaluate_fragment};
+
+    thread_local! {
+        static ALLOCATION_COUNT: Cell<usize> = const { Cell::new(0) };
+        static FAILING_INDEXES: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
+    }
+
+    pub(super) fn inject_failure() -> bool {
+        let (start, end) = FAILING_INDEXES.get();
+        (start..end).contains(&ALLOCATION_COUNT.replace(ALLOCATION_COUNT.get() + 1))
+    }
+
+    fn run_query(sql: &str, failing_indexes: Range<usize>) -> Result<String, QueryError> {
+        ALLOCATION_COUNT.set(0);
+        FAILING_INDEXES.set((failing_indexes.start, failing_indexes.end));
+        let limits = Limits { memory_bytes: 1 << 20, is_expired: Arc::new(|| false) };
+        let (mut query, scans) = Query::plan_query(sql, limits.clone())?;
+        let values = [format!(r#"{{"a":"{:2000}","n":[1,2.5]}}"#, "X"), "X".repeat(2000)];
+        for (scan_index, scan) in scans.iter().enumerate() {
+            let mut buffer = RecordBuffer::new(0, &scan.sql);
+            for (offset, value) in (0..).zip(&values) {
+                let headers = [(&b"h"[..], Some(&b"1"[..]))].into_iter();
+                buffer.add_record((offset, 0), (Some(b"k"), Some(value.as_bytes())), headers);
+            }
+            query.add_output(scan_index, &evaluate_fragment(&scan.sql, buffer, limits.clone())?)?;
+        }
+        let table = query.compute_result((10, 0), |cell| (format!("{cell:?}"), 0))?;
+        Ok(format!("{:?}", (table.columns, table.rows, table.invalid_json_count)))
+    }
+
+    #[test]
+    fn each_failed_allocation_gives_the_result_or_a_refusal() {
+        for sql in [
+            "SELECT lower(value), zeroblob(2000), headers ->> 'h' FROM a WHERE key = lower('K')",
+            "SELECT lower(value) ->> 'a', sum(value -> 'n' ->> 1), count(*) FROM a GROUP BY 1",
+            "SELECT replace(value, 'X', offset), instr(1.5, offset) FROM a WHERE key LIKE 'K%'",
+            "SELECT json_group_array(upper(b.value)), group_concat(a.key) FROM a JOIN b USING (key)",
+            "SELECT n.value, lag(a.value) OVER () FROM a, json_each(a.value -> 'n') AS n ORDER BY 1",
+        ] {
+            let expected = run_query(sql, 0..0).unwrap();
+            for index in 0..ALLOCATION_COUNT.get() {
+                for end in [index + 1, usize::MAX] {
+                    match run_query(sql, index..end) {
+                        Ok(result) => assert!(result == expected, "{sql}: {index}..{end}"),
+                        Err(QueryError::MemoryExceeded(_)) => {}
+                        Err(error) => panic!("{sql}: {index}..{end}: {error}"),
+                    }
+                }
+            }
+        }
+    }
 }

@@ -1,24 +1,25 @@
 //! An in-memory SQLite database without access to files, and with limits on memory and time.
 
+use std::ffi::{c_char, c_int, c_void};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rusqlite::config::DbConfig;
 use rusqlite::functions::FunctionFlags;
-use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, ErrorCode};
+use rusqlite::{Connection, ErrorCode, ffi};
 
-use crate::allocator::{install_allocator, run_with_budget};
+use crate::allocator::{install_allocator, run_with_budget, run_with_deferred_budget};
+use crate::clock::set_current_time;
 use crate::quadratic_functions::limit_quadratic_functions;
 
 /// Returns null, and counts its argument unless that is null.
 pub(crate) const INVALID_JSON_FUNCTION: &str = "count_invalid_json";
-const MAX_VALUE_BYTES: i32 = 2 << 20;
+pub(crate) const MAX_VALUE_BYTES: usize = 2 << 20;
 pub(crate) const MAX_EXPRESSION_DEPTH: i32 = 100;
 const MAX_PATTERN_BYTES: i32 = 1000;
-/// One instruction can be a call that takes seconds.
+/// SQLite checks only at jumps, so the functions that can take seconds check too.
 const INSTRUCTIONS_PER_CHECK: i32 = 16;
 
 #[derive(Debug, thiserror::Error)]
@@ -64,46 +65,67 @@ pub struct Limits {
 
 pub(crate) struct Engine {
     connection: Connection,
-    remaining_bytes: usize,
+    remaining_bytes: isize,
+    now_ms: i64,
     invalid_json_count: Arc<AtomicU64>,
 }
 
 fn open_connection() -> rusqlite::Result<Connection> {
     let connection = Connection::open_in_memory()?;
-    connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
+    connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES as i32)?;
     connection.set_limit(Limit::SQLITE_LIMIT_EXPR_DEPTH, MAX_EXPRESSION_DEPTH)?;
     connection.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES)?;
     Ok(connection)
 }
 
+/// A pragma can take effect, for the whole process, as soon as it is prepared. The hook of `rusqlite`
+/// panics on an argument that is no UTF-8, which a table such as `pragma_table_info(x)` can have.
+extern "C" fn authorize_action(
+    _: *mut c_void,
+    action: c_int,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+) -> c_int {
+    match action {
+        ffi::SQLITE_PRAGMA | ffi::SQLITE_ATTACH => ffi::SQLITE_DENY,
+        _ => ffi::SQLITE_OK,
+    }
+}
+
 impl Engine {
-    pub fn open(Limits { mut memory_bytes, is_expired }: Limits) -> Result<Self> {
+    pub fn open(Limits { memory_bytes, is_expired }: Limits, now_ms: i64) -> Result<Self> {
         install_allocator();
         let invalid_json_count = Arc::new(AtomicU64::new(0));
         let counter = invalid_json_count.clone();
-        let connection = run_with_budget(&mut memory_bytes, || {
+        let mut remaining_bytes = memory_bytes as isize;
+        let connection = run_with_budget(&mut remaining_bytes, || {
             let mut connection = open_connection()?;
-            limit_quadratic_functions(&connection, open_connection)?;
+            limit_quadratic_functions(&connection, open_connection, &is_expired)?;
             connection.execute_batch("PRAGMA temp_store = MEMORY")?;
             connection.query_row("PRAGMA journal_mode = OFF", [], |_| Ok(()))?;
             connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
             connection.progress_handler(INSTRUCTIONS_PER_CHECK, Some(move || is_expired()))?;
-            // A pragma can take effect, for the whole process, as soon as it is prepared.
-            connection.authorizer(Some(|context: AuthContext| match context.action {
-                AuthAction::Pragma { .. } | AuthAction::Attach { .. } => Authorization::Deny,
-                _ => Authorization::Allow,
-            }))?;
+            // SAFETY: the connection is open, and the callback uses no argument but the action.
+            unsafe {
+                let data = std::ptr::null_mut();
+                ffi::sqlite3_set_authorizer(connection.handle(), Some(authorize_action), data);
+            }
             let flags = FunctionFlags::SQLITE_UTF8;
             connection.create_scalar_function(INVALID_JSON_FUNCTION, 1, flags, move |context| {
-                counter.fetch_add((context.get_raw(0) != ValueRef::Null).into(), Ordering::Relaxed);
+                let is_null =
+                    run_with_deferred_budget(|| Ok(context.get_raw(0) == ValueRef::Null))?;
+                counter.fetch_add((!is_null).into(), Ordering::Relaxed);
                 Ok(rusqlite::types::Null)
             })?;
             Result::Ok(connection)
         })?;
-        Ok(Self { connection, remaining_bytes: memory_bytes, invalid_json_count })
+        Ok(Self { connection, remaining_bytes, now_ms, invalid_json_count })
     }
 
     pub fn use_connection<T>(&mut self, work: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        set_current_time(self.now_ms);
         run_with_budget(&mut self.remaining_bytes, || work(&self.connection))
     }
 

@@ -3,9 +3,10 @@
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
+use crate::clock::{add_time_comment, read_system_time_ms};
 use crate::engine::{Engine, Limits, QueryError, Result};
 use crate::plan::{Fragment, Plan, ScanBounds, create_plan};
-use crate::rows::Cell;
+use crate::rows::{Cell, read_cell};
 
 /// A fragment's rows are merged once they have doubled, and exceed this fraction of the memory limit.
 const MERGE_THRESHOLD_DIVISOR: usize = 64;
@@ -94,11 +95,13 @@ impl Query {
         })
     }
 
-    fn plan_query(sql: &str, limits: Limits) -> Result<(Self, Vec<LogScan>)> {
-        let Plan { columns, final_sql, fragments } = Engine::open(limits.clone())?
+    pub(crate) fn plan_query(sql: &str, limits: Limits) -> Result<(Self, Vec<LogScan>)> {
+        let now_ms = read_system_time_ms();
+        let Plan { columns, final_sql, fragments } = Engine::open(limits.clone(), now_ms)?
             .use_connection(|connection| create_plan(connection, sql))?;
         let min_merge_bytes = limits.memory_bytes / MERGE_THRESHOLD_DIVISOR;
-        let (mut engine, mut scans, mut tables) = (Engine::open(limits)?, Vec::new(), Vec::new());
+        let (mut engine, mut scans, mut tables) =
+            (Engine::open(limits, now_ms)?, Vec::new(), Vec::new());
         engine.use_connection(|connection| {
             // Otherwise each inserted row would be a transaction.
             connection.execute_batch("BEGIN")?;
@@ -107,7 +110,11 @@ impl Query {
                 connection
                     .execute(&format!("CREATE TABLE {table_name} ({})", columns.join(", ")), [])?;
                 let bounds = ScanBounds::evaluate_conditions(connection, conditions)?;
-                scans.push(LogScan { log_name: log_name.clone(), sql: sql.clone(), bounds });
+                scans.push(LogScan {
+                    log_name: log_name.clone(),
+                    sql: add_time_comment(sql, now_ms),
+                    bounds,
+                });
                 tables.push(FragmentTable {
                     fragment,
                     row_count: 0,
@@ -154,7 +161,7 @@ impl Query {
             while let Some(row) = cursor.next()? {
                 let mut cells = Vec::new();
                 for index in 0..self.columns.len() {
-                    let (cell, size) = convert_cell(row.get_ref(index)?.into());
+                    let (cell, size) = convert_cell(read_cell(row, index)?);
                     byte_count += size;
                     if rows.len() == max_row_count || byte_count > max_bytes {
                         return Ok(true);

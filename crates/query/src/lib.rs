@@ -6,8 +6,10 @@
 //! The query collects the fragments' rows in tables, and runs its final statement on those.
 
 mod allocator;
+mod clock;
 mod engine;
 mod execution;
+mod headers;
 mod plan;
 mod quadratic_functions;
 mod record_table;

@@ -6,9 +6,11 @@
 
 use std::ffi::{CStr, CString, c_int, c_void};
 use std::ptr::null_mut;
+use std::sync::Arc;
 
 use rusqlite::{Connection, ffi};
 
+use crate::allocator::create_sqlite_error;
 use crate::engine::Result;
 
 /// `ltrim`, the slowest, takes a few seconds at this product.
@@ -33,6 +35,7 @@ type OpenConnection = fn() -> rusqlite::Result<Connection>;
 struct Original {
     name: &'static CStr,
     open_connection: OpenConnection,
+    is_expired: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Both are absent until the first call.
     statement: *mut ffi::sqlite3_stmt,
     connection: Option<Connection>,
@@ -72,6 +75,9 @@ unsafe extern "C" fn call_original(
     // copies a bound value, a result and an error message.
     unsafe {
         let original = &mut *ffi::sqlite3_user_data(context).cast::<Original>();
+        if (original.is_expired)() {
+            return ffi::sqlite3_result_error_code(context, ffi::SQLITE_INTERRUPT);
+        }
         let arguments = std::slice::from_raw_parts(arguments, argument_count as usize);
         let lengths = [0, 1].map(|index| i64::from(ffi::sqlite3_value_bytes(arguments[index])));
         if lengths[0] * lengths[1] > MAX_LENGTH_PRODUCT {
@@ -113,9 +119,16 @@ unsafe extern "C" fn drop_original(original: *mut c_void) {
 pub(crate) fn limit_quadratic_functions(
     connection: &Connection,
     open_connection: OpenConnection,
+    is_expired: &Arc<dyn Fn() -> bool + Send + Sync>,
 ) -> Result<()> {
     for (name, argument_count) in FUNCTIONS {
-        let original = Original { name, open_connection, statement: null_mut(), connection: None };
+        let original = Original {
+            name,
+            open_connection,
+            is_expired: is_expired.clone(),
+            statement: null_mut(),
+            connection: None,
+        };
         // SAFETY: the connection is open. SQLite owns `original` from here, also after a failure.
         let code = unsafe {
             ffi::sqlite3_create_function_v2(
@@ -131,7 +144,7 @@ pub(crate) fn limit_quadratic_functions(
             )
         };
         if code != ffi::SQLITE_OK {
-            return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None).into());
+            return Err(create_sqlite_error(code).into());
         }
     }
     Ok(())

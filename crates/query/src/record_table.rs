@@ -1,7 +1,6 @@
 //! Runs a fragment on one page of records, which it sees as the virtual table `records`.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::ffi::{CStr, CString, c_int};
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,15 +9,26 @@ use rusqlite::ffi;
 use rusqlite::types::ValueRef;
 use rusqlite::vtab::{Context, Filters, IndexInfo, Module, VTab, VTabConnection, VTabCursor};
 
-use crate::engine::{Engine, Limits, QueryError, Result};
+use crate::allocator::create_sqlite_error;
+use crate::clock::{parse_time_comment, read_system_time_ms};
+use crate::engine::{Engine, Limits, MAX_VALUE_BYTES, QueryError, Result};
+use crate::headers::encode_headers;
 use crate::plan::format_record_table;
-use crate::rows::Cell;
+use crate::rows::read_cell;
+
+enum Field {
+    Null,
+    /// Where the buffer has it.
+    Bytes(Range<u32>),
+    /// It exceeds [`MAX_VALUE_BYTES`], which fails a query that reads it.
+    Oversized,
+}
 
 struct BufferedRecord {
     offset: i64,
     timestamp: i64,
-    /// Where the buffer has the key, the value and the JSON of the headers.
-    fields: [Option<Range<u32>>; 3],
+    /// The key, the value and the JSON of the headers.
+    fields: [Field; 3],
 }
 
 /// Consecutive records of one partition.
@@ -48,31 +58,41 @@ impl RecordBuffer {
         (key, value): (Option<&[u8]>, Option<&[u8]>),
         headers: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> bool {
-        let headers = self.has_headers.then(|| {
-            let decode = String::from_utf8_lossy;
-            let headers = headers.map(|(name, value)| (decode(name), value.map(decode)));
-            serde_json::to_vec(&BTreeMap::from_iter(headers)).expect("the keys are strings")
-        });
-        let fields = [key, value.filter(|_| self.has_values), headers.as_deref()].map(|field| {
-            let start = self.bytes.len() as u32;
-            self.bytes.extend_from_slice(field?);
-            Some(start..self.bytes.len() as u32)
-        });
+        let (key, value) = (self.add_field(key), self.add_field(value.filter(|_| self.has_values)));
+        let headers = match self.has_headers.then(|| encode_headers(headers)) {
+            Some(None) => Field::Oversized,
+            json => self.add_field(json.flatten().as_deref()),
+        };
+        let fields = [key, value, headers];
         self.records.push(BufferedRecord { offset, timestamp, fields });
         self.bytes.len() + size_of_val(&self.records[..]) >= Self::CAPACITY_BYTES
     }
 
-    fn get_cell(&self, row_index: usize, column_index: usize) -> ValueRef<'_> {
+    fn add_field(&mut self, field: Option<&[u8]>) -> Field {
+        let Some(bytes) = field else { return Field::Null };
+        if bytes.len() > MAX_VALUE_BYTES {
+            return Field::Oversized;
+        }
+        let start = self.bytes.len() as u32;
+        self.bytes.extend_from_slice(bytes);
+        Field::Bytes(start..self.bytes.len() as u32)
+    }
+
+    fn get_cell(&self, row_index: usize, column_index: usize) -> rusqlite::Result<ValueRef<'_>> {
         let record = &self.records[row_index];
-        match column_index {
+        Ok(match column_index {
             0 => ValueRef::Integer(self.partition.into()),
             1 => ValueRef::Integer(record.offset),
             2 => ValueRef::Integer(record.timestamp),
-            _ => record.fields[column_index - 3].as_ref().map_or(ValueRef::Null, |range| {
-                let bytes = &self.bytes[range.start as usize..range.end as usize];
-                str::from_utf8(bytes).map_or(ValueRef::Blob(bytes), |_| ValueRef::Text(bytes))
-            }),
-        }
+            _ => match &record.fields[column_index - 3] {
+                Field::Null => ValueRef::Null,
+                Field::Bytes(range) => {
+                    let bytes = &self.bytes[range.start as usize..range.end as usize];
+                    str::from_utf8(bytes).map_or(ValueRef::Blob(bytes), |_| ValueRef::Text(bytes))
+                }
+                Field::Oversized => return Err(create_sqlite_error(ffi::SQLITE_TOOBIG)),
+            },
+        })
     }
 }
 
@@ -136,7 +156,7 @@ unsafe impl VTabCursor for RecordCursor<'_> {
     }
 
     fn column(&self, context: &mut Context, column_index: c_int) -> rusqlite::Result<()> {
-        context.set_result(self.buffer.get_cell(self.row_index, column_index as usize))
+        context.set_result(self.buffer.get_cell(self.row_index, column_index as usize)?)
     }
 
     fn rowid(&self) -> rusqlite::Result<i64> {
@@ -148,7 +168,8 @@ unsafe impl VTabCursor for RecordCursor<'_> {
 pub fn evaluate_fragment(sql: &str, buffer: RecordBuffer, limits: Limits) -> Result<Vec<u8>> {
     const MODULE: Module<RecordTable> = Module::eponymous_only_module();
     let max_output_bytes = limits.memory_bytes;
-    let mut engine = Engine::open(limits)?;
+    let now_ms = parse_time_comment(sql).unwrap_or_else(read_system_time_ms);
+    let mut engine = Engine::open(limits, now_ms)?;
     let mut output = engine.use_connection(|connection| {
         connection.create_module(c"records", &MODULE, Some(Arc::new(buffer)))?;
         let (mut statement, mut output) = (connection.prepare(sql)?, Vec::new());
@@ -156,7 +177,7 @@ pub fn evaluate_fragment(sql: &str, buffer: RecordBuffer, limits: Limits) -> Res
         let mut rows = statement.raw_query();
         while let Some(row) = rows.next()? {
             for index in 0..column_count {
-                let cell = Cell::from(row.get_ref(index)?);
+                let cell = read_cell(row, index)?;
                 output = postcard::to_extend(&cell, output).expect("a cell is serializable");
                 if output.len() > max_output_bytes {
                     return Err(QueryError::MemoryExceeded(format!(

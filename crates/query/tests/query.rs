@@ -168,6 +168,10 @@ fn aggregate_of_a_full_page_fits_in_the_small_reservation() {
 
 #[test]
 fn errors_name_their_cause() {
+    let nest_extractions = |depth| {
+        let (start, end) = ("json_extract('' || ".repeat(depth), ", '$')".repeat(depth));
+        format!("SELECT {start}zeroblob(1e9){end}")
+    };
     for (sql, expected) in [
         ("SELECT key,\n  'é', vale FROM a", "line 2, column 8: no such column: vale"),
         ("SELECT \"vale\" FROM a", "line 1, column 8: no such column"),
@@ -195,14 +199,8 @@ fn errors_name_their_cause() {
         ),
         (&format!("SELECT 1 FROM a WHERE 0{}", " AND 0".repeat(2500)), "100 uses of AND"),
         (&format!("SELECT key{} FROM a", "  IN()".repeat(2700)), "depth of at most 100"),
-        (
-            &format!(
-                "SELECT {}zeroblob(1e9){}",
-                "json_extract('' || ".repeat(19),
-                ", '$')".repeat(19)
-            ),
-            "exceeds 2097152 bytes",
-        ),
+        (&nest_extractions(5), "exceeds 2097152 bytes"),
+        (&nest_extractions(19), "at most 1500 expressions"),
         (&format!("WITH u AS (SELECT *{} FROM a) SELECT 1", ",*".repeat(4000)), "not 4001 and 1"),
         (&format!("WITH u AS (SELECT 1 FROM a{}) SELECT 1", ",a".repeat(150)), "not 0 and 151"),
         (&format!("SELECT 'a' LIKE '{}'", "a".repeat(1001)), "pattern too complex"),

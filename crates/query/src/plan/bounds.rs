@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use rusqlite::Connection;
 use rusqlite::types::Value;
+use rusqlite::{Connection, Row};
 use sqlparser::ast::{BinaryOperator, Expr, InTarget};
 
 use super::COLUMNS;
-use super::expressions::{LogReference, is_random};
+use super::expressions::{LogReference, has_expression, is_random};
 use crate::engine::Result;
+use crate::rows::{Cell, read_cell};
 
 const ALL_VALUES: RangeInclusive<i64> = i64::MIN..=i64::MAX;
 
@@ -21,17 +22,12 @@ pub(crate) struct Condition {
 }
 
 pub(super) fn list_conditions(log: &LogReference, conjunct: &Expr) -> Vec<Condition> {
-    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
-    let is_operand = |operand: &&Expr| match operand {
-        // SQLite can group a chain of comparisons differently.
-        Expr::BinaryOp { op: Eq | NotEq | Gt | GtEq | Lt | LtEq, .. } => false,
-        Expr::Value(_)
-        | Expr::Nested(_)
-        | Expr::Function(_)
-        | Expr::Cast { .. }
-        | Expr::UnaryOp { .. }
-        | Expr::BinaryOp { .. } => !log.has_column(operand) && !is_random(operand),
-        _ => false,
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq};
+    // With a collation, other bytes are equal too.
+    let is_operand = |operand: &&Expr| {
+        !log.has_column(operand)
+            && !is_random(operand)
+            && !has_expression(*operand, |part| matches!(part, Expr::Collate { .. }))
     };
     let create_condition = |column, operator, operands: &[&Expr]| {
         let column_index = log.find_column(column).filter(|_| operands.iter().all(is_operand))?;
@@ -58,6 +54,15 @@ pub(super) fn list_conditions(log: &LogReference, conjunct: &Expr) -> Vec<Condit
         _ => [None, None],
     };
     conditions.into_iter().flatten().collect()
+}
+
+/// Text becomes a blob, since it need not be UTF-8. A float bounds nothing.
+fn read_operand(row: &Row) -> rusqlite::Result<Value> {
+    Ok(match read_cell(row, 0)? {
+        Cell::Integer(number) => Value::Integer(number),
+        Cell::Text(bytes) | Cell::Blob(bytes) => Value::Blob(bytes.into()),
+        Cell::Null | Cell::Real(_) => Value::Null,
+    })
 }
 
 pub struct ScanBounds {
@@ -116,13 +121,10 @@ impl ScanBounds {
         };
         for condition in conditions {
             let evaluate =
-                |operand| connection.query_row(&format!("SELECT {operand}"), [], |row| row.get(0));
+                |operand| connection.query_row(&format!("SELECT {operand}"), [], read_operand);
             let values: Vec<_> =
                 condition.operands.iter().map(evaluate).collect::<rusqlite::Result<_>>()?;
             match (condition.column_name, &condition.operator, &values[..]) {
-                ("key", BinaryOperator::Eq, [Value::Text(key)]) => {
-                    bounds.key = Some(key.clone().into())
-                }
                 ("key", BinaryOperator::Eq, [Value::Blob(key)]) => bounds.key = Some(key.clone()),
                 _ => _ = bounds.add_integer_condition(condition, &values),
             }

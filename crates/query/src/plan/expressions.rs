@@ -6,10 +6,10 @@ use sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArguments, Ident, InTarget, Visit, visit_expressions,
     visit_expressions_mut,
 };
-use sqlparser::dialect::SQLiteDialect;
 use sqlparser::parser::Parser;
 
 use super::COLUMNS;
+use super::dialect::ExactDialect;
 
 /// SQLite's, except `min` and `max`.
 const AGGREGATE_NAMES: [&str; 10] = [
@@ -58,7 +58,7 @@ impl LogReference {
         !has_expression(node, |part| match part {
             Expr::Identifier(_) | Expr::CompoundIdentifier(_) => self.find_column(part).is_none(),
             Expr::Function(function) => function.over.is_some() || is_aggregate(function),
-            _ => is_subquery(part),
+            _ => !is_scalar_form(part),
         })
     }
 }
@@ -71,11 +71,58 @@ pub(super) fn has_expression(node: &impl Visit, is_match: impl Fn(&Expr) -> bool
     visit_expressions(node, visit).is_break()
 }
 
-pub(super) fn is_subquery(expression: &Expr) -> bool {
-    match expression {
-        Expr::In { target, .. } => !matches!(target, InTarget::List(_)),
-        _ => matches!(expression, Expr::Subquery(_) | Expr::Exists { .. }),
-    }
+/// Whether SQLite is known to read this node as the parser has, and it is no subquery.
+pub(super) fn is_scalar_form(expression: &Expr) -> bool {
+    use Expr::*;
+    matches!(
+        expression,
+        Between { .. }
+            | BinaryOp { .. }
+            | Case { .. }
+            | Cast { .. }
+            | Collate { .. }
+            | CompoundIdentifier(_)
+            | Function(_)
+            | Identifier(_)
+            | In { target: InTarget::List(_), .. }
+            | IsDistinctFrom(..)
+            | IsNotDistinctFrom(..)
+            | IsNotNull(_)
+            | IsNull(_)
+            | Like { .. }
+            | Nested(_)
+            | Substring { .. }
+            | Trim { .. }
+            | Tuple(_)
+            | UnaryOp { .. }
+            | Value(_)
+    )
+}
+
+/// The name in lower case of a JSON function that `expression` calls, without `json_` or `jsonb_`.
+fn get_json_operation(expression: &Expr) -> Option<String> {
+    let Expr::Function(function) = expression else { return None };
+    let name = get_function_name(function);
+    Some(name.strip_prefix("json")?.trim_start_matches('b').trim_start_matches('_').into())
+}
+
+/// Whether its result can have the subtype that tells JSON from text, which a table does not keep.
+pub(super) fn sets_subtype(expression: &Expr) -> bool {
+    matches!(expression, Expr::BinaryOp { op: BinaryOperator::Arrow, .. })
+        || get_json_operation(expression).is_some_and(|name| name != "valid")
+}
+
+/// Whether its result can depend on the subtype of an argument.
+pub(super) fn reads_subtype(expression: &Expr) -> bool {
+    let others = ["", "array_length", "extract", "type", "valid"];
+    matches!(expression, Expr::Function(function) if get_function_name(function) == "subtype")
+        || get_json_operation(expression).is_some_and(|name| !others.contains(&name.as_str()))
+}
+
+/// Whether it fails for a value that is no JSON.
+pub(super) fn requires_json(expression: &Expr) -> bool {
+    let others = ["array", "extract", "group_array", "group_object", "object", "quote", "valid"];
+    get_json_operation(expression).is_some_and(|name| !others.contains(&name.as_str()))
 }
 
 /// Whether its value can differ for each record although it has no column.
@@ -129,7 +176,7 @@ pub(super) fn join_conjuncts(conjuncts: &[Expr]) -> Option<Expr> {
 
 /// Parses `template`, in which each name of `arguments` stands for its expression.
 pub(super) fn parse_template(template: &str, arguments: &[(&str, &Expr)]) -> Expr {
-    let parser = Parser::new(&SQLiteDialect {}).try_with_sql(template);
+    let parser = Parser::new(&ExactDialect).try_with_sql(template);
     let mut expression =
         parser.and_then(|mut parser| parser.parse_expr()).expect("the template is valid");
     let _ = visit_expressions_mut(&mut expression, |part| {

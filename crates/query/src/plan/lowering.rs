@@ -3,25 +3,37 @@
 //! Each largest expression that depends on one record becomes a column of the fragment. If all
 //! aggregates can be combined from partial ones, the fragment groups by those columns. Its groups are
 //! then at least as fine as the query's, so the rest of the `SELECT` can stay as it is.
+//!
+//! A `SELECT` with any part for which that is not known to be equivalent is left whole.
 
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{
-    BinaryOperator, Distinct, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArguments, GroupByExpr, Ident, LimitClause, OrderBy, OrderByExpr, OrderByKind, Query,
-    Select, SelectItem, UnaryOperator, VisitMut, VisitorMut,
+    Distinct, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
+    GroupByExpr, Ident, LimitClause, OrderBy, OrderByExpr, OrderByKind, Query, Select, SelectItem,
+    UnaryOperator, VisitMut, VisitorMut,
 };
 
 use super::expressions::{
-    LogReference, get_function_name, has_expression, is_aggregate, is_random, is_subquery,
-    join_conjuncts, parse_template, split_conjuncts,
+    LogReference, get_function_name, has_expression, is_aggregate, is_random, is_scalar_form,
+    join_conjuncts, parse_template, reads_subtype, requires_json, sets_subtype, split_conjuncts,
 };
 use super::{COLUMNS, Fragment, GENERATED_PREFIX, generate_name};
 
+/// What the rest of the statement does with a `SELECT`.
+pub(super) struct Surroundings<'a> {
+    /// It has the `ORDER BY` and the `LIMIT`.
+    pub query: &'a mut Query,
+    pub is_compound: bool,
+    pub is_nested: bool,
+    /// Whether any part of the statement does.
+    pub reads_subtypes: bool,
+}
+
 struct Column {
     sql: String,
-    /// It gives the column the affinity of its expression.
-    type_name: String,
+    /// Empty unless it is a column of the log. No type converts a value then.
+    type_name: &'static str,
     /// The aggregate that combines its values, if it is a partial aggregate.
     merge_function: Option<&'static str>,
 }
@@ -29,6 +41,8 @@ struct Column {
 struct Lowering<'a> {
     log: &'a LogReference,
     is_grouped: bool,
+    /// Without `GROUP BY`, an aggregation of no record evaluates the other expressions for nulls.
+    moves_only_columns: bool,
     columns: Vec<Column>,
     /// What a grouped fragment computes from each record. SQLite would otherwise sort whole values,
     /// and parse each one again after the sort.
@@ -39,8 +53,24 @@ fn format_input_name(index: usize) -> String {
     format!("input{index}")
 }
 
-fn is_generated(expression: &Expr) -> bool {
-    matches!(expression, Expr::Identifier(name) if name.value.starts_with(GENERATED_PREFIX))
+/// The fragment's column, if `expression` is a result of [`Lowering::add_scalar`].
+fn find_generated_name(expression: &Expr) -> Option<Expr> {
+    match expression {
+        Expr::Identifier(name) if name.value.starts_with(GENERATED_PREFIX) => {
+            Some(expression.clone())
+        }
+        Expr::UnaryOp { op: UnaryOperator::Plus, expr } | Expr::Cast { expr, .. } => {
+            matches!(**expr, Expr::Identifier(_)).then(|| find_generated_name(expr))?
+        }
+        _ => None,
+    }
+}
+
+fn remove_parentheses(expression: &Expr) -> &Expr {
+    match expression {
+        Expr::Nested(inner) => remove_parentheses(inner),
+        _ => expression,
+    }
 }
 
 fn is_distinct(function: &Function) -> bool {
@@ -48,37 +78,23 @@ fn is_distinct(function: &Function) -> bool {
         if list.duplicate_treatment == Some(DuplicateTreatment::Distinct))
 }
 
-/// Whether the parsed tree of `expression` can differ from SQLite's, outside any parentheses.
-fn has_uncertain_precedence(expression: &Expr) -> bool {
-    use BinaryOperator::*;
-    match expression {
-        Expr::BinaryOp { op: And | Or, .. } | Expr::UnaryOp { op: UnaryOperator::Not, .. } => false,
-        Expr::BinaryOp { op: Plus | Minus | Multiply | Divide | Modulo, left, right } => {
-            has_uncertain_precedence(left) || has_uncertain_precedence(right)
-        }
-        Expr::BinaryOp { op: Eq | NotEq | Gt | GtEq | Lt | LtEq, left, .. } => {
-            matches!(**left, Expr::BinaryOp { op: Eq | NotEq, .. })
-        }
-        Expr::UnaryOp { expr, .. } => matches!(**expr, Expr::BinaryOp { .. }),
-        Expr::BinaryOp { op, left, right } => [left, right].into_iter().any(|side| match &**side {
-            Expr::BinaryOp { op: other, .. } => other != op || has_uncertain_precedence(side),
-            _ => false,
-        }),
-        _ => false,
-    }
-}
-
 impl Lowering<'_> {
-    fn get_type_name(&self, expression: &Expr) -> String {
-        match expression {
-            Expr::Nested(inner) => self.get_type_name(inner),
-            Expr::Cast { data_type, .. } => data_type.to_string(),
-            _ => self.log.find_column(expression).map_or("", |index| COLUMNS[index].1).into(),
+    /// Returns a reference to the new column, which has the affinity of `expression`.
+    fn add_scalar(&mut self, expression: &Expr) -> Expr {
+        let column = self.add_column(expression, None);
+        match remove_parentheses(expression).clone() {
+            _ if self.log.find_column(expression).is_some() => column,
+            // A second cast changes no value.
+            Expr::Cast { kind, data_type, format, .. } => {
+                Expr::Cast { kind, expr: column.into(), data_type, format }
+            }
+            _ => Expr::UnaryOp { op: UnaryOperator::Plus, expr: column.into() },
         }
     }
 
     fn add_input(&mut self, expression: &Expr) -> Expr {
-        let sql = expression.to_string();
+        // Without an affinity, the subquery converts no value.
+        let sql = format!("+({expression})");
         let index = self.inputs.iter().position(|input| *input == sql);
         let index = index.filter(|_| !is_random(expression)).unwrap_or_else(|| {
             self.inputs.push(sql);
@@ -92,7 +108,7 @@ impl Lowering<'_> {
             true => self.add_input(expression).to_string(),
             false => expression.to_string(),
         };
-        let type_name = self.get_type_name(expression);
+        let type_name = self.log.find_column(expression).map_or("", |index| COLUMNS[index].1);
         let index = self.columns.iter().position(|column| column.sql == sql);
         let index = index.filter(|_| !is_random(expression)).unwrap_or_else(|| {
             self.columns.push(Column { sql, type_name, merge_function });
@@ -108,6 +124,7 @@ impl Lowering<'_> {
             && matches!(&function.args, FunctionArguments::List(list) if list.clauses.is_empty())
             && self.log.can_evaluate(&function.args)
             && self.log.can_evaluate(&function.filter)
+            && !function.filter.as_deref().is_some_and(is_random)
     }
 
     /// Returns the expression that combines the partial results of `function`.
@@ -116,6 +133,9 @@ impl Lowering<'_> {
         if let FunctionArguments::List(list) = &mut function.args
             && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))] = &mut list.args[..]
         {
+            if let Some(filter) = &function.filter {
+                *argument = parse_template("iif(c, x, NULL)", &[("c", filter), ("x", argument)]);
+            }
             *argument = self.add_input(argument);
         }
         if let Some(filter) = &mut function.filter {
@@ -144,7 +164,12 @@ impl Lowering<'_> {
     fn add_grouping(&self, fragment: &mut Fragment, keys: Option<Vec<String>>) {
         let names = (0..).map(generate_name).zip(&self.columns);
         let scalars = names.clone().filter(|(_, column)| column.merge_function.is_none());
-        let keys = keys.unwrap_or_else(|| scalars.map(|(name, _)| name.to_string()).collect());
+        // 3 and 3.0 are one group, but the final statement can tell them apart.
+        let format_key = |(name, column): (Ident, &Column)| match column.type_name {
+            "" => format!("{name}, typeof({name}) = 'real'"),
+            _ => name.to_string(),
+        };
+        let keys = keys.unwrap_or_else(|| scalars.map(format_key).collect());
         let clause = match keys.is_empty() {
             true => "HAVING count(*) > 0".into(),
             false => format!("GROUP BY {}", keys.join(", ")),
@@ -166,9 +191,12 @@ impl VisitorMut for Lowering<'_> {
         match &*expression {
             Expr::Tuple(_) => {}
             _ if self.log.can_evaluate(expression) => {
-                let is_variable = self.log.has_column(expression) || is_random(expression);
-                if is_variable {
-                    *expression = self.add_column(expression, None);
+                let is_moved = match self.moves_only_columns {
+                    true => self.log.find_column(expression).is_some(),
+                    false => self.log.has_column(expression) || is_random(expression),
+                };
+                if is_moved {
+                    *expression = self.add_scalar(expression);
                 }
             }
             Expr::Function(function)
@@ -176,11 +204,14 @@ impl VisitorMut for Lowering<'_> {
             {
                 *expression = self.split_aggregate(function);
             }
-            // A table does not keep the mark that tells JSON from text.
-            Expr::Function(function) if get_function_name(function).starts_with("json") => {
-                return ControlFlow::Break(());
+            _ if reads_subtype(expression) => return ControlFlow::Break(()),
+            Expr::Function(function) if self.moves_only_columns && is_aggregate(function) => {
+                let mut function = function.clone();
+                self.moves_only_columns = false;
+                function.visit(self)?;
+                self.moves_only_columns = true;
+                *expression = Expr::Function(function);
             }
-            _ if has_uncertain_precedence(expression) => return ControlFlow::Break(()),
             _ => {}
         }
         ControlFlow::Continue(())
@@ -229,7 +260,7 @@ fn find_result_column<'a>(projection: &'a [SelectItem], term: &Expr) -> Option<&
 
 /// The fragment's column that the lowered `term` equals.
 fn find_fragment_column(projection: &[SelectItem], term: &Expr) -> Option<Expr> {
-    Some(find_result_column(projection, term).unwrap_or(term).clone()).filter(is_generated)
+    find_generated_name(find_result_column(projection, term).unwrap_or(term))
 }
 
 /// Makes `fragment` return only the rows that can be within `limit`.
@@ -257,43 +288,79 @@ fn add_limit(
     Some(())
 }
 
-/// `query` has the `ORDER BY` and the `LIMIT` of `original`, if it has any. With `None`, nothing is changed.
+/// Whether each name keeps its meaning after [`expand_projection`]. The terms of a compound's `order`
+/// can also equal the expression of a result column.
+fn preserves_names(log: &LogReference, projection: &[SelectItem], order: &[OrderByExpr]) -> bool {
+    let is_shadowed = |item: &SelectItem| match item {
+        SelectItem::UnnamedExpr(expression) => log.find_column(expression).is_some_and(|index| {
+            find_result_column(projection, &Expr::Identifier(Ident::new(COLUMNS[index].0)))
+                .is_some()
+        }),
+        _ => false,
+    };
+    let is_renamed = |column_index: usize| {
+        projection.iter().any(|item| matches!(item, SelectItem::ExprWithAlias { expr, alias }
+            if log.find_column(expr) == Some(column_index) && !alias.value.eq_ignore_ascii_case(COLUMNS[column_index].0)))
+    };
+    let is_name = |term: &OrderByExpr| match &term.expr {
+        Expr::Identifier(_) => !log.find_column(&term.expr).is_some_and(is_renamed),
+        expression => parse_count(expression).is_some(),
+    };
+    !projection.iter().any(is_shadowed) && order.iter().all(is_name)
+}
+
+/// With `None`, nothing is changed.
 pub(super) fn lower_select(
     log: &LogReference,
     table_name: Ident,
     original: &mut Select,
-    query: Option<&mut Query>,
+    Surroundings { query, is_compound, is_nested, reads_subtypes }: Surroundings,
 ) -> Option<Fragment> {
-    let (original_order, limit) = match query {
-        Some(Query {
-            order_by: Some(OrderBy { kind: OrderByKind::Expressions(terms), .. }),
-            limit_clause,
-            ..
-        }) => (terms, limit_clause.as_ref()),
-        query => (&mut Vec::new(), query.and_then(|query| query.limit_clause.as_ref())),
+    let terms = match &mut query.order_by {
+        Some(OrderBy { kind: OrderByKind::Expressions(terms), .. }) => terms,
+        _ => &mut Vec::new(),
     };
+    let (original_order, compound_order, limit) = match is_compound {
+        true => (&mut Vec::new(), &terms[..], None),
+        false => (terms, &[][..], query.limit_clause.as_ref()),
+    };
+    if !preserves_names(log, &original.projection, compound_order) {
+        return None;
+    }
     let (mut select, mut order) = (original.clone(), original_order.clone());
     select.projection = expand_projection(log, std::mem::take(&mut select.projection));
     let (pushed, remaining): (Vec<_>, Vec<_>) =
         split_conjuncts(select.selection.take()).into_iter().partition(|e| log.can_evaluate(e));
     select.selection = join_conjuncts(&remaining);
 
-    let mut lowering = Lowering { log, is_grouped: false, columns: Vec::new(), inputs: Vec::new() };
+    let mut lowering = Lowering {
+        log,
+        is_grouped: false,
+        moves_only_columns: false,
+        columns: Vec::new(),
+        inputs: Vec::new(),
+    };
     let has_part = |is_match: &dyn Fn(&Expr) -> bool| {
         has_expression(&select, is_match) || has_expression(&order, is_match)
     };
     let has_function = |is_match: &dyn Fn(&Function) -> bool| {
         has_part(&|part| matches!(part, Expr::Function(function) if is_match(function)))
     };
-    if has_part(&|part| is_subquery(part) || matches!(part, Expr::Collate { .. })) {
-        return None;
-    }
     let has_groups =
         matches!(&select.group_by, GroupByExpr::Expressions(terms, _) if !terms.is_empty());
     let (has_window, has_distinct_argument) =
         (has_function(&|f| f.over.is_some()), has_function(&is_distinct));
     let (is_aggregation, has_filter) =
         (has_groups || has_function(&is_aggregate), has_function(&|f| f.filter.is_some()));
+    // SQLite evaluates a result column only for the rows that pass the later filters.
+    let has_later_filter = select.selection.is_some() || (is_nested && !is_aggregation);
+    if has_part(&|part| !is_scalar_form(part))
+        || (has_later_filter && has_part(&requires_json))
+        || (is_nested && reads_subtypes && has_part(&sets_subtype))
+    {
+        return None;
+    }
+    lowering.moves_only_columns = is_aggregation && !has_groups;
     lowering.is_grouped = match is_aggregation {
         true => !has_function(&|f| is_aggregate(f) && !is_distinct(f) && !lowering.can_split(f)),
         false => select.distinct == Some(Distinct::Distinct) && !has_window,

@@ -1,6 +1,7 @@
 //! Splits a query into fragments, each of which reads one log, and a final statement.
 
 mod bounds;
+mod dialect;
 mod expressions;
 mod lowering;
 mod parsing;
@@ -15,8 +16,10 @@ use sqlparser::ast::{
 
 pub use self::bounds::ScanBounds;
 use self::bounds::{Condition, list_conditions};
-use self::expressions::{LogReference, join_conjuncts, split_conjuncts};
-use self::lowering::lower_select;
+use self::expressions::{
+    LogReference, has_expression, join_conjuncts, reads_subtype, split_conjuncts,
+};
+use self::lowering::{Surroundings, lower_select};
 use self::parsing::{ParsedQuery, parse_query};
 use crate::engine::Result;
 
@@ -101,6 +104,9 @@ struct Planner {
     scopes: Vec<Vec<String>>,
     /// Whether the query can read each of [`COLUMNS`].
     used_columns: [bool; COLUMNS.len()],
+    /// A column has a name and a collation, which the expression that it replaces lacks.
+    allows_lowering: bool,
+    reads_subtypes: bool,
 }
 
 impl Planner {
@@ -161,19 +167,23 @@ impl Planner {
         select.selection = join_conjuncts(&conjuncts);
     }
 
-    /// The `ORDER BY` and `LIMIT` of `query` apply directly to `body`, if it is given.
-    fn plan_body(&mut self, body: &mut SetExpr, query: Option<&mut Query>) {
+    /// The `ORDER BY` and `LIMIT` of `query` apply directly to `body`, unless that is a part of a
+    /// compound `SELECT`.
+    fn plan_body(&mut self, body: &mut SetExpr, query: &mut Query, is_compound: bool) {
         match body {
             SetExpr::SetOperation { left, right, .. } => {
-                self.plan_body(left, None);
-                self.plan_body(right, None);
+                self.plan_body(left, query, true);
+                self.plan_body(right, query, true);
             }
             SetExpr::Select(select) => {
                 let table_name = generate_name(self.fragments.len());
+                let (is_nested, reads_subtypes) = (self.scopes.len() > 1, self.reads_subtypes);
+                let surroundings = Surroundings { query, is_compound, is_nested, reads_subtypes };
                 if let [item] = &select.from[..]
                     && item.joins.is_empty()
+                    && self.allows_lowering
                     && let Some(log) = self.find_log(&item.relation, true)
-                    && let Some(fragment) = lower_select(&log, table_name, select, query)
+                    && let Some(fragment) = lower_select(&log, table_name, select, surroundings)
                 {
                     self.replace_log(&mut select.from[0].relation, log, fragment);
                 } else {
@@ -192,7 +202,7 @@ impl VisitorMut for Planner {
         let tables = query.with.iter().flat_map(|with| &with.cte_tables);
         self.scopes.push(tables.map(|table| table.alias.name.value.clone()).collect());
         let mut body = query.body.clone();
-        self.plan_body(&mut body, Some(query));
+        self.plan_body(&mut body, query, false);
         query.body = body;
         ControlFlow::Continue(())
     }
@@ -212,8 +222,16 @@ impl VisitorMut for Planner {
 
 /// Creates tables in `connection`.
 pub(crate) fn create_plan(connection: &Connection, sql: &str) -> Result<Plan> {
-    let ParsedQuery { mut query, columns, used_columns } = parse_query(connection, sql)?;
-    let mut planner = Planner { fragments: Vec::new(), scopes: Vec::new(), used_columns };
+    let ParsedQuery { mut query, columns, used_columns, has_natural_join } =
+        parse_query(connection, sql)?;
+    let has_collation = has_expression(&query, |part| matches!(part, Expr::Collate { .. }));
+    let mut planner = Planner {
+        fragments: Vec::new(),
+        scopes: Vec::new(),
+        used_columns,
+        allows_lowering: !(has_collation || has_natural_join),
+        reads_subtypes: has_expression(&query, reads_subtype),
+    };
     let _ = query.visit(&mut planner);
     Ok(Plan { columns, fragments: planner.fragments, final_sql: query.to_string() })
 }

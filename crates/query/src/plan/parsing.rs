@@ -5,15 +5,18 @@ use std::ops::ControlFlow;
 use rusqlite::Connection;
 use sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, InTarget, Query, Select,
-    SelectItem, Statement, TableFactor, Visit, Visitor, visit_expressions, visit_expressions_mut,
+    SelectItem, Statement, TableFactor, Value, Visit, Visitor, visit_expressions,
+    visit_expressions_mut,
 };
 use sqlparser::dialect::SQLiteDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
+use super::dialect::ExactDialect;
 use super::expressions::{get_function_name, parse_template};
 use super::{COLUMNS, GENERATED_PREFIX, format_record_table};
+use crate::allocator::run_with_deferred_budget;
 use crate::engine::{INVALID_JSON_FUNCTION, MAX_EXPRESSION_DEPTH, QueryError, Result};
 
 /// These bound the recursion and the backtracking of both parsers.
@@ -40,6 +43,7 @@ pub(super) struct ParsedQuery {
     /// The names of the result's columns.
     pub columns: Vec<String>,
     pub used_columns: [bool; COLUMNS.len()],
+    pub has_natural_join: bool,
 }
 
 fn create_error_at(Location { line, column }: Location, message: &str) -> QueryError {
@@ -64,7 +68,8 @@ fn check_statement(connection: &Connection, sql: &str) -> Result<Vec<String>> {
     for _ in 0..=MAX_LOG_COUNT {
         let (message, byte_offset) = match connection.prepare(sql) {
             Ok(statement) if statement.readonly() && statement.parameter_count() == 0 => {
-                return Ok(statement.column_names().map(Into::into).collect());
+                let list_names = || Ok(statement.column_names().map(Into::into).collect());
+                return Ok(run_with_deferred_budget(list_names)?);
             }
             Ok(_) | Err(rusqlite::Error::MultipleStatement) => return Err(create_statement_error()),
             Err(rusqlite::Error::SqlInputError { msg, offset, .. }) => (msg, Some(offset as usize)),
@@ -83,9 +88,10 @@ fn check_statement(connection: &Connection, sql: &str) -> Result<Vec<String>> {
                 None => QueryError::Invalid(message),
             });
         };
-        if connection.execute(&format_record_table(name), []).is_err() {
-            return Err(QueryError::Invalid(format!("{message}; {QUOTING_HINT}")));
-        }
+        connection.execute(&format_record_table(name), []).map_err(|error| match error.into() {
+            QueryError::Invalid(_) => QueryError::Invalid(format!("{message}; {QUOTING_HINT}")),
+            error => error,
+        })?;
     }
     Err(QueryError::Invalid(format!("a query reads at most {MAX_LOG_COUNT} topics and forks")))
 }
@@ -167,20 +173,12 @@ fn find_used_columns(sql: &str, tokens: &[TokenWithSpan]) -> [bool; COLUMNS.len(
 
 /// The document, if `expression` extracts a part of one.
 fn find_json_operand(expression: &mut Expr) -> Option<&mut Expr> {
-    use BinaryOperator::{Arrow, LongArrow, StringConcat};
+    use BinaryOperator::{Arrow, LongArrow};
     match expression {
-        Expr::BinaryOp { left, op: Arrow | LongArrow, .. } => {
-            // In SQLite, these bind more tightly than in the parsed tree.
-            let mut operand = &mut **left;
-            while let Expr::BinaryOp { op, right, .. } = operand {
-                if matches!(op, Arrow | LongArrow | StringConcat) {
-                    return None;
-                }
-                operand = right;
-            }
-            Some(operand)
-        }
-        Expr::Function(function) if get_function_name(function) == "json_extract" => {
+        Expr::BinaryOp { left, op: Arrow | LongArrow, .. } => Some(left),
+        Expr::Function(function)
+            if ["json_extract", "jsonb_extract"].contains(&&*get_function_name(function)) =>
+        {
             let FunctionArguments::List(list) = &mut function.args else { return None };
             match list.args.first_mut()? {
                 FunctionArg::Unnamed(FunctionArgExpr::Expr(document)) => Some(document),
@@ -191,20 +189,36 @@ fn find_json_operand(expression: &mut Expr) -> Option<&mut Expr> {
     }
 }
 
-fn normalize_expression(expression: &mut Expr) {
+/// Returns a copy of `expression` whose guards count nothing.
+fn remove_counters(expression: &Expr) -> Expr {
+    let mut copy = expression.clone();
+    let _ = visit_expressions_mut(&mut copy, |part| {
+        if matches!(part, Expr::Function(f) if get_function_name(f) == INVALID_JSON_FUNCTION) {
+            *part = Expr::value(Value::Null);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    copy
+}
+
+/// Returns the number of expressions that it has added.
+fn normalize_expression(expression: &mut Expr) -> usize {
     // It would be printed as `--`, which starts a comment.
     if let Expr::UnaryOp { expr: operand, .. } = expression
         && matches!(**operand, Expr::UnaryOp { .. })
     {
         **operand = Expr::Nested(operand.clone());
     }
-    // SQLite fails a query at the first value that is no JSON. The guard repeats its operand, so
-    // nested guards would grow exponentially.
-    if let Some(document) = find_json_operand(expression)
-        && !document.to_string().contains(INVALID_JSON_FUNCTION)
-    {
-        let template = format!("iif(json_valid(x, 2), x, {INVALID_JSON_FUNCTION}(x))");
-        *document = parse_template(&template, &[("x", document)]);
+    // SQLite fails a query at the first value that is no JSON. The result of `->` is JSON or null.
+    match find_json_operand(expression) {
+        None | Some(Expr::BinaryOp { op: BinaryOperator::Arrow, .. }) => 0,
+        Some(document) => {
+            // The flags accept JSON5 and JSONB, as an extraction does.
+            let template = format!("iif(json_valid(x, 10), y, {INVALID_JSON_FUNCTION}(y))");
+            let (copy, old_count) = (remove_counters(document), count_expressions(document));
+            *document = parse_template(&template, &[("x", document), ("y", &copy)]);
+            count_expressions(document) - old_count
+        }
     }
 }
 
@@ -264,16 +278,20 @@ impl Visitor for SizeChecker {
 }
 
 /// The literals of an `IN` list are small, and do not count.
-fn check_expression_count(query: &Query) -> Result<()> {
+fn count_expressions(node: &impl Visit) -> usize {
     let (mut count, mut literal_count) = (0, 0);
-    let _ = visit_expressions(query, |expression| {
+    let _ = visit_expressions(node, |expression| {
         count += 1;
         if let Expr::In { target: InTarget::List(list), .. } = expression {
             literal_count += list.iter().filter(|item| matches!(item, Expr::Value(_))).count();
         }
         ControlFlow::<()>::Continue(())
     });
-    match count - literal_count {
+    count - literal_count
+}
+
+fn check_expression_count(count: usize) -> Result<()> {
+    match count {
         ..=MAX_EXPRESSION_COUNT => Ok(()),
         count => Err(QueryError::Invalid(format!(
             "a query has at most {MAX_EXPRESSION_COUNT} expressions and operands, not {count}; an extraction from JSON counts as 8, and a literal in an IN list as none"
@@ -302,8 +320,11 @@ pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQu
     }
     let (columns, used_columns) =
         (check_statement(connection, sql)?, find_used_columns(sql, &tokens));
+    let has_natural_join = tokens
+        .iter()
+        .any(|t| matches!(&t.token, Token::Word(word) if word.keyword == Keyword::NATURAL));
     let statements =
-        Parser::new(&SQLiteDialect {}).with_tokens_with_locations(tokens).parse_statements();
+        Parser::new(&ExactDialect).with_tokens_with_locations(tokens).parse_statements();
     let statements =
         statements.map_err(|error| QueryError::Invalid(format!("unsupported syntax: {error}")))?;
     let Ok([Statement::Query(mut query)]) = <[_; 1]>::try_from(statements) else {
@@ -326,11 +347,14 @@ pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQu
             "a query has at most {MAX_WILDCARD_COUNT} wildcards and {MAX_TABLE_COUNT} uses of tables, not {wildcard_count} and {table_count}"
         )));
     }
-    check_expression_count(&query)?;
-    let _ = visit_expressions_mut(&mut query, |expression| {
-        normalize_expression(expression);
-        ControlFlow::<()>::Continue(())
+    // A guard repeats its operand, so nested guards grow exponentially.
+    let mut count = count_expressions(&query);
+    check_expression_count(count)?;
+    let result = visit_expressions_mut(&mut query, |expression| {
+        count += normalize_expression(expression);
+        check_expression_count(count).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     });
-    check_expression_count(&query)?;
-    Ok(ParsedQuery { query, columns, used_columns })
+    result
+        .break_value()
+        .map_or(Ok(ParsedQuery { query, columns, used_columns, has_natural_join }), Err)
 }
