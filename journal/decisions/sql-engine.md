@@ -24,7 +24,7 @@ aggregates whenever their size has doubled.
 
 - `sqlite3-parser` 0.17 has SQLite's exact grammar, but its tree is immutable.
 - `sqlparser` differs from SQLite in precedence and in tokens: it read `0X1F` as `0` with an alias, which gave a wrong result. SQLite therefore
-  checks the text first, the planner leaves an expression of uncertain precedence whole, and a test compares split queries with plain SQLite.
+  checks the text first, the planner parses with [SQLite's precedence](../bugs/reads/query-differs-from-sqlite.md), and a test compares split queries with plain SQLite.
 - SQLite's limit on the depth of an expression did not protect the planner: its parser simplifies `0 AND 0 AND ...`, and 1,500 terms ended a node.
   The planner now checks the depth of its own tree.
 - SQLite's heap limit is for the whole process. An allocator with a budget in a thread-local variable gives each query its own.

@@ -77,6 +77,8 @@ class Topic(Resource):
     ) -> Generator[Record, None, None]:
         """Yields the records that exist at the call, in offset order within each partition.
 
+        It ends with an error if compaction has replaced such records by later ones.
+
         Args:
             partitions: The default is all.
             offsets: Where partitions start. The others start at their first record.
@@ -122,7 +124,24 @@ class Topic(Resource):
             check_existence,
             read_record,
         )
+        if not follow and not description["is_fork"]:
+            records = self._check_compaction_after(records, topic_id, ranges)
         return renew_during_iteration(records, lambda index: read_page(index, end_offset=0))
+
+    def _check_compaction_after(
+        self, records: Generator[Record, None, None], topic_id: int | None, ranges: dict[int, range]
+    ) -> Generator[Record, None, None]:
+        """A pass beyond the end of a range can have removed a key's only record in that range."""
+        yield from records
+        path = build_path("topics", self.name)
+        for entry in self._api.send_request("GET", path, expected_id=topic_id)["partitions"]:
+            offsets = ranges.get(entry["partition"])
+            if offsets and entry.get("compaction_horizon", 0) > offsets.stop:
+                raise ForklogError(
+                    f"partition {entry['partition']} of {self.name} was compacted beyond the end "
+                    f"offset {offsets.stop} during the replay, so it could lack keys; "
+                    "repeat it, or replay a fork"
+                )
 
     def search_records(
         self,

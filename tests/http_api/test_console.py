@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import signal
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from support.clients import ConfluentClient, make_values
 from support.cluster import Cluster, run_cluster
 from support.http import HttpClient
 from support.links import open_link
+from support.transactions import start_producer, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
 BROWSER_NAMES = ["chromium", "chromium-browser", "google-chrome"]
@@ -591,3 +593,101 @@ def test_shows_linked_topics_and_why_they_stop(
         expect(card).to_contain_text("Partition 0: the source's topic has another ID")
         ConfluentClient(cluster.bootstrap_servers).delete_topic(name)
         expect(card).to_have_count(0)
+
+
+def test_pages_count_records_and_note_an_open_transaction(
+    page: Page, cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    producer = start_producer(cluster, topic)
+    for first_index in (0, 40):
+        api.append_values(topic, [f"value-{first_index + index}" for index in range(40)])
+        write_value(producer, topic, b"aborted")
+        for _ in range(120):
+            producer.produce(topic, b"aborted", partition=0)
+        assert producer.flush(TIMEOUT_S) == 0
+        producer.abort_transaction(TIMEOUT_S)
+    rows = page.locator(".record")
+    page.goto(f"/#/records?name={topic}")
+    expect(rows).to_contain_text([f"value-{index}" for index in range(30, 80)])
+    page.get_by_role("link", name="Older").click()
+    expect(rows).to_have_count(30)
+    expect(rows.last).to_contain_text("value-29")
+
+    write_value(producer, topic, b"open")
+    api.append_records(topic, [{"key": "k", "value": "behind"}])
+    page.get_by_role("link", name="Follow").click()
+    expect(rows.first).to_contain_text("value-79")
+    expect(page.locator(".notice")).to_contain_text("from offset 324 wait for an open transaction")
+    page.goto(f"/#/records?name={topic}&key=k")
+    expect(page.get_by_role("alert")).to_contain_text("open transaction")
+    producer.commit_transaction(TIMEOUT_S)
+    expect(rows).to_contain_text(["behind"])
+    expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_since_accepts_the_time_column(page: Page, api: HttpClient, topic: str) -> None:
+    api.append_records(topic, [{"value": f"value-{i}", "timestamp_ms": 10**12 + i} for i in (0, 1)])
+    page.goto(f"/#/records?name={topic}")
+    page.get_by_label("Since").fill(page.locator(".record:last-child span").nth(2).inner_text())
+    page.get_by_role("button", name="Show").click()
+    expect(page.get_by_role("status")).to_contain_text(re.compile("^1 record .*complete"))
+    expect(page.locator(".record")).to_contain_text(["value-1"])
+
+
+def test_follow_ends_with_its_fork(page: Page, api: HttpClient, topic: str, fork: str) -> None:
+    api.create_fork(fork, topic)
+    page.goto(f"/#/records?name={fork}&live=1")
+    expect(page.locator(".actions .dot.good")).to_be_visible()
+    api.send_request("DELETE", f"/v1/forks/{fork}")
+    expect(page.locator(".title .actions")).to_contain_text("Follow has ended")
+    expect(page.locator(".actions .dot.good")).to_have_count(0)
+
+
+def test_fork_details_name_edits_the_branch_and_a_missing_config(
+    page: Page, api: HttpClient, topic: str, fork: str, name: str
+) -> None:
+    api.append_values(topic, ["first", "second"])
+    api.create_fork(fork, topic, edits=[{"partition": 0, "offset": 0, "operation": "omit"}])
+    page.goto(f"/#/forks?name={fork}")
+    expect(page.locator("aside")).to_contain_text("has edits")
+
+    body = {"name": f"{name}-branch", "topics": [topic], "password": "0123456789abcdef" * 2}
+    api.fetch_json("POST", "/v1/branches", body)
+    page.goto(f"/#/forks?name={name}-branch:{topic}")
+    page.get_by_role("button", name="Drop", exact=True).click()
+    expect(page.get_by_role("dialog")).to_contain_text(f"The branch {name}-branch loses")
+
+    api.create_fork(f"{fork}-plain", topic)
+    page.goto(f"/#/forks?name={fork}-plain")
+    page.get_by_role("button", name="Promote").click()
+    expect(page.get_by_role("dialog")).to_contain_text(re.compile("fork.promote.enable.*config"))
+    expect(page.get_by_role("dialog")).not_to_contain_text("Drop unused forks")
+
+
+def test_lease_follows_the_clock_of_the_node(page: Page, api: HttpClient, topic: str) -> None:
+    api.create_fork(f"0-{topic}", topic, configs={"fork.lease.ms": "3600000"})
+    page.clock.set_system_time(time.time() + 7200)
+    page.goto("/#/forks")
+    page.get_by_label("Filter").fill(f"0-{topic}")
+    expect(page.locator(".rows .row").last).to_contain_text(re.compile(r"1 h|5\d min"))
+
+
+def test_records_and_forks_name_a_paused_node_and_recover(
+    page: Page, cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.append_values(topic, ["first"])
+    api.create_fork(fork, topic)
+    page.clock.install()
+    for view, selector in [(f"records?name={topic}", ".record"), ("forks", ".rows .row")]:
+        page.goto("/#/overview")
+        expect(page.locator(".health")).to_have_text("healthy")
+        os.kill(cluster.nodes[1].pid, signal.SIGSTOP)
+        try:
+            with page.expect_request(re.compile("/v1/(topics/|forks)")):
+                page.evaluate("(view) => (location.hash = `#/${view}`)", view)
+            page.clock.fast_forward(13_000)
+            expect(page.get_by_role("alert")).to_contain_text(re.compile("Node 1 .* not respond"))
+        finally:
+            os.kill(cluster.nodes[1].pid, signal.SIGCONT)
+        expect(page.locator(selector).first).to_be_visible()
+        expect(page.get_by_role("alert")).to_have_count(0)

@@ -17,8 +17,6 @@ BRANCH_POINT_DURATION_S = 15
 CLOCK_ERROR_S = 1
 # The controller learns within this time that a disk has space again.
 STOP_DELAY_S = 5
-# A creation can be refused for these reasons, which the manual lists.
-REFUSAL_REASONS = ("compact", "no branch point", "pin budget", "memory", "after the edited offset")
 FIELD_INDEXES = {"key": 1, "headers": 2, "value": 3, "timestamp_ms": 4}
 
 
@@ -71,15 +69,16 @@ class Model:
     def __init__(self, events: list[Event]) -> None:
         self.events = defaultdict(list)
         self.disk_faults = [event for event in events if event["kind"] == "full_disk"]
-        # The model of a sequence has no stopped forks.
-        stopped_sequences = {
-            event["sequence_start"]
+        # The model of a sequence has no stopped forks, so it holds until the disk becomes full.
+        stop_times = {
+            event["sequence_start"]: faults[0]["start"]
             for event in events
             if event["kind"] == "stop"
-            and self.may_have_stopped(event["sequence_start"], event["end"])
+            and (faults := self.list_disk_faults(event["sequence_start"], event["end"]))
         }
         for event in events:
-            if event.get("sequence_start") not in stopped_sequences:
+            stop_time = stop_times.get(event.get("sequence_start"))
+            if stop_time is None or event["end"] < stop_time:
                 self.events[event["kind"]].append(event)
         # By ID, the rows of each read of a severed fork.
         self.reads = {e["id"]: e["logs"][0]["rows"] for e in self.events["view"] if "id" in e}
@@ -109,9 +108,9 @@ class Model:
             for record in records:
                 self.key_records[key].setdefault(record.row[1], []).append(record)
 
-    def may_have_stopped(self, start: float, end: float) -> bool:
-        """Whether a full disk can have stopped a continuous fork that existed in that time."""
-        return any(e["start"] < end and start < e["end"] + STOP_DELAY_S for e in self.disk_faults)
+    def list_disk_faults(self, start: float, end: float) -> list[Event]:
+        """Those that can have stopped a continuous fork, or refused a new fork, in that time."""
+        return [e for e in self.disk_faults if e["start"] < end and start < e["end"] + STOP_DELAY_S]
 
     def find_record(self, topic: str, partition: int, offset: int) -> Written | None:
         return self.records[topic, partition].get(offset)
@@ -176,7 +175,7 @@ def build_requirement(
     point, is_linked = view["point"], log["topic"] == "remote"
     is_stopped = log.get("is_follower_stopped") or log.get("is_stopped")
     start = 0 if log.get("is_follower_stopped") else view["start"]
-    if is_stopped and model.may_have_stopped(start, view["end"]):
+    if is_stopped and model.list_disk_faults(start, view["end"]):
         # A stop acts as a fork point.
         point, is_linked = "offsets", False
     if point == "final":
@@ -393,6 +392,20 @@ def check_retries(model: Model) -> Violations:
             yield "no_duplicate", str(event)
 
 
+def is_refusal_justified(model: Model, event: Event) -> bool:
+    """Whether the request and the faults meet the condition that the message names."""
+    body, message = event["body"], event["message"]
+    if "pin budget" in message:
+        return bool(model.list_disk_faults(event["start"], event["end"]))
+    if "no branch point" in message:
+        return "topics" in body and "timestamp" in body
+    if "after the edited offset" in message:
+        return bool(body.get("edits") and body.get("copy_groups"))
+    # Only a request that names an earlier position can lie below the horizon.
+    has_position = any(body.get(key) for key in ("offsets", "timestamp", "edits", "copy_groups"))
+    return "compact" in message and event["is_compacted"] and has_position
+
+
 def check_progress(model: Model) -> Violations:
     for event in model.events["failure"]:
         yield "progress", str(event)
@@ -404,7 +417,7 @@ def check_progress(model: Model) -> Violations:
     elif final_offsets[0] != final_offsets[1]:
         yield "cutover", f"the clusters have the group offsets {final_offsets}"
     for event in model.events["refusal"]:
-        if not any(reason in event["message"] for reason in REFUSAL_REASONS):
+        if not is_refusal_justified(model, event):
             yield "valid_creation", str(event)
 
 

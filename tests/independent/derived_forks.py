@@ -45,6 +45,7 @@ class Snapshot:
     read_id: str
     starts: list[int]
     rows: Rows
+    is_compacted: bool
 
 
 def select_starts(session: Session, name: str, topic: str) -> list[int]:
@@ -69,8 +70,8 @@ def read_log(
     return log | {"is_follower_stopped": topic == "follower" and is_stopped(session, "follower")}
 
 
-def choose_interface(generator: random.Random, is_compacting: bool = False) -> str:
-    return generator.choice([i for i in READERS if not (is_compacting and i == "kafka-python")])
+def choose_interface(generator: random.Random) -> str:
+    return generator.choice(list(READERS))
 
 
 def build_record(generator: random.Random, key_count: int = 5) -> dict[str, Any]:
@@ -94,16 +95,17 @@ def generate_edits(generator: random.Random, rows: Rows) -> list[dict[str, Any]]
     return edits
 
 
-def create_log(session: Session, path: str, body: dict[str, Any]) -> Any:
-    """Returns None after a refusal."""
-    request_id = uuid.uuid4().hex
+def create_log(session: Session, path: str, body: dict[str, Any], is_compacted: bool) -> Any:
+    """Returns None after a refusal. `is_compacted` says whether a parent can be."""
+    request_id, start = uuid.uuid4().hex, time.monotonic()
     status, reply = session.retry_request(
         lambda: session.target.send_request(path, body, request_id)
     )
     if status in (200, 201):
         return reply
-    fields = {key: value for key, value in body.items() if key != "edits"}
-    session.recorder.write_event("refusal", body=fields, message=reply["error"]["message"])
+    body = body | {"edits": len(body.get("edits", []))}
+    fields = {"body": body, "start": start, "is_compacted": is_compacted}
+    session.recorder.write_event("refusal", message=reply["error"]["message"], **fields)
     return None
 
 
@@ -118,7 +120,7 @@ class ForkReader:
     def fork_topic(self, parent: str) -> Snapshot | None:
         """Reads `parent` and a new fork of it. Returns that fork if it is severed."""
         session, generator, start = self.session, self.generator, time.monotonic()
-        log = read_log(session, parent, parent, choose_interface(generator, parent == "state"))
+        log = read_log(session, parent, parent, choose_interface(generator))
         self.recorder.write_event("view", point="live", start=start, logs=[log])
         point = generator.choice(["end", "end", "live", "offsets", "timestamp"])
         rows = log["rows"]
@@ -137,7 +139,7 @@ class ForkReader:
             body["timestamp"] = max(row[4] for items in rows for row in items) + 1
         edits = generate_edits(generator, rows) if generator.random() < 0.5 else []
         start = time.monotonic()
-        if not create_log(session, "/v1/forks", body | {"edits": edits}):
+        if not create_log(session, "/v1/forks", body | {"edits": edits}, log["is_compacted"]):
             return None
         fields = {"point": point, "start": start, "id": name}
         if point != "live":
@@ -153,7 +155,7 @@ class ForkReader:
         if point == "live":
             drop_log(session, f"/v1/forks/{name}")
             return None
-        return Snapshot(name, name, log["starts"], log["rows"])
+        return Snapshot(name, name, log["starts"], log["rows"], log["is_compacted"])
 
     def read_copy(self, basis: Snapshot, name: str, edits: list[dict[str, Any]]) -> Snapshot:
         interface, read_id = choose_interface(self.generator), uuid.uuid4().hex[:12]
@@ -179,7 +181,7 @@ class ForkReader:
         edits = generate_edits(self.generator, parent.rows)
         mode = self.generator.choice(["severed", "continuous"])
         body = {"name": name, "parent": parent.name, "edits": edits, "mode": mode}
-        if not create_log(session, "/v1/forks", body):
+        if not create_log(session, "/v1/forks", body, parent.is_compacted):
             return parent
         child = self.read_copy(parent, name, edits)
         parent_appends = self.append_records(parent.name)
@@ -262,9 +264,9 @@ def create_branches(stop: ProcessEvent, session: Session, generator: random.Rand
             starts, edits = log["starts"], generate_edits(generator, log["rows"])
             body |= {"rerun_topics": ["plain"], "edits": [e | {"topic": "plain"} for e in edits]}
         start = time.monotonic()
-        if not (
-            reply := create_log(session, "/v1/branches", body | {"password": uuid.uuid4().hex})
-        ):
+        body["password"] = uuid.uuid4().hex
+        is_compacted = any(topic in COMPACTED_TOPICS for topic in topics)
+        if not (reply := create_log(session, "/v1/branches", body, is_compacted)):
             continue
         fields = {"point": "end", "start": start, "created": time.monotonic()}
         if point != "end":

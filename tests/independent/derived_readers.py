@@ -92,9 +92,16 @@ def read_with_librdkafka(session: Session, name: str, starts: list[int]) -> Rows
 
 
 def read_with_kafka_python(session: Session, name: str, starts: list[int]) -> Rows:
-    """Stops at fixed end offsets, so it can miss a key that compaction has moved above them."""
+    """Continues beyond its end offsets while compaction has passed one of them."""
     partitions = [kafka.TopicPartition(name, index) for index in range(len(starts))]
     config = session.python_config | {"isolation_level": "read_committed", "fetch_max_wait_ms": 20}
+
+    def extend_ends(ends: dict[Any, int]) -> bool:
+        entries = request_body(session, f"/v1/topics/{name}")["partitions"]
+        horizons = {item: entries[item.partition].get("compaction_horizon", 0) for item in ends}
+        passed = {item: horizon for item, horizon in horizons.items() if horizon > ends[item]}
+        ends |= passed
+        return bool(passed)
 
     def attempt_read() -> Rows | None:
         rows: Rows = [[] for _ in starts]
@@ -108,7 +115,7 @@ def read_with_kafka_python(session: Session, name: str, starts: list[int]) -> Ro
             for partition, start in zip(partitions, starts, strict=True):
                 consumer.seek(partition, start)
             ends = consumer.end_offsets(partitions)
-            while any(consumer.position(item) < ends[item] for item in partitions):
+            while any(consumer.position(i) < ends[i] for i in partitions) or extend_ends(ends):
                 if time.monotonic() > deadline:
                     session.recorder.write_error("kafka-python", f"{name} has not ended")
                     return None

@@ -208,7 +208,7 @@ class Sequence:
         fork = Log(body["name"], entries, parent.start_offset, parent, generator.random() < 0.4)
         edits = self.edit_entries(fork) if fork.is_edited else []
         options = {"edits": edits, "configs": {"fork.promote.enable": "true"}}
-        if not create_log(self.session, "/v1/forks", body | options):
+        if not create_log(self.session, "/v1/forks", body | options, self.is_compacted):
             return None
         self.logs.append(fork)
         parent.continuous_forks += [fork] * (body["mode"] == "continuous")

@@ -53,6 +53,7 @@ def build_history() -> History:
         "final": final | {"logs": [build_log("plain", [OLD, NEW])]},
         "copies": final | {"logs": [build_log("state", [NEW])]},
     }
+    history["refusal"] |= {"body": {"edits": 1}, "is_compacted": True, "start": 0, "end": 1}
     history["diff"]["counts"] = [1, 0, 1, 1]
     history["model"] |= {"is_compacted": True, "offsets": [0, 2], "expected_offsets": [0, 2]}
     return {name: copy.deepcopy(event) for name, event in history.items()}
@@ -91,6 +92,10 @@ MUTATIONS: list[tuple[str, Callable[[History], object]]] = [
     ("sequential_model", lambda h: h["model"].update(offsets=[0, 3])),
     ("service_output", lambda h: get_rows(h["branch"]).pop(0)),
     ("valid_creation", lambda h: h["refusal"].update(message="no such record")),
+    ("valid_creation", lambda h: h["refusal"].update(message="the memory is exhausted")),
+    ("valid_creation", lambda h: h["refusal"].update(message="the pin budget is exhausted")),
+    ("valid_creation", lambda h: h["refusal"].update(is_compacted=False)),
+    ("valid_creation", lambda h: h["refusal"].update(body={"edits": 0})),
 ]
 
 

@@ -32,6 +32,8 @@ pub enum MapDependence {
     Refusal,
     /// Like `Refusal`, but see [`MapConfirmer::confirm_configs`].
     AppendRefusal,
+    /// Like `Refusal`, but it covers all partitions of a log. A lease shows that none was added.
+    PartitionCount,
     AnyOutcome,
 }
 
@@ -58,6 +60,7 @@ impl MapDependence {
             | DropForkTree { .. }
             | RenewFork { .. }
             | DescribeFork { .. } => Self::Refusal,
+            DescribeTopic { .. } | SearchRecords(_) | QueryRecords(_) => Self::PartitionCount,
             // It needs a `FreshMap`, and so confirms the map itself.
             ListTopics { .. } => Self::Refusal,
             _ => Self::AnyOutcome,
@@ -129,11 +132,14 @@ impl MapConfirmer {
         use AdminErrorKind::*;
         if dependence == MapDependence::AnyOutcome {
             self.confirm_map(principal).await?;
+        } else if dependence == MapDependence::PartitionCount {
+            self.cluster.read_map(Freshness::Leased).await?;
         }
         let map = self.cluster.map.load_full();
         let error = match (attempt().await, dependence) {
-            (Err(error), MapDependence::Refusal | MapDependence::AppendRefusal) => error,
-            (result, _) => return result,
+            (Ok(value), _) => return Ok(value),
+            (result, MapDependence::None | MapDependence::AnyOutcome) => return result,
+            (Err(error), _) => error,
         };
         let confirmation = match error.clone().into().kind {
             // A shard's quorum has decided these.

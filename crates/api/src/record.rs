@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use base64::display::Base64Display;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde::de::{self, MapAccess, Visitor};
@@ -16,7 +17,7 @@ pub const MAX_APPEND_RECORD_COUNT: usize = 100_000;
 const BASE64_FIELD: &str = "base64";
 
 /// A key, a value or a part of a header. In JSON it is a string if it is valid UTF-8, and otherwise
-/// `{"base64": "..."}`. Binary formats carry the bytes themselves.
+/// `{"base64": "..."}`, as is text with many control characters. Binary formats carry the bytes themselves.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Blob(pub Bytes);
 
@@ -56,16 +57,27 @@ impl std::ops::Deref for Blob {
     }
 }
 
+/// Whether the escapes of the form `\u0000` would add more than Base64 does, and over 1 KiB.
+fn has_long_escapes(bytes: &[u8]) -> bool {
+    let is_escaped = |byte: &&u8| matches!(byte, 0..=7 | 11 | 14..=31);
+    5 * bytes.iter().filter(is_escaped).count() > (bytes.len() / 3).max(1 << 10)
+}
+
 impl Serialize for Blob {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if !serializer.is_human_readable() {
             return serializer.serialize_bytes(self);
         }
-        if let Ok(text) = str::from_utf8(self) {
+        if let Ok(text) = str::from_utf8(self)
+            && !has_long_escapes(self)
+        {
             return serializer.serialize_str(text);
         }
         let mut map = serializer.serialize_map(Some(1))?;
-        map.serialize_entry(BASE64_FIELD, &BASE64_STANDARD.encode(&self.0))?;
+        map.serialize_entry(
+            BASE64_FIELD,
+            &format_args!("{}", Base64Display::new(self, &BASE64_STANDARD)),
+        )?;
         map.end()
     }
 }

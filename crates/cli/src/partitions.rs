@@ -29,6 +29,23 @@ pub async fn confirm_partitions(client: &Client, name: &str) -> anyhow::Result<(
     Ok(())
 }
 
+/// Fails if compaction has passed the end of one of `ranges`, which were read.
+pub async fn check_compaction(
+    client: &Client,
+    name: &str,
+    ranges: &BTreeMap<u32, Range<i64>>,
+) -> anyhow::Result<()> {
+    let description = execute_admin!(client, DescribeTopic { name: name.into() })
+        .with_context(|| format!("cannot confirm that compaction has removed no key of {name}"))?;
+    for entry in description.partitions {
+        if let Some(Range { end, .. }) = ranges.get(&entry.partition).filter(|r| !r.is_empty()) {
+            let error = || forklog_api::describe_late_compaction(name, entry.partition, *end);
+            ensure!(entry.compaction_horizon <= *end, error());
+        }
+    }
+    Ok(())
+}
+
 /// Fails if `name` has no partition `index`. Only a failure needs the controller.
 pub async fn check_partition_exists(client: &Client, name: &str, index: i32) -> anyhow::Result<()> {
     if client.get_topic_metadata(name).await?.get_partition(index).is_err() {

@@ -29,7 +29,7 @@ pub async fn run_query(
     client: &Client,
     output: &mut Output,
 ) -> anyhow::Result<()> {
-    let request = QueryRequest { sql, row_limit, max_bytes: MAX_PAGE_BYTES };
+    let request = QueryRequest { sql, row_limit, max_bytes: MAX_PAGE_BYTES, is_inspection: false };
     let result = execute_admin!(client, QueryRecords(request))?;
     output.print_result(&result, || format_result(&result))
 }

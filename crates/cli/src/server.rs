@@ -95,6 +95,7 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
         return Output::new(false).print_line(text.trim_end());
     }
     config.max_connections = fit_connections_to_descriptor_limit(config.max_connections);
+    forklog_kafka::records::limit_large_batches(forklog_env::system::is_fork_thread);
     let thread_counts = ThreadCounts {
         production: config.production_threads,
         background: BACKGROUND_THREAD_COUNT,

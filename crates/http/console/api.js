@@ -2,6 +2,17 @@
 
 const TOKEN_KEY = "forklog-token";
 
+/** Above the time for which a node delays a request. */
+const READ_TIMEOUT_MS = 12_000;
+const RETRY_INTERVAL_MS = 1000;
+
+let clockOffsetMs = 0;
+
+/** By the node's clock, to a second. The browser's can be wrong. */
+export function getNodeTimeMs() {
+  return Date.now() + clockOffsetMs;
+}
+
 export class ApiError extends Error {
   constructor({ code, message, hint }) {
     super(message);
@@ -56,6 +67,7 @@ export async function callApi(path, options = {}) {
   if (expectedId !== undefined) headers["Forklog-Expected-Id"] = expectedId;
   if (requestId !== undefined) headers["Forklog-Request-Id"] = requestId;
   const response = await fetch(url, { method, headers, body: JSON.stringify(body), signal });
+  clockOffsetMs = Date.parse(response.headers.get("Date")) - Date.now() || 0;
   if (response.status === 204) return null;
   const content = JSON.parse(await response.text(), keepLargeTimestamp);
   if (!content.error) return content;
@@ -69,6 +81,22 @@ export function addTimeout(signal, timeoutMs) {
   const error = new Error(`No response within ${timeoutMs / 1000} s`);
   setTimeout(() => controller.abort(error), timeoutMs);
   return AbortSignal.any([signal, controller.signal]);
+}
+
+/** Calls `showError` with each error that can pass, and with nothing after a later success. */
+export async function readUntilAnswered(path, options, showError) {
+  const { signal, timeoutMs = READ_TIMEOUT_MS } = options;
+  for (let hasFailed = false; ; hasFailed = true) {
+    try {
+      const content = await callApi(path, { ...options, signal: addTimeout(signal, timeoutMs) });
+      if (hasFailed) showError();
+      return content;
+    } catch (error) {
+      if (!isRetriable(error) || signal.aborted) throw error;
+      showError(error);
+      await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+    }
+  }
 }
 
 /** Repeats `refresh` until `signal` aborts, except while the tab is hidden. */

@@ -87,6 +87,8 @@ function createDiff(diff) {
       html("span", {}, html("i.dot.fork"), formatQuantity(diff.fork_record_count, "own record")),
       html("span", {}, html("i.dot.production"), parentText),
     ),
+    diff.has_edits &&
+      html("div.notice.warning", {}, "The fork also has edits of the records that it inherits."),
     diff.partitions.map(createHunk),
     diff.next_partition !== null && html("p.muted", {}, "More partitions have own records."),
   ];
@@ -111,9 +113,12 @@ export function showForkDetails(container, name, signal, actions) {
   const promoteFork = () =>
     showPromotionDialog(name, callFork, shownDiff, (message) => actions.reload(name, message));
   const confirmDrop = () => {
+    // Only the fork of a branch has a colon in its name.
+    const [branchName, topicName] = name.split(":");
     const text = html(
       "p",
       {},
+      topicName && html("b", {}, `The branch ${branchName} loses its topic ${topicName}. `),
       "This cannot be undone. Its parent and its children stay whole, so those of its own records that a child inherits stay too.",
     );
     showDialog(`Drop ${name}?`, text, html("button.danger", {}, "Drop fork"), async () => {

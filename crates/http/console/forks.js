@@ -1,6 +1,6 @@
 // The fork tree. Only the visible rows exist as elements.
 
-import { addTimeout, callApi, generateRequestId } from "./api.js";
+import { callApi, generateRequestId, getNodeTimeMs, readUntilAnswered } from "./api.js";
 import {
   createErrorNotice,
   createField,
@@ -13,6 +13,7 @@ import {
 import { showForkDetails } from "./fork_details.js";
 import { SORT_ORDERS, listRows } from "./fork_tree.js";
 import {
+  addTimeZone,
   formatBytes,
   formatClockTime,
   formatCount,
@@ -26,13 +27,13 @@ const SPARE_ROW_COUNT = 10;
 const MAX_INDENT_LEVEL = 12;
 const PAGE_SIZE = 2000;
 const USAGE_LIMIT = 100_000;
-const REQUEST_TIMEOUT_MS = 30_000;
+const USAGE_TIMEOUT_MS = 30_000;
 const COLUMNS = ["Name", "Owner", "Partitions", "Lease", "Pinned", "Own data"];
 
 /** As of the listing, since any use after it renews the lease. */
 function createLease({ lease_ms, expires_at_ms, listed_at_ms }) {
   if (expires_at_ms === null) return "No expiry";
-  const remainingMs = expires_at_ms - listed_at_ms;
+  const remainingMs = Math.min(expires_at_ms - listed_at_ms, lease_ms);
   return [formatDuration(remainingMs), createMeter(remainingMs / lease_ms, "Use renews the lease")];
 }
 
@@ -142,33 +143,36 @@ class ForkView {
     this.loadController = new AbortController();
     const signal = AbortSignal.any([this.signal, this.loadController.signal]);
     const forks = this.forks.length ? [] : this.forks;
-    const fetchList = (name, query) =>
-      callApi([name], { query, signal: addTimeout(signal, REQUEST_TIMEOUT_MS) });
+    const showError = (error) => {
+      setChildren(this.notice, error && createErrorNotice(error));
+      if (!error) return setChildren(this.summary, formatQuantity(forks.length, "fork"));
+      setChildren(this.summary, this.forks.length ? "Incomplete or outdated" : "Unknown");
+      this.emptyText = "The forks could not be listed.";
+      this.drawRows();
+    };
+    const fetchList = (name, query, timeoutMs) =>
+      readUntilAnswered([name], { query, signal, timeoutMs }, showError);
     try {
       setChildren(this.notice);
       let cursor = null;
       do {
         const page = await fetchList("forks", { cursor, limit: PAGE_SIZE });
         this.emptyText = "No forks yet. A new fork takes milliseconds and copies nothing.";
-        forks.push(...page.forks.map((fork) => ({ ...fork, listed_at_ms: Date.now() })));
-        setChildren(this.listingTime, `as of ${formatClockTime(Date.now())} UTC`);
+        forks.push(...page.forks.map((fork) => ({ ...fork, listed_at_ms: getNodeTimeMs() })));
+        setChildren(this.listingTime, `as of ${formatClockTime(getNodeTimeMs())} UTC`);
         cursor = page.next_cursor;
         setChildren(this.summary, formatQuantity(forks.length, "fork"), cursor && " so far");
         if (!cursor) this.forks = forks;
         if (this.forks === forks) this.updateRows();
       } while (cursor);
-      const usage = await fetchList("fork-usage", { limit: USAGE_LIMIT });
+      const usage = await fetchList("fork-usage", { limit: USAGE_LIMIT }, USAGE_TIMEOUT_MS);
       const usageByName = new Map(usage.forks.map((entry) => [entry.name, entry]));
       forks.forEach((fork) => (fork.usage = usageByName.get(fork.name)));
       this.updateRows();
       await markDroppedTopics(forks, signal);
       this.drawRows();
     } catch (error) {
-      if (signal.aborted) return;
-      setChildren(this.notice, createErrorNotice(error));
-      setChildren(this.summary, this.forks.length ? "Incomplete or outdated" : "Unknown");
-      this.emptyText = "The forks could not be listed.";
-      this.drawRows();
+      if (!signal.aborted) showError(error);
     }
   }
 
@@ -290,6 +294,7 @@ class ForkView {
     ];
     showDialog("New fork", fields, html("button.primary", {}, "Create"), async (values) => {
       const body = Object.fromEntries(Object.entries(values).filter(([, value]) => value));
+      body.timestamp = addTimeZone(body.timestamp);
       const expectedId = body.parent === parent ? await parentId : undefined;
       const options = { method: "POST", body, expectedId, requestId: generateRequestId() };
       this.reloadForks((await callApi(["forks"], options)).name);

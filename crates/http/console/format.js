@@ -47,6 +47,11 @@ export function formatTime(timeMs) {
   return date.toISOString().replace("T", " ").replace("Z", "");
 }
 
+/** The API needs the zone that `formatTime` omits. Other text stays as it is. */
+export function addTimeZone(text) {
+  return /^\s*\d{4}-\d\d-\d\d[ T][\d:.]+\s*$/.test(text) ? `${text.trim()}Z` : text;
+}
+
 export function formatClockTime(timeMs) {
   return new Date(timeMs).toISOString().slice(11, 19);
 }

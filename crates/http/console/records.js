@@ -1,16 +1,16 @@
 // The record browser: pages of one partition, its live end, or the results of a search.
 
-import { ApiError, addTimeout, callApi, isRetriable } from "./api.js";
+import { ApiError, readUntilAnswered } from "./api.js";
 import { createFullView, createPreview, parseHex } from "./blob.js";
 import { createErrorNotice, createField, createViewUrl, html, setChildren } from "./dom.js";
-import { formatBytes, formatCount, formatQuantity, formatTime } from "./format.js";
+import { addTimeZone, formatBytes, formatCount, formatQuantity, formatTime } from "./format.js";
 
 const PAGE_SIZE = 50;
 const MAX_VALUE_BYTES = 64_000;
 const MAX_LIVE_ROW_COUNT = 200;
 const LIVE_INTERVAL_MS = 250;
 const MAX_LISTED_TOPICS = 20;
-/** A negative offset counts from the end, and stops at the start. */
+/** A negative offset counts back from the end, and stops at the start. */
 const OLDEST_OFFSET = Number.MIN_SAFE_INTEGER;
 const LIVE_WAIT_MS = 3000;
 const LIVE_TIMEOUT_MS = 8000;
@@ -100,6 +100,7 @@ class RecordView {
   summary = html("span.muted", { role: "status" });
   controls = html("div.actions");
   notice = html("div");
+  transactionNotice = html("div");
   list = html("div");
   liveDot = html("i.dot.good");
 
@@ -117,6 +118,7 @@ class RecordView {
       title,
       createForm(parameters, topicList),
       this.notice,
+      this.transactionNotice,
       html("section.card.list", {}, header, this.list),
     );
     this.reportErrors(this.loadTopics(topicList));
@@ -126,11 +128,18 @@ class RecordView {
   }
 
   reportErrors(promise) {
-    promise.catch((error) => setChildren(this.notice, createErrorNotice(error)));
+    promise.catch((error) => this.showError(error));
   }
 
-  call(path, query) {
-    return callApi(path, { query, signal: this.signal });
+  /** Without `error`, it removes the previous one. */
+  showError(error) {
+    setChildren(this.notice, error && createErrorNotice(error));
+    this.liveDot.className = error ? "dot bad" : "dot good";
+  }
+
+  call(path, query, timeoutMs) {
+    const options = { query, signal: this.signal, timeoutMs };
+    return readUntilAnswered(path, options, (error) => this.showError(error));
   }
 
   showEmptyText(...content) {
@@ -138,7 +147,11 @@ class RecordView {
   }
 
   async loadTopics(topicList) {
-    const { topics, next_cursor: cursor } = await this.call(["topics"]);
+    const { topics, next_cursor: cursor } = await readUntilAnswered(
+      ["topics"],
+      { signal: this.signal },
+      (error) => this.parameters.name || this.showError(error),
+    );
     setChildren(
       topicList,
       topics.map(({ name }) => html("option", { value: name })),
@@ -161,8 +174,8 @@ class RecordView {
       partitions,
       key: bytes ? parseHex(bytes) : key,
       header,
-      since,
-      until,
+      since: addTimeZone(since),
+      until: addTimeZone(until),
       limit: PAGE_SIZE,
       max_value_bytes: MAX_VALUE_BYTES,
     };
@@ -185,26 +198,26 @@ class RecordView {
     else if (!this.list.childElementCount) this.showEmptyText("No record matches.");
   }
 
-  /** A response ends at its byte limit, but "Older" steps back by `PAGE_SIZE` offsets. */
+  /** A response ends at its byte limit, but "Older" steps back by `PAGE_SIZE` records. */
   async readWholePage(path, query) {
     let page = await this.call(path, { ...READ_QUERY, ...query });
-    const firstEndOffset = page.end_offset;
-    while (page.records.length < PAGE_SIZE && page.next_offset < page.end_offset) {
+    const end_offset = Math.min(query.end_offset ?? Infinity, page.end_offset);
+    while (page.records.length < PAGE_SIZE && page.next_offset < end_offset) {
       const { records, topic_id, next_offset: offset } = page;
       const limit = PAGE_SIZE - records.length;
-      page = await this.call(path, { ...READ_QUERY, topic_id, offset, limit });
+      page = await this.call(path, { ...READ_QUERY, topic_id, offset, end_offset, limit });
       page.records.unshift(...records);
     }
-    return { ...page, first_end_offset: firstEndOffset };
+    return page;
   }
 
   /** A continuous fork's own records lie between those of its parent. */
-  async markOwnRecords(path, { records, topic_id, next_offset: endOffset }, signal) {
+  async markOwnRecords(path, { records, topic_id, next_offset: endOffset }) {
     const ownOffsets = new Set();
     const query = { ...READ_QUERY, topic_id, own_only: true, max_value_bytes: 1 };
     for (let offset = records[0]?.offset; offset < endOffset; ) {
       const range = { offset, end_offset: endOffset };
-      const page = await callApi(path, { query: { ...query, ...range }, signal });
+      const page = await this.call(path, { ...query, ...range });
       page.records.forEach((record) => ownOffsets.add(record.offset));
       offset = page.next_offset;
     }
@@ -213,7 +226,7 @@ class RecordView {
 
   /** Without a partition it takes the largest, and without an offset its last page. */
   async browsePartition() {
-    const { name, offset, live, topic_id } = this.parameters;
+    const { name, offset, end_offset, live, topic_id } = this.parameters;
     const topic = await this.call(["topics", name]);
     const getLength = (entry) => entry.end_offset - entry.start_offset;
     const partition = Number(
@@ -222,7 +235,7 @@ class RecordView {
     );
     const path = ["topics", name, "partitions", partition, "records"];
     const [page, diff, fork] = await Promise.all([
-      this.readWholePage(path, { offset: offset ?? -PAGE_SIZE, topic_id }),
+      this.readWholePage(path, { offset: offset ?? -PAGE_SIZE, end_offset, topic_id }),
       topic.is_fork &&
         this.call(["forks", name, "diff"], {
           first_partition: partition,
@@ -232,15 +245,25 @@ class RecordView {
       topic.is_fork && this.call(["forks", name]),
     ]);
     const isContinuous = fork.mode === "continuous";
-    if (isContinuous) await this.markOwnRecords(path, page, this.signal);
-    const showRange = ({ start_offset, end_offset }) =>
+    if (isContinuous) await this.markOwnRecords(path, page);
+    const logEndOffset = topic.partitions[partition]?.end_offset;
+    const showRange = ({ start_offset, end_offset }) => {
+      const text = `The records from offset ${formatCount(end_offset)} wait for an open transaction.`;
+      const isWaiting = end_offset < logEndOffset;
+      setChildren(this.transactionNotice, isWaiting && html("div.notice.warning", {}, text));
+      const offsets = formatOffsets(start_offset, isWaiting ? logEndOffset : end_offset);
       setChildren(
         this.summary,
-        `Partition ${partition} of ${formatCount(topic.partition_count)} · ${formatOffsets(start_offset, end_offset)}`,
+        `Partition ${partition} of ${formatCount(topic.partition_count)} · ${offsets}`,
       );
+    };
     showRange(page);
     this.showControls(partition, page);
-    if (live) return this.followPartition(path, page, showRange, isContinuous);
+    if (live)
+      return this.followPartition(path, page, showRange, isContinuous).catch((error) => {
+        setChildren(this.controls, html("span.muted", {}, this.liveDot, " Follow has ended"));
+        throw error;
+      });
     const change = diff && diff.partitions.find((entry) => entry.partition === partition);
     const createRows = (record) => [
       change &&
@@ -255,11 +278,10 @@ class RecordView {
   showControls(partition, page) {
     const { name, live } = this.parameters;
     const offset = Number(this.parameters.offset ?? -PAGE_SIZE);
-    const firstOffset = Math.max(offset < 0 ? page.first_end_offset + offset : offset, page.start_offset);
-    const [hasOlder, hasNewer] = [
-      firstOffset > page.start_offset,
-      page.next_offset < page.end_offset,
-    ];
+    const firstOffset = page.records[0]?.offset ?? page.next_offset;
+    const canHaveOlder = offset === -PAGE_SIZE ? page.records.length === PAGE_SIZE : offset > page.start_offset;
+    const hasOlder = canHaveOlder && firstOffset > page.start_offset;
+    const hasNewer = page.next_offset < page.end_offset;
     const log = { name, partition, topic_id: page.topic_id };
     const createLink = (text, isEnabled, parameters) =>
       html(
@@ -270,9 +292,7 @@ class RecordView {
     setChildren(
       this.controls,
       createLink("Oldest", hasOlder, { offset: OLDEST_OFFSET }),
-      createLink("Older", hasOlder, {
-        offset: Math.max(firstOffset - PAGE_SIZE, page.start_offset),
-      }),
+      createLink("Older", hasOlder, { end_offset: firstOffset }),
       createLink("Newer", hasNewer, { offset: page.next_offset }),
       createLink("Newest", hasNewer, {}),
       live
@@ -283,41 +303,29 @@ class RecordView {
 
   /** Newest first. It skips ahead, with a mark, past deleted records and more than a page of new ones. */
   async followPartition(path, page, showRange, isContinuous) {
-    const query = { ...READ_QUERY, topic_id: page.topic_id, wait_ms: LIVE_WAIT_MS };
+    const query = { ...READ_QUERY, topic_id: page.topic_id };
+    const readNewest = () => this.readWholePage(path, { ...query, offset: -PAGE_SIZE });
     for (;;) {
       this.list.prepend(...page.records.toReversed().map(createRecordRow));
       while (this.list.childElementCount > MAX_LIVE_ROW_COUNT) this.list.lastChild.remove();
       showRange(page);
-      const shownEnd = page.next_offset;
-      const offset = Math.max(shownEnd, page.end_offset - PAGE_SIZE);
-      page = await this.readUntilAnswered(path, { ...query, offset }, isContinuous).catch((error) => {
+      await new Promise((resolve) => setTimeout(resolve, LIVE_INTERVAL_MS));
+      const offset = page.next_offset;
+      const readNext = () =>
+        this.call(path, { ...query, offset, wait_ms: LIVE_WAIT_MS }, LIVE_TIMEOUT_MS);
+      const isBehind = page.end_offset - offset > PAGE_SIZE;
+      page = await (isBehind ? readNewest() : readNext()).catch((error) => {
         if (error.code !== "out_of_range") throw error;
-        return this.readUntilAnswered(path, { ...query, offset: OLDEST_OFFSET }, isContinuous);
+        return this.readWholePage(path, { ...query, offset: OLDEST_OFFSET });
       });
-      const skippedCount = Math.max(offset, page.start_offset) - shownEnd;
+      const canSkip = isBehind && page.records.length === PAGE_SIZE;
+      const skippedCount = (canSkip ? page.records[0].offset : page.start_offset) - offset;
+      page.records = page.records.filter((record) => record.offset >= offset);
+      if (isContinuous) await this.markOwnRecords(path, page);
       if (skippedCount > 0)
         this.list.prepend(
           html("div.fork-point", {}, `${formatQuantity(skippedCount, "offset")} skipped`),
         );
-    }
-  }
-
-  /** Shows an error that can pass, and repeats the read. */
-  async readUntilAnswered(path, query, isContinuous) {
-    for (;;) {
-      await new Promise((resolve) => setTimeout(resolve, LIVE_INTERVAL_MS));
-      try {
-        const signal = addTimeout(this.signal, LIVE_TIMEOUT_MS);
-        const page = await callApi(path, { query, signal });
-        if (isContinuous) await this.markOwnRecords(path, page, signal);
-        setChildren(this.notice);
-        this.liveDot.className = "dot good";
-        return page;
-      } catch (error) {
-        if (!isRetriable(error) || this.signal.aborted) throw error;
-        setChildren(this.notice, createErrorNotice(error));
-        this.liveDot.className = "dot bad";
-      }
     }
   }
 }

@@ -13,16 +13,17 @@ use forklog_api::{AdminError, AdminErrorKind, estimate_parsed_json_bytes};
 use forklog_server::{ForkWork, MAX_UNRESERVED_BYTES, MemoryPermit, MemoryUse, TrafficClass};
 use futures::future::RemoteHandle;
 use futures::{StreamExt, TryStreamExt, stream};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::caller::Caller;
 use crate::error::ApiResult;
 
 /// For all requests but appends. Twice the largest batch of a fork, which MCP can carry.
 pub(crate) const MAX_BODY_BYTES: usize = 2 << 20;
-pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+/// For each `MIN_BODY_PROGRESS_BYTES` of a body. Single bytes must not keep its memory reserved.
+const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_BODY_PROGRESS_BYTES: usize = 64 << 10;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_RESERVED_BYTES: u32 = 16 << 20;
 /// For each class. Each takes a slot of a peer connection, which has 4,096.
@@ -162,28 +163,70 @@ impl Caller {
         max_bytes: usize,
         name: Option<&str>,
     ) -> Result<(Bytes, [Option<Reservation>; 2]), AdminError> {
-        let too_large = || {
-            let message = format!("the request body exceeds {max_bytes} bytes");
-            AdminError::new(AdminErrorKind::TooLarge, message)
-        };
         let length = match body.size_hint().upper().unwrap_or(max_bytes as u64) {
             0 => return Ok((Bytes::new(), [None, None])),
-            length if length > max_bytes as u64 => return Err(too_large()),
+            length if length > max_bytes as u64 => return Err(create_size_error(max_bytes)),
             length => length as u32,
         };
         let _use = (self.class == TrafficClass::Fork)
             .then(|| self.node.track_forks(&self.principal, name));
         let reservation = self.reserve_bytes(length).await?;
-        let message = match timeout(BODY_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
-            Ok(Ok(body)) => {
-                let body = body.to_bytes();
-                let parsed_reservation = self.reserve_parsed_body(&body).await?;
-                return Ok((body, [Some(reservation), parsed_reservation]));
+        let body = collect_body(body, max_bytes).await?;
+        let parsed_reservation = self.reserve_parsed_body(&body).await?;
+        Ok((body, [Some(reservation), parsed_reservation]))
+    }
+}
+
+fn create_size_error(max_bytes: usize) -> AdminError {
+    AdminError::new(AdminErrorKind::TooLarge, format!("the request body exceeds {max_bytes} bytes"))
+}
+
+/// A failure of the transfer is retriable: the request can be the retry of one that was applied.
+pub(crate) async fn collect_body(body: Body, max_bytes: usize) -> Result<Bytes, AdminError> {
+    let mut bytes = Vec::with_capacity((body.size_hint().lower() as usize).min(max_bytes));
+    let (mut chunks, mut deadline) = (body.into_data_stream(), Instant::now() + BODY_TIMEOUT);
+    let message = loop {
+        match timeout_at(deadline, chunks.try_next()).await {
+            Ok(Ok(None)) => return Ok(bytes.into()),
+            Ok(Ok(Some(chunk))) if bytes.len() + chunk.len() > max_bytes => {
+                return Err(create_size_error(max_bytes));
             }
-            Ok(Err(error)) if error.is::<LengthLimitError>() => return Err(too_large()),
-            Ok(Err(error)) => format!("cannot read the request body: {error}"),
-            Err(_) => format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
-        };
-        Err(AdminError::new(AdminErrorKind::InvalidArgument, message))
+            Ok(Ok(Some(chunk))) => {
+                if bytes.len() % MIN_BODY_PROGRESS_BYTES + chunk.len() >= MIN_BODY_PROGRESS_BYTES {
+                    deadline = Instant::now() + BODY_TIMEOUT;
+                }
+                bytes.extend_from_slice(&chunk);
+            }
+            Ok(Err(error)) => break format!("cannot read the request body: {error}"),
+            Err(_) => {
+                break format!(
+                    "the next {MIN_BODY_PROGRESS_BYTES} bytes of the request body did not arrive within {BODY_TIMEOUT:?}"
+                );
+            }
+        }
+    };
+    Err(AdminError::new(AdminErrorKind::Unavailable, message))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use super::*;
+
+    async fn collect_chunks(chunk_bytes: usize, delay_s: u64) -> Result<Bytes, AdminError> {
+        let chunks = stream::iter(0..4).then(move |_| async move {
+            tokio::time::sleep(Duration::from_secs(delay_s)).await;
+            io::Result::Ok(vec![0; chunk_bytes])
+        });
+        collect_body(Body::from_stream(chunks), MAX_BODY_BYTES).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn body_times_out_only_without_progress_and_retriably() {
+        assert_eq!(collect_chunks(100_000, 15).await.unwrap().len(), 400_000);
+        for (chunk_bytes, delay_s) in [(100_000, 21), (1, 15)] {
+            assert!(collect_chunks(chunk_bytes, delay_s).await.unwrap_err().kind.is_retriable());
+        }
     }
 }

@@ -42,7 +42,7 @@ fn describe_kind(kind: AdminErrorKind) -> (StatusCode, &'static str) {
         ),
         Refused => (
             StatusCode::FORBIDDEN,
-            "A limit or policy applies. Drop unused forks, ask for less, or ask an administrator.",
+            "The message names the limit or config that applies. Stay within it, or ask an administrator to change it.",
         ),
         NotFound => (
             StatusCode::NOT_FOUND,

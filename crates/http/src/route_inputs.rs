@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use axum::body::{Body, HttpBody, to_bytes};
+use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderMap, Method};
 use axum::middleware::Next;
@@ -11,11 +11,10 @@ use axum::response::Response;
 use forklog_api::AdminError;
 use forklog_env::HashMap;
 use serde::Deserialize;
-use tokio::time::timeout;
 use utoipa::openapi::path::{Operation, ParameterIn};
 use utoipa::openapi::{OpenApi, RefOr};
 
-use crate::admission::BODY_TIMEOUT;
+use crate::admission::collect_body;
 use crate::caller::{EXPECTED_ID_HEADER, IDEMPOTENCY_KEY_HEADER, REQUEST_ID_HEADER};
 use crate::error::{ApiResult, create_invalid_argument};
 use crate::extract::parse_json;
@@ -89,8 +88,9 @@ async fn check_body_is_empty(body: Body) -> Result<(), AdminError> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct EmptyObject {}
-    match timeout(BODY_TIMEOUT, to_bytes(body, MAX_EMPTY_BODY_BYTES)).await {
-        Ok(Ok(bytes)) if parse_json::<EmptyObject>(&bytes).is_ok() => Ok(()),
+    match collect_body(body, MAX_EMPTY_BODY_BYTES).await {
+        Ok(bytes) if parse_json::<EmptyObject>(&bytes).is_ok() => Ok(()),
+        Err(error) if error.kind.is_retriable() => Err(error),
         _ => Err(create_invalid_argument("this route takes no body")),
     }
 }

@@ -9,7 +9,7 @@ use forklog_cluster::protocol::{ChunkAddress, PartitionAddress};
 use forklog_cluster::{Result, TrafficClass, convert_batch_error};
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{Location, LogSource, ReadError};
-use forklog_kafka::records::{RecordPosition, StoredBatch};
+use forklog_kafka::records::{BatchSlicer, RecordPosition, StoredBatch};
 use forklog_storage::{ReadClass, SegmentError};
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -27,9 +27,12 @@ pub struct PartitionReader<'a> {
     pub needs_original_batches: bool,
 }
 
+/// The batches of a piece before they are cut to its offsets.
+type LoadedPiece = (Vec<StoredBatch>, Range<i64>);
+
 /// Returns the first contiguous batches of `results`: at least one, and within `max_bytes` beyond that.
 fn join_batches(
-    results: Vec<Result<Vec<StoredBatch>>>,
+    results: impl Iterator<Item = Result<Vec<StoredBatch>>>,
     max_bytes: usize,
 ) -> Result<Vec<StoredBatch>> {
     let (mut batches, mut byte_count) = (Vec::<StoredBatch>::new(), 0);
@@ -69,11 +72,28 @@ impl PartitionReader<'_> {
     }
 
     pub async fn read_piece(&self, piece: Piece) -> Result<Vec<StoredBatch>> {
-        let Some(pieces) = self.expand_piece(&piece).await? else {
-            return self.read_plain_piece(piece).await;
-        };
-        let reads = pieces.into_iter().map(|piece| self.read_plain_piece(piece));
-        join_batches(join_all(reads).await, piece.max_bytes)
+        let max_bytes = piece.max_bytes;
+        self.cut_pieces(self.load_pieces(piece).await, max_bytes)
+    }
+
+    async fn load_pieces(&self, piece: Piece) -> Vec<Result<LoadedPiece>> {
+        match self.expand_piece(&piece).await {
+            Ok(None) => vec![self.load_plain_piece(piece).await],
+            Ok(Some(pieces)) => {
+                join_all(pieces.into_iter().map(|p| self.load_plain_piece(p))).await
+            }
+            Err(error) => vec![Err(error)],
+        }
+    }
+
+    /// Edits divide a batch into many pieces, which share one decompression.
+    fn cut_pieces(
+        &self,
+        pieces: impl IntoIterator<Item = Result<LoadedPiece>>,
+        max_bytes: usize,
+    ) -> Result<Vec<StoredBatch>> {
+        let mut slicer = BatchSlicer::default();
+        join_batches(pieces.into_iter().map(|piece| self.cut_piece(piece?, &mut slicer)), max_bytes)
     }
 
     /// A chunk or manifest that is deleted during a read looks missing or corrupt. So after a failed
@@ -98,7 +118,7 @@ impl PartitionReader<'_> {
     }
 
     /// `piece` is not in a manifest.
-    async fn read_plain_piece(&self, piece: Piece) -> Result<Vec<StoredBatch>> {
+    async fn load_plain_piece(&self, piece: Piece) -> Result<LoadedPiece> {
         let batches = match piece.location {
             Location::Cached(batches) => batches,
             Location::Sealed { chunk, shift, log_id } => {
@@ -118,25 +138,32 @@ impl PartitionReader<'_> {
                 batches
             }
         };
-        let mut batches = piece.aborted.replace_with_gaps(batches);
+        Ok((piece.aborted.replace_with_gaps(batches), piece.offset..piece.end_offset))
+    }
+
+    fn cut_piece(
+        &self,
+        (mut batches, offsets): LoadedPiece,
+        slicer: &mut BatchSlicer,
+    ) -> Result<Vec<StoredBatch>> {
         // An edit can have replaced the batch's earlier records. Those of a merged batch can be deleted,
         // or below a fork's start.
-        if let Some(first) = batches.first().filter(|batch| batch.base_offset < piece.offset)
+        if let Some(first) = batches.first().filter(|batch| batch.base_offset < offsets.start)
             && (first.is_merged() || self.address.source.prefix.has_merged_records())
         {
             let start_time = Instant::now();
-            let slices = first.slice_offsets(piece.offset..piece.end_offset);
+            let slices = first.slice_with(offsets.clone(), slicer);
             batches.splice(..1, slices.map_err(convert_batch_error)?);
             let work = ForkWork::Computation { duration: start_time.elapsed() };
             self.admission.pacer.charge_work(self.address.principal_key, work);
         }
-        if let Some(last) = batches.pop_if(|batch| batch.get_end_offset() > piece.end_offset) {
+        if let Some(last) = batches.pop_if(|batch| batch.get_end_offset() > offsets.end) {
             let start_time = Instant::now();
-            let slices = last.slice_offsets(last.base_offset..piece.end_offset);
+            let slices = last.slice_with(last.base_offset..offsets.end, slicer);
             let slices = slices.map_err(convert_batch_error)?.into_iter();
             // A read that starts after the last remaining record must begin with the gap, or a limit
             // of one batch would keep it from advancing.
-            batches.extend(slices.filter(|batch| batch.get_end_offset() > piece.offset));
+            batches.extend(slices.filter(|batch| batch.get_end_offset() > offsets.start));
             let work = ForkWork::Computation { duration: start_time.elapsed() };
             self.admission.pacer.charge_work(self.address.principal_key, work);
         }
@@ -146,8 +173,8 @@ impl PartitionReader<'_> {
     /// Returns contiguous batches: at least one, and within the plan's limit beyond that.
     pub async fn read_batches(&self, plan: ReadPlan) -> Result<Vec<StoredBatch>> {
         let max_bytes = plan.pieces.first().map_or(0, |piece| piece.max_bytes);
-        let reads = plan.pieces.into_iter().map(|piece| self.read_piece(piece));
-        join_batches(join_all(reads).await, max_bytes)
+        let reads = plan.pieces.into_iter().map(|piece| self.load_pieces(piece));
+        self.cut_pieces(join_all(reads).await.into_iter().flatten(), max_bytes)
     }
 
     /// Locates the first records from `offset` that may have a time at or after `timestamp`, within

@@ -16,6 +16,12 @@ pub(crate) fn estimate_bytes(chunk: &Chunk, offsets: &std::ops::Range<i64>) -> u
     (f64::from(chunk.byte_count) * share) as usize
 }
 
+fn estimate_slice_bytes(batch: &StoredBatch, offsets: std::ops::Range<i64>) -> usize {
+    let (start, end) = (batch.base_offset, batch.get_end_offset());
+    let offset_count = (offsets.end.min(end) - offsets.start.max(start)).max(1) as usize;
+    (batch.bytes.len() * offset_count).div_ceil((end - start) as usize)
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
     #[default]
@@ -88,7 +94,7 @@ impl Piece {
 #[derive(Default)]
 pub struct ReadPlan {
     pub(crate) pieces: SmallVec<[Piece; 1]>,
-    /// Exact for cached batches, and an estimate for sealed ones.
+    /// Exact for whole cached batches, and an estimate for sealed ones.
     pub byte_count: usize,
     /// A limit ends it, so a later append would not extend it.
     pub is_full: bool,
@@ -154,6 +160,10 @@ impl ReadPlan {
             }
             let next_offset = piece.get_location_end().min(piece.end_offset);
             let byte_count = match &piece.location {
+                // Many pieces can be parts of one batch, which the reader then decompresses once.
+                Location::Cached(batches) if plan.has_merged_records => {
+                    batches.iter().map(|b| estimate_slice_bytes(b, offset..next_offset)).sum()
+                }
                 Location::Cached(batches) => batches.iter().map(|batch| batch.bytes.len()).sum(),
                 Location::Sealed { chunk, .. } => {
                     let byte_count = estimate_bytes(chunk, &(offset..next_offset));

@@ -58,6 +58,9 @@ pub struct QueryRequest {
     pub row_limit: u32,
     /// The rows end before their JSON exceeds this size.
     pub max_bytes: u32,
+    /// Whether an administrator also means the forks that it has not accepted, as in MCP.
+    #[serde(default, with = "crate::json_only")]
+    pub is_inspection: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -43,7 +43,7 @@ impl RecordFilter {
 pub struct ReadRequest {
     pub name: String,
     pub partition: u32,
-    /// The default is the partition's start. A negative offset counts from its end.
+    /// The default is the partition's start. `-10` selects the last 10 records.
     pub offset: Option<i64>,
     /// Only records below this offset.
     pub end_offset: Option<i64>,
@@ -56,6 +56,9 @@ pub struct ReadRequest {
     /// Only the own records of a continuous fork.
     #[serde(default)]
     pub is_own_only: bool,
+    /// Asks for the partition's offsets after the read, within the node's process.
+    #[serde(skip)]
+    pub needs_bounds: bool,
 }
 
 impl ReadRequest {
@@ -71,6 +74,7 @@ impl ReadRequest {
             is_low_priority: false,
             expected_id: None,
             is_own_only: false,
+            needs_bounds: false,
         }
     }
 }
@@ -82,7 +86,7 @@ pub struct RecordPage {
     pub next_offset: i64,
     /// The partition's first readable offset.
     pub start_offset: i64,
-    /// The offset after the partition's last record.
+    /// The offset after the partition's last record, or the first of an open transaction.
     pub end_offset: i64,
     /// Disk pressure has stopped this continuous fork. It receives no more records of its topic.
     #[serde(default, with = "crate::json_only")]
@@ -91,6 +95,9 @@ pub struct RecordPage {
     pub topic_id: u64,
     /// The bytes of records that the node examined.
     pub scanned_bytes: u64,
+    /// For a request with `needs_bounds`.
+    #[serde(skip)]
+    pub bounds: Option<crate::PartitionOffsets>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -197,6 +204,9 @@ pub struct ForkDiff {
     pub parent_name: String,
     /// False if the parent was dropped, or the caller may not read it.
     pub is_parent_readable: bool,
+    /// The fork also differs below its fork points, which only a diff by content shows.
+    #[serde(default, with = "crate::json_only")]
+    pub has_edits: bool,
     /// The fork's own records, in all partitions.
     pub fork_record_count: i64,
     /// The parent's records from the fork points on, in all inherited partitions.

@@ -27,7 +27,7 @@ pub struct TopicDescription {
     pub is_fork: bool,
     pub partition_count: u32,
     /// Whether all records were appended with `partition_count`. It is false if partitions were added
-    /// to the topic, or to the topic of a fork.
+    /// to the topic, or to the topic of a fork, and if a link has copied that topic.
     #[serde(default)]
     pub has_initial_partition_count: bool,
     /// The config `partitioner`, which selects the partition of a key.
@@ -55,4 +55,14 @@ pub struct PartitionOffsets {
     pub partition: u32,
     pub start_offset: i64,
     pub end_offset: i64,
+    /// Compaction has kept only the latest of each key's records below this offset.
+    #[serde(default, with = "crate::json_only")]
+    pub compaction_horizon: i64,
+}
+
+/// The error of a read of a topic up to `end_offset`, which is below the `compaction_horizon` afterwards.
+pub fn describe_late_compaction(name: &str, partition: u32, end_offset: i64) -> String {
+    format!(
+        "partition {partition} of {name} was compacted beyond the end offset {end_offset} during the read, so the result could lack keys; repeat it from the start, or read a fork"
+    )
 }

@@ -21,7 +21,8 @@ use tokio::time::sleep;
 
 use crate::output::{Output, OutputClosed};
 use crate::partitions::{
-    METADATA_INTERVAL, OffsetResolver, confirm_partitions, fetch_offset_ranges, select_partitions,
+    METADATA_INTERVAL, OffsetResolver, check_compaction, confirm_partitions, fetch_offset_ranges,
+    select_partitions,
 };
 use crate::progress::Progress;
 use crate::values::{parse_start_offset, parse_time_ms};
@@ -92,9 +93,14 @@ pub async fn run_consume(
         None => consume_partitions(client, &arguments, &ranges, &mut printer).await,
     };
     match result {
-        Err(error) if !error.is::<OutputClosed>() => Err(error),
-        result => printer.check_no_skip().and(result),
+        Err(error) if !error.is::<OutputClosed>() => return Err(error),
+        result => printer.check_no_skip().and(result)?,
     }
+    // A group's next run prints the later records.
+    if arguments.until_end && arguments.group_id.is_none() && !printer.is_complete() {
+        check_compaction(client, &arguments.name, &ranges).await?;
+    }
+    Ok(())
 }
 
 async fn consume_partitions(

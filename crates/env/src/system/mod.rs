@@ -17,7 +17,7 @@ mod staged_files;
 use std::io;
 use std::sync::Arc;
 
-pub use runtime::ThreadCounts;
+pub use runtime::{ThreadCounts, is_fork_thread};
 
 use crate::{Environment, MemoryUsage};
 

@@ -27,6 +27,10 @@ thread_local! {
     pub(super) static IS_FORK_THREAD: Cell<bool> = const { Cell::new(false) };
 }
 
+pub fn is_fork_thread() -> bool {
+    IS_FORK_THREAD.get()
+}
+
 pub(super) struct SystemRuntime {
     /// A client has none, and uses `background`.
     production: Option<ProductionPool>,

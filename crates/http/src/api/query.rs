@@ -36,6 +36,6 @@ pub(super) async fn query_records(
     let row_limit = body.row_limit.unwrap_or(DEFAULT_QUERY_ROW_COUNT);
     let max_bytes = body.max_bytes.unwrap_or(DEFAULT_RESULT_BYTES);
     let reservation = caller.reserve_bytes(max_bytes).await?;
-    let request = QueryRequest { sql: body.sql, row_limit, max_bytes };
+    let request = QueryRequest { sql: body.sql, row_limit, max_bytes, is_inspection: false };
     Ok(create_reserved_response(reservation, execute_admin!(caller, QueryRecords(request))?))
 }

@@ -9,8 +9,8 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use forklog_api::{
-    AdminError, MAX_PAGE_RECORD_COUNT, MAX_WAIT_MS, PageLimits, ReadRequest, Record, RecordFilter,
-    RecordPage, execute_admin, parse_time,
+    AdminError, AdminErrorKind, MAX_PAGE_RECORD_COUNT, MAX_WAIT_MS, PageLimits, ReadRequest,
+    Record, RecordFilter, RecordPage, describe_late_compaction, execute_admin, parse_time,
 };
 use futures::future::{self, BoxFuture};
 use futures::{FutureExt, StreamExt, stream};
@@ -62,7 +62,7 @@ pub(super) struct FilterParameters {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct ReadParameters {
-    /// The first offset. The default is the partition's start, and `-10` is 10 before its end.
+    /// The first offset. The default is the partition's start, and `-10` selects its last 10 records.
     offset: Option<i64>,
     /// The `topic_id` that came with `offset`. The read fails if the name was created again since.
     topic_id: Option<u64>,
@@ -92,7 +92,7 @@ pub(super) struct ReadParameters {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct StreamParameters {
-    /// The first offset. The default is the partition's start, and `-10` is 10 before its end.
+    /// The first offset. The default is the partition's start, and `-10` selects its last 10 records.
     offset: Option<i64>,
     /// The `topic_id` that came with `offset`. The read fails if the name was created again since.
     topic_id: Option<u64>,
@@ -122,6 +122,9 @@ pub(super) fn create_limits(
 struct PageReader {
     caller: Caller,
     request: ReadRequest,
+    /// Whether the request ends at the partition's end at the time of the first page.
+    reads_to_end: bool,
+    is_following: bool,
 }
 
 impl PageReader {
@@ -129,7 +132,7 @@ impl PageReader {
         if !request.is_low_priority && request.filter == RecordFilter::default() {
             caller.select_class(&request.name);
         }
-        Self { caller: caller.clone(), request }
+        Self { caller: caller.clone(), request, reads_to_end: false, is_following: true }
     }
 
     /// Waits for a record until `deadline`, without holding memory for it.
@@ -185,13 +188,44 @@ impl PageReader {
         }
     }
 
+    /// Returns `None` after the last page. A stream to the partition's end fails unless it has all
+    /// records, and each key of a compacted topic.
+    async fn read_next_page(&mut self) -> Result<Option<(RecordPage, Reservation)>, AdminError> {
+        let is_done = self.is_done();
+        if is_done && !self.reads_to_end {
+            return Ok(None);
+        }
+        self.request.needs_bounds = is_done;
+        let offset = self.request.offset;
+        let (page, reservation) = self.read_stream_page().await?;
+        let ReadRequest { name, partition, .. } = &self.request;
+        if is_done {
+            let end_offset = page.next_offset;
+            return match page.bounds.is_some_and(|bounds| bounds.compaction_horizon > end_offset) {
+                true => {
+                    let message = describe_late_compaction(name, *partition, end_offset);
+                    Err(AdminError::new(AdminErrorKind::Refused, message))
+                }
+                false => Ok(None),
+            };
+        }
+        if !self.is_following && offset == Some(page.next_offset) {
+            let message = format!(
+                "the records from offset {} wait for an open transaction; retry after it",
+                page.end_offset
+            );
+            return Err(AdminError::new(AdminErrorKind::Unavailable, message));
+        }
+        Ok(Some((page, reservation)))
+    }
+
     /// Each page is encoded on a task of its own, while the next one is read. After a failure the
     /// response lacks its last chunk, so no client takes it for complete.
     async fn send_pages(mut self, sender: mpsc::Sender<BoxFuture<'static, io::Result<Bytes>>>) {
-        while !self.is_done() {
-            let Ok(slot) = sender.reserve().await else { return };
-            match self.read_stream_page().await {
-                Ok(page) => {
+        while let Ok(slot) = sender.reserve().await {
+            match self.read_next_page().await {
+                Ok(None) => return,
+                Ok(Some(page)) => {
                     slot.send(self.caller.spawn_work(async { Ok(encode_lines(page)) }).boxed())
                 }
                 Err(error) => {
@@ -277,15 +311,17 @@ pub(super) async fn stream_records(
         end_offset: parameters.end_offset,
         filter,
         is_low_priority: parameters.low_priority.unwrap_or(false),
+        needs_bounds: parameters.follow != Some(true),
         ..ReadRequest::new(name, index, create_limits(Some(MAX_PAGE_RECORD_COUNT), None, None))
     };
     let mut reader = PageReader::new(&mut caller, request);
     // The first page comes before the status, so that a bad request gets its own.
     let first_page = caller.spawn_work(async move {
         let (page, reservation) = reader.read_page(Instant::now()).await?;
-        if parameters.follow != Some(true) {
-            let end_offset = reader.request.end_offset.unwrap_or(i64::MAX).min(page.end_offset);
+        if let Some(bounds) = &page.bounds {
+            let end_offset = reader.request.end_offset.unwrap_or(i64::MAX).min(bounds.end_offset);
             reader.request.end_offset = Some(end_offset);
+            (reader.reads_to_end, reader.is_following) = (end_offset == bounds.end_offset, false);
         }
         ApiResult::Ok((encode_lines((page, reservation)), reader))
     });

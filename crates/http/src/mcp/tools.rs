@@ -193,7 +193,12 @@ impl McpServer {
         Parameters(query): Parameters<parameters::QueryRecords>,
     ) -> ToolResult {
         let row_limit = query.row_limit.unwrap_or(QUERY_ROW_LIMIT);
-        let request = QueryRequest { sql: query.sql, row_limit, max_bytes: MAX_RESULT_BYTES };
+        let request = QueryRequest {
+            sql: query.sql,
+            row_limit,
+            max_bytes: MAX_RESULT_BYTES,
+            is_inspection: true,
+        };
         create_result(execute_admin!(self, QueryRecords(request))?)
     }
 

@@ -9,6 +9,7 @@ use bytes::{Buf, BufMut};
 use zstd::zstd_safe::{self, DCtx, InBuffer, OutBuffer};
 
 use super::header::COMPRESSION_MASK;
+use super::large_batches::{MAX_SMALL_BATCH_SIZE, is_limited_thread, lock_large_batches};
 use super::{BatchError, MAX_DECOMPRESSED_BATCH_SIZE, lz4};
 
 /// A thread frees a buffer or zstd context that has grown beyond this size.
@@ -94,8 +95,18 @@ impl Compression {
             Self::Lz4 => lz4::decompress_frame,
             Self::Zstd => decompress_zstd,
         };
-        let mut output = BoundedOutput { buffer: BUFFER.take(), length: 0, max_size };
-        let result = match decompress(payload, &mut output) {
+        let first_size =
+            if is_limited_thread() { max_size.min(MAX_SMALL_BATCH_SIZE) } else { max_size };
+        // It is dropped after the buffer.
+        let _guard;
+        let mut output = BoundedOutput { buffer: BUFFER.take(), length: 0, max_size: first_size };
+        let mut result = decompress(payload, &mut output);
+        if matches!(result, Err(CodecError::TooLarge)) && first_size < max_size {
+            _guard = lock_large_batches();
+            (output.length, output.max_size) = (0, max_size);
+            result = decompress(payload, &mut output);
+        }
+        let result = match result {
             Ok(()) => visit(&output.buffer[..output.length]),
             Err(CodecError::TooLarge) => Err(BatchError::TooLarge),
             Err(CodecError::Invalid(reason)) => {

@@ -2,8 +2,14 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
+
 use super::header::{BASE_SEQUENCE, seal_batch, set_record_summary};
-use super::{BATCH_HEADER_SIZE, BatchError, BatchHeader, Records, StoredBatch, create_gap_batches};
+use super::large_batches::{LargeBatchGuard, MAX_SMALL_BATCH_SIZE, lock_large_batches};
+use super::{
+    BATCH_HEADER_SIZE, BatchError, BatchHeader, Compression, Records, StoredBatch,
+    create_gap_batches,
+};
 use crate::varint;
 
 /// The records of a batch that have their offsets in a range.
@@ -36,12 +42,55 @@ fn rebase_records(mut input: &[u8], distance: i64) -> Vec<u8> {
     output
 }
 
+/// Cuts batches, and decompresses one only once for consecutive cuts of it.
+#[derive(Default)]
+pub struct BatchSlicer {
+    /// The last batch, and its records.
+    last_batch: Option<(Bytes, Bytes)>,
+    guard: Option<LargeBatchGuard>,
+}
+
+impl BatchSlicer {
+    fn decode_batch(
+        &mut self,
+        batch: &StoredBatch,
+        codec: Compression,
+    ) -> Result<Bytes, BatchError> {
+        if let Some((_, records)) = self.last_batch.as_ref().filter(|last| last.0 == batch.bytes) {
+            return Ok(records.clone());
+        }
+        *self = Self::default();
+        // A new CRC must not hide corruption of the source.
+        batch.check_crc()?;
+        let payload = batch.bytes.slice(BATCH_HEADER_SIZE..);
+        let records = match codec {
+            Compression::None => payload,
+            _ => codec.with_decompressed(&payload, |input| {
+                self.guard =
+                    (input.len() > MAX_SMALL_BATCH_SIZE).then(lock_large_batches).flatten();
+                Ok(Bytes::copy_from_slice(input))
+            })?,
+        };
+        self.last_batch = Some((batch.bytes.clone(), records.clone()));
+        Ok(records)
+    }
+}
+
 impl StoredBatch {
     /// Returns batches that cover exactly this batch's part of `offsets`: one with the records in
     /// that part, if it has any, and then a gap, unless the part ends at a record.
     ///
     /// The records keep their codec, timestamps and sequence numbers.
     pub fn slice_offsets(&self, offsets: Range<i64>) -> Result<Vec<StoredBatch>, BatchError> {
+        self.slice_with(offsets, &mut BatchSlicer::default())
+    }
+
+    /// Like [`Self::slice_offsets`].
+    pub fn slice_with(
+        &self,
+        offsets: Range<i64>,
+        slicer: &mut BatchSlicer,
+    ) -> Result<Vec<StoredBatch>, BatchError> {
         let header = self.parse_header()?;
         let all_offsets = self.base_offset..self.get_end_offset();
         let offsets = offsets.start.max(all_offsets.start)..offsets.end.min(all_offsets.end);
@@ -52,17 +101,13 @@ impl StoredBatch {
         if is_whole && offsets.end - offsets.start == i64::from(header.record_count) {
             return Ok(vec![self.clone()]);
         }
-        // A new CRC must not hide corruption of the source.
-        self.check_crc()?;
-        let payload = &self.bytes[BATCH_HEADER_SIZE..];
-        let batch = header.compression.with_decompressed(payload, |input| {
-            Ok(self.select_records(&header, input, &offsets)?.map(|selection| {
-                match is_whole && selection.last_offset == offsets.end - 1 {
-                    true => self.clone(),
-                    false => self.encode_selection(&header, input, selection, offsets.start),
-                }
-            }))
-        })?;
+        let input = &slicer.decode_batch(self, header.compression)?;
+        let batch = self.select_records(&header, input, &offsets)?.map(|selection| {
+            match is_whole && selection.last_offset == offsets.end - 1 {
+                true => self.clone(),
+                false => self.encode_selection(&header, input, selection, offsets.start),
+            }
+        });
         let gap_start = batch.as_ref().map_or(offsets.start, Self::get_end_offset);
         let gaps = create_gap_batches(gap_start..offsets.end, self.leader_epoch);
         Ok(batch.into_iter().chain(gaps).collect())

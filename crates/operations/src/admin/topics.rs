@@ -1,11 +1,13 @@
 //! Lists and describes topics.
 
 use forklog_access::{LogAccess, Permission, Principal};
-use forklog_api::{AppendConfigs, PartitionOffsets, TopicDescription, TopicPage, TopicSummary};
+use forklog_api::{AppendConfigs, TopicDescription, TopicPage, TopicSummary};
 use forklog_cluster::Result;
+use forklog_cluster::protocol::PointRequest;
 use forklog_logs::Target;
 
-use crate::forks::query_offsets;
+use crate::forks::query_prefixes;
+use crate::records::{describe_partition, has_initial_partition_count};
 
 const MAX_PAGE_SIZE: usize = 10_000;
 
@@ -59,26 +61,18 @@ pub(crate) async fn describe_topic(
 ) -> Result<TopicDescription> {
     let target = access.names.resolve_request_target(principal, &name, Permission::Inspect).await?;
     let partition_count = target.get_placement().partition_count;
-    let ranges = query_offsets(access, principal, &target, 0..partition_count).await?;
-    let record_count = ranges.values().map(|range| range.end - range.start).sum();
-    let partitions = ranges.into_iter().map(|(partition, range)| PartitionOffsets {
-        partition,
-        start_offset: range.start,
-        end_offset: range.end,
-    });
+    let (indexes, point) = (0..partition_count, PointRequest::ResolvedEnd);
+    let contents = query_prefixes(access, principal, &target, indexes, point).await?;
+    let record_count = contents.iter().map(|(_, prefix)| prefix.end - prefix.start).sum();
+    let partitions = contents.into_iter().map(describe_partition);
     let (topic_id, is_fork, partitions) = (target.get_id(), target.is_fork(), partitions.collect());
     let map = access.cluster.map.load();
-    let has_initial_partition_count =
-        map.get_topic_by_id(target.get_placement().root_id).is_some_and(|topic| {
-            topic.earlier_partition_counts.is_empty()
-                && topic.placement.partition_count == partition_count
-        });
     Ok(TopicDescription {
         name,
         topic_id,
         is_fork,
         partition_count,
-        has_initial_partition_count,
+        has_initial_partition_count: has_initial_partition_count(&map, &target),
         partitioner: target.get_key_placement(&map).partitioner,
         first_offset: target.get_source(0).first_offset,
         record_count,

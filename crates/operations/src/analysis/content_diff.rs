@@ -30,8 +30,6 @@ struct ComparedRanges {
     partition: u32,
     fork: Range<i64>,
     parent: Range<i64>,
-    /// The side whose open transaction hides records that both have, and that the other side shows.
-    delayed_side: Option<&'static str>,
 }
 
 #[derive(Clone, Copy)]
@@ -82,8 +80,15 @@ impl Sides<'_> {
         for divergence in
             find_divergence(access, principal, target, Some(self.parent.target)).await?
         {
-            let Divergence { partition, fork_offset, fork, parent, parent_horizon, .. } =
-                divergence;
+            let Divergence {
+                partition,
+                fork_offset,
+                fork_end,
+                parent,
+                parent_end,
+                parent_horizon,
+                ..
+            } = divergence;
             let edits = descriptor.find_own_edits(partition);
             let offset = edits.map_or(fork_offset, |edits| edits.first_offset);
             let parent = parent.unwrap_or(offset..offset);
@@ -97,17 +102,8 @@ impl Sides<'_> {
                     )));
                 }
             }
-            let is_continuous = target.get_source(partition).prefix.is_continuous;
-            let parent_point = descriptor.get_parent_offset(partition, fork_offset);
-            let delayed_side = if divergence.has_own_transaction && is_continuous {
-                Some("continuous fork")
-            } else if offset.max(parent.end) < parent_point && fork.end >= fork_offset {
-                Some("parent")
-            } else {
-                None
-            };
-            let (fork, parent) = (offset..fork.end, offset..parent.end);
-            ranges.push(ComparedRanges { partition, fork, parent, delayed_side });
+            let (fork, parent) = (offset..fork_end, offset..parent_end.unwrap_or(offset));
+            ranges.push(ComparedRanges { partition, fork, parent });
         }
         Ok(ranges)
     }
@@ -116,7 +112,7 @@ impl Sides<'_> {
     async fn compare_partition(
         self,
         unmatched: &Mutex<UnmatchedRecords>,
-        ComparedRanges { partition, mut fork, mut parent, .. }: ComparedRanges,
+        ComparedRanges { partition, mut fork, mut parent }: ComparedRanges,
     ) -> Result<()> {
         while !(fork.is_empty() && parent.is_empty()) {
             futures::try_join!(
@@ -129,12 +125,6 @@ impl Sides<'_> {
 
     async fn compare_records(self, listed_count: usize, memory_bytes: usize) -> Result<Summary> {
         let ranges = self.list_ranges().await?;
-        let delay = ranges.iter().find_map(|item| Some((item.delayed_side?, item.partition)));
-        if let Some((side, partition)) = delay {
-            return Err(RequestError::timed_out(format!(
-                "the {side} has an open transaction in partition {partition}, which hides records that both sides have; retry after that transaction"
-            )));
-        }
         let (mut summary, mut next_key_hash) = (Summary::default(), Some(0));
         while let Some(first_key_hash) = next_key_hash {
             let unmatched = Mutex::new(UnmatchedRecords::new(first_key_hash, memory_bytes));
@@ -206,7 +196,10 @@ pub(crate) async fn diff_content(
     };
     let fork = TargetReader { access, principal, target, class: TrafficClass::Fork };
     let sides = Sides { fork, parent: TargetReader { target: &parent, ..fork } };
-    let compare = |memory_bytes| sides.compare_records(request.record_limit as usize, memory_bytes);
+    let compare = |(memory_bytes, permit)| async move {
+        let _permit = permit;
+        sides.compare_records(request.record_limit as usize, memory_bytes).await
+    };
     let remedy = "fork fewer partitions or at a later time";
     let Summary { equal_count, changed_count, added_count, removed_count, first_differences } =
         run_within_limits(access, principal, remedy, compare).await?;

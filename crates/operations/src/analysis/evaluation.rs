@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use forklog_admission::MemoryPermit;
 use forklog_cluster::{RequestError, Result};
 use forklog_query::{Limits, QueryError};
 
@@ -10,9 +11,14 @@ use forklog_query::{Limits, QueryError};
 pub(super) struct CancellationGuard(Arc<()>);
 
 impl CancellationGuard {
-    pub fn create_limits(&self, memory_bytes: usize) -> Limits {
+    /// `permit` lasts as long as a statement has the limits, which can be after the cancellation.
+    pub fn create_limits(&self, memory_bytes: usize, permit: MemoryPermit) -> Limits {
         let guard = Arc::downgrade(&self.0);
-        Limits { memory_bytes, is_expired: Arc::new(move || guard.strong_count() == 0) }
+        let is_expired = move || {
+            let _ = &permit;
+            guard.strong_count() == 0
+        };
+        Limits { memory_bytes, is_expired: Arc::new(is_expired) }
     }
 }
 

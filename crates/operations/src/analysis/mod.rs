@@ -10,7 +10,7 @@ mod unmatched;
 use std::time::Duration;
 
 use forklog_access::{LogAccess, Principal};
-use forklog_admission::MemoryUse;
+use forklog_admission::{MemoryPermit, MemoryUse};
 use forklog_api::MAX_ANALYSIS_TIME;
 use forklog_cluster::{RequestError, Result};
 use forklog_core::Feature;
@@ -26,23 +26,23 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_secs(8);
 const MEMORY_DIVISOR: usize = 20;
 const MIN_MEMORY_BYTES: usize = 12 << 20;
 
-/// Calls `analyze` with the bytes of memory that it may use. `remedy` ends the error after the time limit.
+/// Calls `analyze` with the bytes of memory that it may use, and their permit. `remedy` ends the error after the time limit.
 async fn run_within_limits<T, F: Future<Output = Result<T>>>(
     access: &LogAccess,
     principal: &Principal,
     remedy: &str,
-    analyze: impl FnOnce(usize) -> F,
+    analyze: impl FnOnce((usize, MemoryPermit)) -> F,
 ) -> Result<T> {
     access.cluster.require_feature(Feature::Analyses, "a content diff or a query")?;
     let limit_bytes = (access.cluster.config.memory_limit_mb as usize) << 20;
     let byte_count = (limit_bytes / MEMORY_DIVISOR).max(MIN_MEMORY_BYTES);
     let reservation =
         access.admission.memory.reserve_bytes(principal.key, MemoryUse::Analysis, byte_count);
-    let _permit = timeout(RESERVATION_TIMEOUT, reservation).await.map_err(|_| {
+    let permit = timeout(RESERVATION_TIMEOUT, reservation).await.map_err(|_| {
         let message = "other content diffs or queries hold this node's memory for them; retry";
         RequestError::new(ResponseError::ThrottlingQuotaExceeded, message)
     })?;
-    timeout(MAX_ANALYSIS_TIME, analyze(byte_count)).await.map_err(|_| {
+    timeout(MAX_ANALYSIS_TIME, analyze((byte_count, permit))).await.map_err(|_| {
         RequestError::refused(format!(
             "the time limit of {MAX_ANALYSIS_TIME:?} has passed; {remedy}"
         ))

@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use forklog_access::{LogAccess, Permission, Principal};
+use forklog_admission::MemoryPermit;
 use forklog_api::{MAX_PAGE_BYTES, MAX_QUERY_ROW_COUNT, QueryRequest, QueryResult, RecordFilter};
-use forklog_cluster::protocol::{Filter, PointRequest, Reducer};
-use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_cluster::protocol::{Filter, Reducer};
+use forklog_cluster::{Result, TrafficClass};
 use forklog_query::{Cell, LogScan, Query, ScanBounds, Table};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
@@ -15,7 +16,7 @@ use serde_json::{Value, json};
 
 use super::evaluation::{CancellationGuard, run_sql};
 use super::run_within_limits;
-use crate::forks::{query_prefixes, query_stable_offsets};
+use crate::forks::query_offsets;
 use crate::records::{TargetReader, check_range};
 
 const MAX_CONCURRENT_PAGES: usize = 24;
@@ -91,6 +92,9 @@ fn convert_cell(cell: Cell) -> (Value, usize) {
     let value: Value = match cell {
         Cell::Null => Value::Null,
         Cell::Integer(number) => number.into(),
+        // JSON has no such number. SQLite has no NaN.
+        Cell::Real(f64::INFINITY) => "Infinity".into(),
+        Cell::Real(f64::NEG_INFINITY) => "-Infinity".into(),
         Cell::Real(number) => number.into(),
         Cell::Text(bytes) | Cell::Blob(bytes) => str::from_utf8(bytes)
             .map_or_else(|_| json!({"base64": BASE64_STANDARD.encode(bytes)}), Into::into),
@@ -99,35 +103,14 @@ fn convert_cell(cell: Cell) -> (Value, usize) {
     (value, byte_count)
 }
 
-/// Fails if a pass has gone beyond the end of a scanned range. It can then have removed a key's
-/// record in that range because of a later one, which the query has not read.
-async fn check_compaction(
-    TargetReader { access, principal, target, .. }: TargetReader<'_>,
-    scanned: VecDeque<(u32, Range<i64>)>,
-    readable: &PartitionRanges,
-) -> Result<()> {
-    if target.is_fork() {
-        return Ok(());
-    }
-    let partitions = scanned.into_iter().map(|(partition, _)| partition);
-    let contents = query_prefixes(access, principal, target, partitions, PointRequest::ResolvedEnd);
-    match contents.await?.iter().find(|(index, prefix)| prefix.base.horizon > readable[index].end) {
-        None => Ok(()),
-        Some((partition, _)) => Err(RequestError::refused(format!(
-            "partition {partition} of {} was compacted beyond the end that the query reads, so it could lack keys; repeat the query, or query a fork",
-            principal.get_visible_name(target)
-        ))),
-    }
-}
-
 async fn run_query(
     access: &LogAccess,
     principal: &Principal,
-    QueryRequest { sql, row_limit, max_bytes }: QueryRequest,
-    memory_bytes: usize,
+    QueryRequest { sql, row_limit, max_bytes, is_inspection }: QueryRequest,
+    (memory_bytes, permit): (usize, MemoryPermit),
 ) -> Result<QueryResult> {
     let guard = CancellationGuard::default();
-    let limits = guard.create_limits(memory_bytes);
+    let limits = guard.create_limits(memory_bytes, permit);
     let (query, scans) = run_sql(move || Query::prepare(&sql, limits)).await?;
     // All ends are fixed before the first read, and each use of a name sees the same records.
     let mut logs = BTreeMap::new();
@@ -136,8 +119,11 @@ async fn run_query(
             let fork_use = access.track_fork(principal, log_name);
             let target =
                 access.names.resolve_request_target(principal, log_name, Permission::Use).await?;
+            if !is_inspection {
+                principal.authorize_consumer(&target)?;
+            }
             let partitions = 0..target.get_placement().partition_count;
-            let readable = query_stable_offsets(access, principal, &target, partitions).await?;
+            let readable = query_offsets(access, principal, &target, partitions).await?;
             logs.insert(log_name.clone(), (target, readable, fork_use));
         }
     }
@@ -145,10 +131,11 @@ async fn run_query(
     for (index, scan) in scans.into_iter().enumerate() {
         let (target, readable, _) = &logs[&scan.log_name];
         let reader = TargetReader { access, principal, target, class: TrafficClass::Fork };
-        let scanned = select_ranges(readable, &scan.bounds);
+        let scanned = select_ranges(readable, &scan.bounds).into_iter();
+        let end_offsets = Vec::from_iter(scanned.map(|(index, _)| (index, readable[&index].end)));
         query =
             collect_outputs(query, (index, scan), (reader, readable), &mut scanned_bytes).await?;
-        check_compaction(reader, scanned, readable).await?;
+        reader.check_compaction(&end_offsets).await?;
     }
     let limits = (row_limit as usize, max_bytes as usize);
     let Table { columns, rows, is_truncated, invalid_json_count } =
@@ -164,6 +151,6 @@ pub(crate) async fn query_records(
     check_range("row_limit", request.row_limit, 1..=MAX_QUERY_ROW_COUNT)?;
     check_range("max_bytes", request.max_bytes, 1..=MAX_PAGE_BYTES)?;
     let remedy = "restrict the partition, offset, timestamp or key in the WHERE clause";
-    let run = |memory_bytes| run_query(access, principal, request, memory_bytes);
+    let run = |memory| run_query(access, principal, request, memory);
     run_within_limits(access, principal, remedy, run).await
 }

@@ -49,6 +49,9 @@ impl TargetReader<'_> {
             }
             page => page?,
         };
+        if page.next_offset == offsets.start {
+            self.wait_for_transactions(partition, offsets.start).await?;
+        }
         access.security.charge_replay(principal, page.scanned_bytes);
         // It also renews a fork's lease.
         access.names.reauthorize_read(principal, target).await?;
@@ -73,11 +76,8 @@ async fn evaluate_page(
     };
     let page = scan_partition(access, address, scan, Some(sink)).await?;
     let guard = CancellationGuard::default();
-    let limits = guard.create_limits(memory_bytes);
-    let evaluation = run_sql(move || {
-        let _permit = permit;
-        Ok(evaluate_fragment(&sql, buffer, limits))
-    });
+    let limits = guard.create_limits(memory_bytes, permit);
+    let evaluation = run_sql(move || Ok(evaluate_fragment(&sql, buffer, limits)));
     let output = timeout(MAX_FRAGMENT_TIME, evaluation).await.map_err(|_| {
         RequestError::refused(format!("one page of records took over {MAX_FRAGMENT_TIME:?}"))
     })?;

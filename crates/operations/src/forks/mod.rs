@@ -19,7 +19,7 @@ pub(crate) use self::management::{
 pub(crate) use self::parent_starts::{confirm_fork_starts, confirm_topic_starts};
 pub use self::points::resolve_fork_points;
 pub(crate) use self::points::{
-    query_offsets, query_prefixes, query_stable_offsets, resolve_inherited_offsets, retry_on_target,
+    query_offsets, query_prefixes, resolve_inherited_offsets, retry_on_target,
 };
 pub(crate) use self::whole_transactions::{
     PreparedFork, find_compacted_cut, observe_transactions, replace_cuts, retry_observation,

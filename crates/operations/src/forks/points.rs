@@ -61,19 +61,6 @@ pub(crate) async fn query_offsets(
     Ok(contents.into_iter().map(|(index, prefix)| (index, prefix.start..prefix.end)).collect())
 }
 
-/// Like [`query_offsets`], up to the last stable offsets.
-pub(crate) async fn query_stable_offsets(
-    access: &LogAccess,
-    principal: &Principal,
-    target: &Target,
-    partitions: impl IntoIterator<Item = u32>,
-) -> Result<BTreeMap<u32, Range<i64>>> {
-    let contents =
-        query_prefixes(access, principal, target, partitions, PointRequest::ResolvedEnd).await?;
-    let get_range = |(index, prefix): (u32, Prefix)| (index, prefix.start..prefix.get_stable_end());
-    Ok(contents.into_iter().map(get_range).collect())
-}
-
 /// Returns the fork point of each of `partitions`. Only an unresolved timestamp takes a request.
 pub async fn resolve_fork_points(
     access: &LogAccess,

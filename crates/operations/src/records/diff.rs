@@ -115,13 +115,14 @@ pub(crate) struct Divergence {
     pub partition: u32,
     pub fork_offset: i64,
     own_record_count: i64,
-    /// The readable offsets of each side. A partition that is not inherited has no parent.
+    /// The offsets of each side up to its last stable one. A partition that is not inherited has no parent.
     pub fork: Range<i64>,
     pub parent: Option<Range<i64>>,
     /// The parent is compacted below this offset.
     pub parent_horizon: i64,
-    /// Whether the fork itself has an open transaction.
-    pub has_own_transaction: bool,
+    /// The end offsets. The parent's is at least that of the records that the fork has of it.
+    pub fork_end: i64,
+    pub parent_end: Option<i64>,
 }
 
 pub(crate) async fn find_divergence(
@@ -143,23 +144,26 @@ pub(crate) async fn find_divergence(
             query_prefixes(access, principal, parent, inherited, PointRequest::ResolvedEnd);
         Ok(BTreeMap::from_iter(contents.await?))
     };
-    let (prefixes, fork_contents, parent_contents) = futures::try_join!(
-        query_fork(PointRequest::ResolvedForkPoint),
-        query_fork(PointRequest::ResolvedEnd),
-        query_parent
-    )?;
-    let compare =
-        |((partition, prefix), (_, contents)): ((u32, Prefix), (u32, Prefix))| Divergence {
+    // A continuous fork that is read later has each record that the parent had, unless it is stopped.
+    let (prefixes, parent_contents) =
+        futures::try_join!(query_fork(PointRequest::ResolvedForkPoint), query_parent)?;
+    let fork_contents = query_fork(PointRequest::ResolvedEnd).await?;
+    let compare = |((partition, prefix), (_, contents)): ((u32, Prefix), (u32, Prefix))| {
+        let own_record_count = contents.count_own_records(descriptor.id, &prefix);
+        let inherited_end =
+            descriptor.get_parent_offset(partition, contents.end - own_record_count);
+        let parent = parent_contents.get(&partition);
+        Divergence {
             partition,
             fork_offset: prefix.end,
-            own_record_count: contents.count_own_records(descriptor.id, &prefix),
+            own_record_count,
             fork: contents.start..contents.get_stable_end(),
-            parent: parent_contents
-                .get(&partition)
-                .map(|parent| parent.start..parent.get_stable_end()),
-            parent_horizon: parent_contents.get(&partition).map_or(0, |parent| parent.base.horizon),
-            has_own_transaction: contents.cuts.iter().any(|cut| cut.owner_id == descriptor.id),
-        };
+            parent: parent.map(|parent| parent.start..parent.get_stable_end()),
+            parent_horizon: parent.map_or(0, |parent| parent.base.horizon),
+            fork_end: contents.end,
+            parent_end: parent.map(|parent| parent.end.max(inherited_end)),
+        }
+    };
     // The fork has nothing of a partition that its parent has gained.
     let added = (parent_contents.range(partitions.end..))
         .map(|(index, _)| (*index, Prefix::create_empty(descriptor.first_offset)));
@@ -199,6 +203,7 @@ pub(crate) async fn diff_fork(
         name: request.name,
         parent_name: parent_name.await?,
         is_parent_readable: parent.is_some(),
+        has_edits: descriptor.has_own_edits(),
         fork_record_count: changes.iter().map(|change| change.fork.record_count).sum(),
         parent_record_count: changes.iter().flat_map(|c| &c.parent).map(|p| p.record_count).sum(),
         changed_partition_count: changes.len() as u32,

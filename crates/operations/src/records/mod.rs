@@ -2,10 +2,12 @@
 //! partitions' leaders.
 
 mod append;
+mod completeness;
 mod diff;
 mod key_routing;
 mod keyed_append;
 mod large_records;
+mod last_records;
 mod read;
 mod requests;
 mod routing;
@@ -13,6 +15,7 @@ mod scan;
 mod search;
 
 pub(crate) use self::append::{append_records, build_batch, describe_invalid_fields};
+pub(crate) use self::completeness::describe_partition;
 pub(crate) use self::diff::{Divergence, diff_fork, find_divergence, resolve_parent};
 pub(crate) use self::keyed_append::append_keyed_records;
 pub(crate) use self::large_records::load_large_records;
@@ -20,4 +23,4 @@ pub(crate) use self::read::{MAX_QUOTA_DELAY, read_records, wait_for_records};
 pub use self::requests::handle_record_request;
 pub(crate) use self::routing::TargetReader;
 pub(crate) use self::scan::{MAX_SCAN_BYTES, check_range, scan_partition};
-pub(crate) use self::search::search_records;
+pub(crate) use self::search::{has_initial_partition_count, search_records};

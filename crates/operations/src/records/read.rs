@@ -9,6 +9,7 @@ use forklog_cluster::protocol::{AwaitRecord, Filter, Scan, ScanContinuous, ScanP
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::shard::ReadError;
 
+use super::completeness::describe_partition;
 use super::large_records::load_large_records;
 use super::routing::TargetReader;
 use super::scan::{MAX_SCAN_BYTES, check_limits, check_range};
@@ -91,6 +92,9 @@ pub(crate) async fn read_records(
     let mut page = reader.scan_partition(partition, scan).await?;
     let records = page.records.iter_mut().map(|record| (reader, record)).collect();
     load_large_records(records, limits.max_value_bytes).await?;
+    if request.needs_bounds {
+        page.bounds = reader.query_contents([partition]).await?.pop().map(describe_partition);
+    }
     Ok(page)
 }
 

@@ -9,7 +9,7 @@ use forklog_cluster::protocol::{
     AwaitRecord, PartitionRequest, RecordRequest, ScanContinuous, ScanPartition, respond,
 };
 
-use super::scan::scan_partition;
+use super::last_records::scan_page;
 use crate::analysis::reduce_records;
 
 pub async fn handle_record_request(
@@ -22,14 +22,11 @@ pub async fn handle_record_request(
         let access = &*task_access;
         match request {
             RecordRequest::ScanPartition(request) => {
-                respond(request, |ScanPartition { scan }| {
-                    scan_partition(access, address, scan, None)
-                })
-                .await
+                respond(request, |ScanPartition { scan }| scan_page(access, address, scan)).await
             }
             RecordRequest::ScanContinuous(request) => {
                 respond(request, |ScanContinuous { scan }| async {
-                    let page = scan_partition(access, address, scan, None).await?;
+                    let page = scan_page(access, address, scan).await?;
                     let is_stopped = page.is_stopped;
                     Ok((page, is_stopped))
                 })

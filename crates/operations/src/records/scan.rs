@@ -10,7 +10,8 @@ use forklog_cluster::protocol::{Filter, PartitionAddress, Scan};
 use forklog_cluster::{RequestError, Result, TrafficClass, convert_batch_error};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{
-    BatchError, DecodedBatch, MAX_DECOMPRESSED_BATCH_SIZE, Record, StoredBatch,
+    BatchError, DecodedBatch, MAX_DECOMPRESSED_BATCH_SIZE, MAX_SMALL_BATCH_SIZE, Record,
+    StoredBatch,
 };
 use forklog_logs::{Isolation, PartitionReader, ReadableOffsets};
 use forklog_storage::{BlockQuery, read_with_permit, release_permit_if_delayed};
@@ -28,8 +29,6 @@ const MAX_ADMITTED_BYTES: usize = 256 << 10;
 const MAX_HEADER_COUNT: usize = 100_000;
 /// A larger record that exceeds its page is sent only once its reader has memory for it.
 const MAX_UNRESERVED_RECORD_BYTES: usize = 64 << 10;
-/// A batch that is larger after decompression waits for memory.
-const MAX_UNRESERVED_BATCH_BYTES: usize = 4 << 20;
 
 pub(crate) fn check_limits(limits: &PageLimits) -> Result<()> {
     check_range("limit", limits.record_count, 1..=MAX_PAGE_RECORD_COUNT)?;
@@ -86,10 +85,9 @@ impl PageBuilder<'_> {
             );
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));
         }
-        // A page that starts above the last stable offset is empty, and ends there.
-        let end_offset = stable_end.max(offset);
-        let offsets = offset..scan.end_offset.unwrap_or(i64::MAX).clamp(offset, end_offset);
-        let page = RecordPage { start_offset, end_offset, ..RecordPage::default() };
+        // A page that starts above the last stable offset is empty.
+        let offsets = offset..scan.end_offset.unwrap_or(i64::MAX).min(stable_end).max(offset);
+        let page = RecordPage { start_offset, end_offset: stable_end, ..RecordPage::default() };
         Ok(Self {
             sink: None,
             scan,
@@ -214,7 +212,7 @@ impl Scanner<'_, '_> {
         let PartitionAddress { class, principal_key, .. } = self.reader.address;
         let result = match class {
             TrafficClass::Production => batch.decode(),
-            TrafficClass::Fork => batch.decode_within(MAX_UNRESERVED_BATCH_BYTES),
+            TrafficClass::Fork => batch.decode_within(MAX_SMALL_BATCH_SIZE),
         };
         let (_permit, result) = match result {
             Err(BatchError::TooLarge) if class == TrafficClass::Fork => {

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::large_records::load_large_records;
 use super::routing::TargetReader;
 use super::scan::{MAX_SCAN_BYTES, MAX_SCAN_TIME, check_limits};
-use crate::forks::query_stable_offsets;
+use crate::forks::query_offsets;
 
 const MAX_CONCURRENT_PARTITIONS: usize = 32;
 /// The partitions that one page looks at.
@@ -49,13 +49,30 @@ impl Cursor {
     }
 }
 
-/// Whether producers may have mapped keys with another partition count than that of `target`.
-fn may_have_grown(map: &ClusterMap, target: &Target) -> bool {
+/// Whether all records of `target` were appended with its partition count. A link's source can have
+/// had another.
+pub(crate) fn has_initial_partition_count(map: &ClusterMap, target: &Target) -> bool {
     let placement = target.get_placement();
-    map.get_topic_by_id(placement.root_id).is_none_or(|topic| {
-        !topic.earlier_partition_counts.is_empty()
-            || topic.placement.partition_count != placement.partition_count
-    })
+    let mut linked_topics = map.links.values().flat_map(|link| &link.topics);
+    !linked_topics.any(|topic| topic.topic_id == placement.root_id)
+        && map.get_topic_by_id(placement.root_id).is_some_and(|topic| {
+            topic.earlier_partition_counts.is_empty()
+                && topic.placement.partition_count == placement.partition_count
+        })
+}
+
+/// Whether a config shows that `target` can have records that another partitioner has placed.
+fn has_other_partitioner(map: &ClusterMap, target: &Target, partitioner: Partitioner) -> bool {
+    let root = map.get_topic_by_id(target.get_placement().root_id);
+    let placements = [Some(target.get_key_placement(map)), root.map(|t| t.config.key_placement)];
+    // The configs of the forks between them are unknown.
+    let is_nested = matches!(target, Target::Fork { descriptor, .. }
+        if descriptor.parent_id != descriptor.placement.root_id
+            && descriptor.configs.iter().any(|(name, _)| name == forklog_api::PARTITIONER));
+    is_nested
+        || placements.into_iter().flatten().any(|placement| {
+            placement.change_count > 0 || placement.partitioner.is_some_and(|p| p != partitioner)
+        })
 }
 
 fn select_partitions(
@@ -78,7 +95,10 @@ fn select_partitions(
     let key = request.filter.key.as_ref();
     let key = key.ok_or_else(|| RequestError::invalid_request("partitioner needs a key"))?;
     // librdkafka spreads empty keys over all partitions.
-    if may_have_grown(map, target) || (partitioner == Partitioner::Crc32 && key.is_empty()) {
+    if !has_initial_partition_count(map, target)
+        || has_other_partitioner(map, target, partitioner)
+        || (partitioner == Partitioner::Crc32 && key.is_empty())
+    {
         return Ok((0..partition_count).collect());
     }
     Ok(vec![select_key_partition(partitioner, key, partition_count)])
@@ -123,7 +143,7 @@ async fn fill_page(
             {
                 return Ok(page);
             }
-            let (part, (_, offset, end_offset)) = (result?, &mut pending[0]);
+            let (part, (partition, offset, end_offset)) = (result?, &mut pending[0]);
             for record in part.records {
                 let size = record.get_size().try_into().unwrap_or(u32::MAX);
                 if limits.record_count == 0
@@ -138,6 +158,13 @@ async fn fill_page(
             }
             if part.next_offset < *end_offset {
                 (*offset, width) = (Some(part.next_offset), 1);
+                if part.next_offset >= part.end_offset {
+                    // The matches so far need not wait. The next page does.
+                    if !page.records.is_empty() {
+                        return Ok(page);
+                    }
+                    reader.wait_for_transactions(*partition, part.next_offset).await?;
+                }
                 break;
             }
             pending.pop_front();
@@ -171,16 +198,18 @@ pub(crate) async fn search_records(
     let later_partitions = partitions.split_off(partitions.len().min(MAX_PAGE_PARTITIONS));
     let filter = Filter::parse(request.filter, cursor.now_ms)?;
 
-    let ranges = query_stable_offsets(access, principal, target, partitions);
+    let ranges = query_offsets(access, principal, target, partitions);
     let get_pending = |(partition, readable): (u32, Range<i64>)| match &cursor.offsets {
         Some(offsets) if partition == cursor.partition => {
             Some((partition, Some(offsets.start.max(0)), offsets.end.min(readable.end)))
         }
         _ => (!readable.is_empty()).then_some((partition, None, readable.end)),
     };
-    let mut pending = ranges.await?.into_iter().filter_map(get_pending).collect();
+    let mut pending = VecDeque::from_iter(ranges.await?.into_iter().filter_map(get_pending));
+    let end_offsets = Vec::from_iter(pending.iter().map(|&(partition, _, end)| (partition, end)));
     let reader = TargetReader { access, principal, target, class: TrafficClass::Fork };
     let mut page = fill_page(reader, &mut pending, filter, request.limits).await?;
+    reader.check_compaction(&end_offsets[..end_offsets.len() - pending.len()]).await?;
     let records = page.records.iter_mut().map(|record| (reader, record)).collect();
     load_large_records(records, request.limits.max_value_bytes).await?;
 

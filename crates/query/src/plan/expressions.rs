@@ -119,10 +119,11 @@ pub(super) fn reads_subtype(expression: &Expr) -> bool {
         || get_json_operation(expression).is_some_and(|name| !others.contains(&name.as_str()))
 }
 
-/// Whether it fails for a value that is no JSON.
-pub(super) fn requires_json(expression: &Expr) -> bool {
+/// Whether ordinary values make it fail: one that is no JSON, or no single escape character.
+pub(super) fn can_fail(expression: &Expr) -> bool {
     let others = ["array", "extract", "group_array", "group_object", "object", "quote", "valid"];
-    get_json_operation(expression).is_some_and(|name| !others.contains(&name.as_str()))
+    matches!(expression, Expr::Like { escape_char: Some(e), .. } if !matches!(**e, Expr::Value(_)))
+        || get_json_operation(expression).is_some_and(|name| !others.contains(&name.as_str()))
 }
 
 /// Whether its value can differ for each record although it has no column.

@@ -15,8 +15,8 @@ use sqlparser::ast::{
 };
 
 use super::expressions::{
-    LogReference, get_function_name, has_expression, is_aggregate, is_random, is_scalar_form,
-    join_conjuncts, parse_template, reads_subtype, requires_json, sets_subtype, split_conjuncts,
+    LogReference, can_fail, get_function_name, has_expression, is_aggregate, is_random,
+    is_scalar_form, join_conjuncts, parse_template, reads_subtype, sets_subtype, split_conjuncts,
 };
 use super::{COLUMNS, Fragment, GENERATED_PREFIX, generate_name};
 
@@ -355,7 +355,7 @@ pub(super) fn lower_select(
     // SQLite evaluates a result column only for the rows that pass the later filters.
     let has_later_filter = select.selection.is_some() || (is_nested && !is_aggregation);
     if has_part(&|part| !is_scalar_form(part))
-        || (has_later_filter && has_part(&requires_json))
+        || (has_later_filter && has_part(&can_fail))
         || (is_nested && reads_subtypes && has_part(&sets_subtype))
     {
         return None;

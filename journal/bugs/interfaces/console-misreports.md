@@ -1,0 +1,20 @@
+# The console showed wrong or stale states
+
+**Found by** a model-written tester, in a browser.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| "Older" repeated a page of a compacted topic, and the newest page was empty after an abort | Pages were 50 offsets | They are the last 50 records below an offset. |
+| "Empty", and "0 records · complete", behind an open transaction | Both ended at the last stable offset | A page has a note, and a search waits. |
+| A fork with edits looked unchanged | The diff did not mention them | It has `has_edits`. |
+| "Held by forks" was a third for minutes | It counts segments | The tile says that the last minutes are not counted yet. |
+| Records and Forks hung on a paused node, and kept the error | No timeout, or no retry | Both repeat a read after 12 s or a retriable error. |
+| A lease was "0 s" | The browser's clock was used | The node's `Date` header is. |
+| Follow stayed green after a drop | Only retriable errors changed the dot | It says that it has ended. |
+| Dropping a branch's fork did not name the branch | | The confirmation does. |
+| "Since" refused the Time column's text | It has no zone | The console adds UTC. |
+| A refused promotion advised dropping forks | All refusals share one hint | The hint refers to the message, which names the config. |
+
+**Tests.** The last six tests of `tests/http_api/test_console.py`. None covers the tile's text.
+
+**Cost.** Not measured.

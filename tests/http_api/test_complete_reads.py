@@ -1,0 +1,190 @@
+"""A read has every record that it should, or says that it does not."""
+
+import json
+import subprocess
+import threading
+from pathlib import Path
+from typing import Any
+
+import forklog
+import pytest
+
+from support.cluster import Cluster, get_binary, run_cluster
+from support.http import HttpClient, Response, create_random_value, get_records_path
+from support.raw import RawClient
+from support.transactions import start_producer, write_value
+from support.waiting import TIMEOUT_S, wait_until
+
+COMPACTION_CONFIGS = ["cleanup.policy=compact", "max.compaction.lag.ms=100"]
+
+
+def send_query(api: HttpClient, sql: str) -> Response:
+    return api.send_request("POST", "/v1/query", {"sql": sql})
+
+
+def list_values(page: Any) -> list[str]:
+    return [record["value"] for record in page["records"]]
+
+
+def test_records_behind_an_open_transaction_are_awaited_or_refused(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    api.append_records(topic, [{"key": "k", "value": "before"}])
+    producer, path = start_producer(cluster, topic), get_records_path(topic)
+    write_value(producer, topic, b"open")
+    api.append_records(topic, [{"key": "k", "value": "behind"}])
+    sql, search_path = f'SELECT count(*) FROM "{topic}"', f"/v1/topics/{topic}/search"
+
+    page = api.fetch_json("GET", path, offset=2)
+    assert (page["records"], page["next_offset"], page["end_offset"]) == ([], 2, 1)
+    assert send_query(api, f"{sql} WHERE offset < 1").parse_json()["rows"] == [[1]]
+    page = api.fetch_json("GET", search_path, key="k")
+    assert list_values(page) == ["before"] and page["next_cursor"]
+    search = {"key": "k", "cursor": page["next_cursor"]}
+    for response in [send_query(api, sql), api.send_request("GET", search_path, **search)]:
+        assert response.status == 503 and b"open transaction in partition 0" in response.body
+
+    with api.open_response("GET", f"{path}/stream") as stream:
+        assert json.loads(stream.readline())["value"] == "before"
+        producer.commit_transaction(TIMEOUT_S)
+        assert [json.loads(line)["value"] for line in stream] == ["open", "behind"]
+    assert send_query(api, sql).parse_json()["rows"] == [[3]]
+    assert list_values(api.fetch_json("GET", search_path, **search)) == ["behind"]
+
+
+def test_negative_offset_counts_records(cluster: Cluster, api: HttpClient, topic: str) -> None:
+    producer, values = start_producer(cluster, topic), [f"value-{index}" for index in range(6)]
+    for value in values:
+        write_value(producer, topic, value.encode())
+        producer.commit_transaction(TIMEOUT_S)
+    write_value(producer, topic, b"aborted")
+    for _ in range(30):
+        producer.produce(topic, b"aborted", partition=0)
+    assert producer.flush(TIMEOUT_S) == 0
+    producer.abort_transaction(TIMEOUT_S)
+    path = get_records_path(topic)
+    for count in (1, 2, 5, 6, 100):
+        assert list_values(api.fetch_json("GET", path, offset=-count)) == values[-count:]
+    assert list_values(api.fetch_json("GET", path, offset=-2, end_offset=8)) == values[2:4]
+
+
+def test_readers_fail_after_compaction_has_passed_their_end(
+    cluster: Cluster, api: HttpClient, name: str
+) -> None:
+    """The values exceed the buffers of a pipe and a socket, so each reader waits for the test."""
+    cluster.create_topic(name, 1, *COMPACTION_CONFIGS)
+    for start in range(0, 1500, 100):
+        keys = range(start, start + 100)
+        api.append_records(
+            name, [{"key": str(k), "value": create_random_value(8000)} for k in keys]
+        )
+    offset = api.append_records(name, [{"key": "target", "value": "first"}])["base_offset"]
+    search_path, search = f"/v1/topics/{name}/search", {"max_value_bytes": 1, "limit": 1000}
+    command = [get_binary(), "consume", name, "--until-end"]
+    command += ["--bootstrap-server", cluster.bootstrap_servers]
+
+    def is_replaced() -> bool:
+        api.append_records(name, [{"key": "target", "value": "later"}])
+        return "first" not in list_values(
+            api.fetch_json("GET", get_records_path(name), offset=offset)
+        )
+
+    with (
+        subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as consumer,
+        forklog.Client(cluster.bootstrap_servers) as client,
+    ):
+        assert consumer.stdout and consumer.stdout.readline()
+        replay = client.get_topic(name).replay_records()
+        next(replay)
+        cursor = api.fetch_json("GET", search_path, **search)["next_cursor"]
+        wait_until(is_replaced, "the removal of the first value", interval_s=0.5)
+
+        assert b"was compacted beyond" in consumer.communicate()[1] and consumer.returncode == 1
+        with pytest.raises(forklog.ForklogError, match="was compacted beyond"):
+            list(replay)
+    while (response := api.send_request("GET", search_path, cursor=cursor, **search)).status == 200:
+        cursor = response.parse_json()["next_cursor"]
+        assert cursor, "the search has ended without the key"
+    assert b"was compacted beyond" in response.body
+
+
+def test_untouched_continuous_fork_equals_its_growing_parent(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic, mode="continuous")
+    termination = threading.Event()
+
+    def append_values() -> None:
+        while not termination.is_set():
+            api.append_values(topic, ["value"])
+
+    threads = [threading.Thread(target=append_values) for _ in range(4)]
+    for thread in threads:
+        thread.start()
+    try:
+        for index in range(150):
+            node = cluster.open_http(1 + index % 3)
+            diff = node.fetch_json("GET", f"/v1/forks/{fork}/diff", compare="content")
+            assert diff["differences"] == []
+    finally:
+        termination.set()
+        for thread in threads:
+            thread.join()
+
+
+def test_search_with_partitioner_finds_records_that_another_has_placed(
+    cluster: Cluster, api: HttpClient, name: str
+) -> None:
+    cluster.create_topic(name, 5, "partitioner=murmur2")
+    keys = [f"truck-{index}" for index in range(8)]
+    for count, partitioner in enumerate(["murmur2", "crc32"], 1):
+        cluster.run_command("topic", "alter", name, f"--partitioner={partitioner}")
+        lines = "".join(f"{key}=moved\n" for key in keys)
+        cluster.run_text_command("produce", name, "--key-separator==", input_text=lines)
+        counts = [len(api.search_records(name, key=key, partitioner="crc32")) for key in keys]
+        assert counts == [count] * len(keys)
+
+
+def test_search_and_query_need_no_controller(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, node_count=7, initial_shard_count=7) as cluster:
+        cluster.create_topic("orders", 14)
+        cluster.wait_until_healthy()
+        victim_ids = cluster.get_status()["controller_replicas"][:2]
+        partitions = RawClient(cluster).describe_topic("orders").partitions
+        item = next(item for item in partitions if not set(item.replica_nodes) & set(victim_ids))
+        api, partition = cluster.open_failover_http(item.replica_nodes[:1]), item.partition_index
+        api.append_records("orders", [{"key": "k", "value": "shipped"}], partition)
+        cluster.kill_nodes(victim_ids)
+        assert len(api.search_records("orders", key="k", partitions=partition)) == 1
+        sql = f"SELECT count(*) FROM orders WHERE partition = {partition}"
+        assert send_query(api, sql).parse_json()["rows"] == [[1]]
+
+
+def test_queries_that_ended_nodes_get_a_result_or_an_error(api: HttpClient, topic: str) -> None:
+    api.append_values(topic, ["X" * 400_000])
+    response = send_query(api, f'SELECT lower(value) FROM "{topic}"')
+    assert response.parse_json()["rows"] == [["x" * 400_000]]
+    assert send_query(api, "SELECT * FROM pragma_table_info(CAST(x'ff' AS TEXT))").status == 400
+
+
+def test_floats_are_exact(cluster: Cluster, api: HttpClient) -> None:
+    rows = send_query(api, "SELECT 9e999, -9e999").parse_json()["rows"]
+    assert rows == [["Infinity", "-Infinity"]]
+    sql = "SELECT " + ", ".join(f"1000.0 / {divisor}" for divisor in range(1, 100))
+    assert cluster.run_command("query", sql)["rows"] == [[1000 / i for i in range(1, 100)]]
+
+
+def test_text_with_long_escapes_is_base64(api: HttpClient, topic: str) -> None:
+    api.append_values(topic, ["\0" * 3000, "\0\1", '"\n' * 3000])
+    assert api.read_values(topic) == [{"base64": "A" * 4000}, "\0\1", '"\n' * 3000]
+
+
+def test_administrator_queries_only_an_accepted_fork(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, node_count=1, is_secure=True) as cluster:
+        cluster.create_topic("orders", 1)
+        user = cluster.run_command("user", "create", "planner", "--role=agent", "--read=orders")
+        cluster.run_command("fork", "create", "refunds", "--parent=orders", token=user["token"])
+        result = cluster.attempt_command("query", "SELECT value FROM refunds")
+        assert result.returncode and "fork accept" in result.stdout + result.stderr
+        cluster.run_command("fork", "accept", "refunds", "--owner=planner")
+        assert cluster.run_command("query", "SELECT value FROM refunds")["rows"] == []
