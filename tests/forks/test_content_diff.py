@@ -89,7 +89,7 @@ def test_refuses_offsets_that_the_parent_has_compacted(
     assert get_counts(api, f"{fork}-later") == [0, 0, 1, 0]
 
 
-def test_waits_for_the_own_transaction_of_a_continuous_fork(
+def test_skips_the_open_own_transaction_of_a_continuous_fork(
     cluster: Cluster, api: HttpClient, topic: str, fork: str
 ) -> None:
     api.append_values(topic, ["inherited"])
@@ -100,13 +100,12 @@ def test_waits_for_the_own_transaction_of_a_continuous_fork(
     producer = start_producer(cluster, fork)
     write_value(producer, fork, b"pending")
     api.append_values(topic, ["later"])
-    response = api.send_request("GET", f"/v1/forks/{fork}/diff", compare="content")
-    assert response.status == 503 and b"has an open transaction in partition 0" in response.body
+    assert get_counts(api, fork) == [3, 0, 2, 0]
     producer.commit_transaction(TIMEOUT_S)
     assert get_counts(api, fork) == [3, 0, 3, 0]
 
 
-def test_waits_for_the_transaction_that_the_fork_point_has_cut(
+def test_skips_the_open_transaction_that_the_fork_point_has_cut(
     cluster: Cluster, api: HttpClient, topic: str, fork: str
 ) -> None:
     api.append_values(topic, ["omitted"])
@@ -116,7 +115,6 @@ def test_waits_for_the_transaction_that_the_fork_point_has_cut(
     api.create_fork(fork, topic, edits=[{"partition": 0, "offset": 0, "operation": "omit"}])
     api.create_fork(f"{fork}-unedited", topic)
     assert get_counts(api, f"{fork}-unedited") == [0, 0, 0, 0]
-    response = api.send_request("GET", f"/v1/forks/{fork}/diff", compare="content")
-    assert response.status == 503 and b"the parent has an open transaction" in response.body
+    assert get_counts(api, fork) == [1, 0, 0, 1]
     producer.abort_transaction(TIMEOUT_S)
     assert get_counts(api, fork) == [1, 0, 0, 1]

@@ -11,6 +11,7 @@ import pytest
 
 from support.cluster import Cluster, get_binary, run_cluster
 from support.http import HttpClient, Response, create_random_value, get_records_path
+from support.links import open_link
 from support.raw import RawClient
 from support.transactions import start_producer, write_value
 from support.waiting import TIMEOUT_S, wait_until
@@ -26,7 +27,7 @@ def list_values(page: Any) -> list[str]:
     return [record["value"] for record in page["records"]]
 
 
-def test_records_behind_an_open_transaction_are_awaited_or_refused(
+def test_records_behind_an_open_transaction_are_found(
     cluster: Cluster, api: HttpClient, topic: str
 ) -> None:
     api.append_records(topic, [{"key": "k", "value": "before"}])
@@ -37,19 +38,20 @@ def test_records_behind_an_open_transaction_are_awaited_or_refused(
 
     page = api.fetch_json("GET", path, offset=2)
     assert (page["records"], page["next_offset"], page["end_offset"]) == ([], 2, 1)
-    assert send_query(api, f"{sql} WHERE offset < 1").parse_json()["rows"] == [[1]]
-    page = api.fetch_json("GET", search_path, key="k")
-    assert list_values(page) == ["before"] and page["next_cursor"]
+    assert send_query(api, sql).parse_json()["rows"] == [[2]]
+    producer.produce(topic, b"open", key=b"k", partition=0)
+    assert producer.flush(TIMEOUT_S) == 0
+    api.append_records(topic, [{"key": "k", "value": "last"}])
+    page = api.fetch_json("GET", search_path, key="k", limit=2)
+    assert list_values(page) == ["before", "behind"]
     search = {"key": "k", "cursor": page["next_cursor"]}
-    for response in [send_query(api, sql), api.send_request("GET", search_path, **search)]:
-        assert response.status == 503 and b"open transaction in partition 0" in response.body
 
     with api.open_response("GET", f"{path}/stream") as stream:
         assert json.loads(stream.readline())["value"] == "before"
         producer.commit_transaction(TIMEOUT_S)
-        assert [json.loads(line)["value"] for line in stream] == ["open", "behind"]
-    assert send_query(api, sql).parse_json()["rows"] == [[3]]
-    assert list_values(api.fetch_json("GET", search_path, **search)) == ["behind"]
+        assert [json.loads(line)["value"] for line in stream] == ["open", "behind", "open", "last"]
+    assert send_query(api, sql).parse_json()["rows"] == [[5]]
+    assert list_values(api.fetch_json("GET", search_path, **search)) == ["last"]
 
 
 def test_negative_offset_counts_records(cluster: Cluster, api: HttpClient, topic: str) -> None:
@@ -145,8 +147,27 @@ def test_search_with_partitioner_finds_records_that_another_has_placed(
         assert counts == [count] * len(keys)
 
 
+def test_search_with_partitioner_finds_records_from_before_the_source_grew(
+    cluster: Cluster, api: HttpClient, tmp_path: Path, name: str
+) -> None:
+    keys = [f"truck-{index}" for index in range(8)]
+    with (
+        run_cluster(tmp_path, ["initial_shard_count=1"], node_count=1) as source,
+        open_link(source, cluster, name) as link,
+    ):
+        source.create_topic(name, 2, "partitioner=murmur2")
+        lines = "".join(f"{key}=moved\n" for key in keys)
+        source.run_text_command("produce", name, "--key-separator==", input_text=lines)
+        source.run_command("topic", "add-partitions", name, "--total=5")
+        link.create()
+        link.start_process()
+        link.wait_for_equal_contents()
+    counts = [len(api.search_records(name, key=key, partitioner="murmur2")) for key in keys]
+    assert counts == [1] * len(keys)
+
+
 def test_search_and_query_need_no_controller(tmp_path: Path) -> None:
-    with run_cluster(tmp_path, node_count=7, initial_shard_count=7) as cluster:
+    with run_cluster(tmp_path, ["initial_shard_count=7"], node_count=7) as cluster:
         cluster.create_topic("orders", 14)
         cluster.wait_until_healthy()
         victim_ids = cluster.get_status()["controller_replicas"][:2]
@@ -175,8 +196,8 @@ def test_floats_are_exact(cluster: Cluster, api: HttpClient) -> None:
 
 
 def test_text_with_long_escapes_is_base64(api: HttpClient, topic: str) -> None:
-    api.append_values(topic, ["\0" * 3000, "\0\1", '"\n' * 3000])
-    assert api.read_values(topic) == [{"base64": "A" * 4000}, "\0\1", '"\n' * 3000]
+    api.append_values(topic, ["\0" * 6000, "\0\1", '"\n' * 3000])
+    assert api.read_values(topic) == [{"base64": "A" * 8000}, "\0\1", '"\n' * 3000]
 
 
 def test_administrator_queries_only_an_accepted_fork(tmp_path: Path) -> None:

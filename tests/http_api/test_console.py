@@ -619,10 +619,8 @@ def test_pages_count_records_and_note_an_open_transaction(
     expect(rows.first).to_contain_text("value-79")
     expect(page.locator(".notice")).to_contain_text("from offset 324 wait for an open transaction")
     page.goto(f"/#/records?name={topic}&key=k")
-    expect(page.get_by_role("alert")).to_contain_text("open transaction")
-    producer.commit_transaction(TIMEOUT_S)
     expect(rows).to_contain_text(["behind"])
-    expect(page.get_by_role("alert")).to_have_count(0)
+    producer.abort_transaction(TIMEOUT_S)
 
 
 def test_since_accepts_the_time_column(page: Page, api: HttpClient, topic: str) -> None:

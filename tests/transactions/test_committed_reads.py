@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+from collections.abc import Sequence
 from typing import Any
 
 import confluent_kafka
@@ -55,19 +56,19 @@ def check_interfaces(cluster: Cluster, api: HttpClient, name: str, expected: lis
 
 
 def check_bounded_interfaces(
-    cluster: Cluster, api: HttpClient, name: str, expected: list[str]
+    cluster: Cluster, api: HttpClient, name: str, expected: list[str], later: Sequence[str] = ()
 ) -> None:
-    """Checks the interfaces whose result ends at the last stable offset."""
+    """Only searches and queries have the `later` records, which follow the last stable offset."""
     encoded = [value.encode() for value in expected]
     assert read_committed(cluster, name) == encoded
     assert read_with_kafka_python(cluster, name, "read_committed") == encoded
     assert api.read_values(name) == expected
+    page = call_tool(api, "read_records", name=name, partition=0, offset=0)
+    assert [record["value"] for record in page["records"]] == expected
+    expected = [*expected, *later]
     assert [record["value"] for record in api.search_records(name, since=1)] == expected
-    for page in [
-        call_tool(api, "read_records", name=name, partition=0, offset=0),
-        call_tool(api, "search_records", name=name, since=1),
-    ]:
-        assert [record["value"] for record in page["records"]] == expected
+    page = call_tool(api, "search_records", name=name, since=1)
+    assert [record["value"] for record in page["records"]] == expected
     for columns, rows in [("value", [[v] for v in expected]), ("count(*)", [[len(expected)]])]:
         query = {"sql": f'SELECT {columns} FROM "{name}"'}
         assert api.fetch_json("POST", "/v1/query", query)["rows"] == rows
@@ -89,7 +90,7 @@ def test_open_transaction_delays_later_records(
 ) -> None:
     producer = write_history(cluster, topic)
     api.append_values(topic, ["plain"])
-    check_bounded_interfaces(cluster, api, topic, ["committed"])
+    check_bounded_interfaces(cluster, api, topic, ["committed"], ["plain"])
     uncommitted = read_with_kafka_python(cluster, topic, "read_uncommitted")
     assert uncommitted == [b"committed", b"aborted", b"open", b"plain"]
     producer.commit_transaction()

@@ -57,10 +57,10 @@ impl std::ops::Deref for Blob {
     }
 }
 
-/// Whether the escapes of the form `\u0000` would add more than Base64 does, and over 1 KiB.
+/// Whether the escapes of the form `\u0000` would add more than Base64 does, and over 16 KiB.
 fn has_long_escapes(bytes: &[u8]) -> bool {
     let is_escaped = |byte: &&u8| matches!(byte, 0..=7 | 11 | 14..=31);
-    5 * bytes.iter().filter(is_escaped).count() > (bytes.len() / 3).max(1 << 10)
+    5 * bytes.iter().filter(is_escaped).count() > (bytes.len() / 3).max(16 << 10)
 }
 
 impl Serialize for Blob {

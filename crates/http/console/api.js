@@ -67,7 +67,8 @@ export async function callApi(path, options = {}) {
   if (expectedId !== undefined) headers["Forklog-Expected-Id"] = expectedId;
   if (requestId !== undefined) headers["Forklog-Request-Id"] = requestId;
   const response = await fetch(url, { method, headers, body: JSON.stringify(body), signal });
-  clockOffsetMs = Date.parse(response.headers.get("Date")) - Date.now() || 0;
+  // The header is rounded down, and no lease should appear longer than it is.
+  clockOffsetMs = Date.parse(response.headers.get("Date")) + 1000 - Date.now() || 0;
   if (response.status === 204) return null;
   const content = JSON.parse(await response.text(), keepLargeTimestamp);
   if (!content.error) return content;

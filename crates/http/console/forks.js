@@ -33,7 +33,7 @@ const COLUMNS = ["Name", "Owner", "Partitions", "Lease", "Pinned", "Own data"];
 /** As of the listing, since any use after it renews the lease. */
 function createLease({ lease_ms, expires_at_ms, listed_at_ms }) {
   if (expires_at_ms === null) return "No expiry";
-  const remainingMs = Math.min(expires_at_ms - listed_at_ms, lease_ms);
+  const remainingMs = expires_at_ms - listed_at_ms;
   return [formatDuration(remainingMs), createMeter(remainingMs / lease_ms, "Use renews the lease")];
 }
 

@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | "Older" repeated a page of a compacted topic, and the newest page was empty after an abort | Pages were 50 offsets | They are the last 50 records below an offset. |
-| "Empty", and "0 records · complete", behind an open transaction | Both ended at the last stable offset | A page has a note, and a search waits. |
+| "Empty", and "0 records · complete", behind an open transaction | Both ended at the last stable offset | A page has a note, and a search finds the later records. |
 | A fork with edits looked unchanged | The diff did not mention them | It has `has_edits`. |
 | "Held by forks" was a third for minutes | It counts segments | The tile says that the last minutes are not counted yet. |
 | Records and Forks hung on a paused node, and kept the error | No timeout, or no retry | Both repeat a read after 12 s or a retriable error. |

@@ -4,17 +4,19 @@
 
 | Script | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
-| `query_omits_acknowledged_records.py` | A query and a search found 0 of 100 records behind an open transaction | Their end was the last stable offset | It is the end offset. A scan that cannot advance waits 3 s, and then gives 503. Diffs by content and streams do the same. |
+| `query_omits_acknowledged_records.py` | A query and a search found 0 of 100 records behind an open transaction | Their end was the last stable offset | It is the end offset, and the reader cuts the open transactions as a fork at the end does. Diffs by content do the same. A stream waits, since its client can continue at its last offset. |
 | `page_reports_false_end_offset.py` | A page above the last stable offset ended there | `end_offset` was raised to the page's start | It is the last stable offset. |
 | `reader_misses_compacted_key.py` | A search, `consume --until-end` and `replay_records` lacked a key | Only queries compared the horizon with their end | All do, and streams too. A description has the horizons for the two clients. |
 | `continuous_diff_invents_differences.py` | An untouched fork lacked its parent's newest records | The two ends were read concurrently | The parent is read first, and its end is raised to what the fork has of it. |
 | `mcp_omits_last_records.py` | The offset -10 gave five records, or none | It counted offsets | The leader counts records backwards, in windows that double. |
 
-The wait is in the scan, and not before it, so that a `LIMIT` or a bound on `offset` waits only for what it needs. The diff's own list of cases in which a
-transaction hides shared records is gone.
+**Failed attempt.** The first fix waited 3 s for the transaction, and then gave 503. That refused results that had been right, where only the open transaction lay above the last stable
+offset, and a producer that commits once a minute would have made its topic unqueryable. The wait remains only for a leader of release 0.4, which hides the cut records but still stops at them.
+
+A search's cursor has the cuts of its partition, so that it gets no part of a transaction that commits between two pages. The diff's list of cases in which a transaction hides shared records is gone.
 
 **Tests.** `tests/http_api/test_complete_reads.py`. The derived checker now reads compacting topics with kafka-python too, checks the condition of each refusal, and compares a sequence up to
 the fault that stopped a fork.
 
-**Cost.** A transaction that stays open for over 3 s makes these reads fail until it ends, also if no other record follows it. A bounded read fails whenever a pass goes beyond its end,
+**Cost.** A stream without `follow` fails if a transaction below its end stays open for 20 s. A bounded read fails whenever a pass goes beyond its end,
 also if no key was lost. A search, a stream and the two clients take one more round at their end, and a negative offset reads its records twice. Speed was not measured.

@@ -17,12 +17,15 @@ use super::run_within_limits;
 use super::unmatched::{Difference, Position, Summary, UnmatchedRecords};
 use crate::forks::resolve_fork;
 use crate::records::{
-    Divergence, MAX_SCAN_BYTES, TargetReader, check_range, find_divergence, load_large_records,
-    resolve_parent,
+    Divergence, MAX_SCAN_BYTES, PartitionCut, TargetReader, check_range, find_divergence,
+    load_large_records, resolve_parent,
 };
 
 const CONCURRENT_PARTITIONS: usize = 16;
 const CONCURRENT_READS: usize = 8;
+
+/// Those of the fork, and of the parent.
+type Cuts = [Vec<PartitionCut>; 2];
 
 /// The offsets to compare in one partition.
 #[derive(Clone)]
@@ -72,11 +75,19 @@ async fn read_record(
 }
 
 impl Sides<'_> {
+    fn with_cuts<'a>(self, [fork_cuts, parent_cuts]: &'a Cuts) -> Sides<'a>
+    where
+        Self: 'a,
+    {
+        let fork = TargetReader { cuts: fork_cuts, ..self.fork };
+        Sides { fork, parent: TargetReader { cuts: parent_cuts, ..self.parent } }
+    }
+
     /// Fails unless the parent has all records from each partition's first compared offset.
-    async fn list_ranges(self) -> Result<Vec<ComparedRanges>> {
+    async fn list_ranges(self) -> Result<(Vec<ComparedRanges>, Cuts)> {
         let TargetReader { access, principal, target, .. } = self.fork;
         let Target::Fork { descriptor, .. } = target else { unreachable!("the target is a fork") };
-        let mut ranges = Vec::new();
+        let (mut ranges, mut cuts) = (Vec::new(), Cuts::default());
         for divergence in
             find_divergence(access, principal, target, Some(self.parent.target)).await?
         {
@@ -104,8 +115,12 @@ impl Sides<'_> {
             }
             let (fork, parent) = (offset..fork_end, offset..parent_end.unwrap_or(offset));
             ranges.push(ComparedRanges { partition, fork, parent });
+            for (cuts, added) in cuts.iter_mut().zip([divergence.fork_cuts, divergence.parent_cuts])
+            {
+                cuts.extend(added.into_iter().map(|cut| (partition, cut)));
+            }
         }
-        Ok(ranges)
+        Ok((ranges, cuts))
     }
 
     /// Both sides advance together, so few records are unmatched while they agree.
@@ -123,20 +138,24 @@ impl Sides<'_> {
         Ok(())
     }
 
-    async fn compare_records(self, listed_count: usize, memory_bytes: usize) -> Result<Summary> {
-        let ranges = self.list_ranges().await?;
+    async fn compare_records(
+        self,
+        listed_count: usize,
+        memory_bytes: usize,
+    ) -> Result<(Summary, Cuts)> {
+        let (ranges, cuts) = self.list_ranges().await?;
         let (mut summary, mut next_key_hash) = (Summary::default(), Some(0));
         while let Some(first_key_hash) = next_key_hash {
             let unmatched = Mutex::new(UnmatchedRecords::new(first_key_hash, memory_bytes));
             let comparisons = stream::iter(ranges.clone())
-                .map(|ranges| self.compare_partition(&unmatched, ranges));
+                .map(|ranges| self.with_cuts(&cuts).compare_partition(&unmatched, ranges));
             comparisons.buffer_unordered(CONCURRENT_PARTITIONS).try_collect::<()>().await?;
             let unmatched = unmatched.into_inner().expect("no holder panics");
             next_key_hash = unmatched.finish_pass(&mut summary, listed_count);
         }
         // A pass can have removed records of the parent before they were read.
         self.list_ranges().await?;
-        Ok(summary)
+        Ok((summary, cuts))
     }
 
     /// Returns as many of `differences` as fit in the request's `max_bytes`, but at least one.
@@ -194,16 +213,17 @@ pub(crate) async fn diff_content(
             format!("the parent of {name} was dropped, or {} may not read it", principal.name);
         return Err(RequestError::refused(message));
     };
-    let fork = TargetReader { access, principal, target, class: TrafficClass::Fork };
+    let fork = TargetReader { access, principal, target, class: TrafficClass::Fork, cuts: &[] };
     let sides = Sides { fork, parent: TargetReader { target: &parent, ..fork } };
     let compare = |(memory_bytes, permit)| async move {
         let _permit = permit;
         sides.compare_records(request.record_limit as usize, memory_bytes).await
     };
     let remedy = "fork fewer partitions or at a later time";
+    let (summary, cuts) = run_within_limits(access, principal, remedy, compare).await?;
     let Summary { equal_count, changed_count, added_count, removed_count, first_differences } =
-        run_within_limits(access, principal, remedy, compare).await?;
-    let differences = sides.read_differences(first_differences, &request).await?;
+        summary;
+    let differences = sides.with_cuts(&cuts).read_differences(first_differences, &request).await?;
     Ok(ContentDiff {
         name,
         parent_name: principal.get_visible_name(&parent).into(),

@@ -9,6 +9,7 @@ use forklog_admission::MemoryPermit;
 use forklog_api::{MAX_PAGE_BYTES, MAX_QUERY_ROW_COUNT, QueryRequest, QueryResult, RecordFilter};
 use forklog_cluster::protocol::{Filter, Reducer};
 use forklog_cluster::{Result, TrafficClass};
+use forklog_core::fork::Prefix;
 use forklog_query::{Cell, LogScan, Query, ScanBounds, Table};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
@@ -16,8 +17,7 @@ use serde_json::{Value, json};
 
 use super::evaluation::{CancellationGuard, run_sql};
 use super::run_within_limits;
-use crate::forks::query_offsets;
-use crate::records::{TargetReader, check_range};
+use crate::records::{TargetReader, check_range, list_cuts};
 
 const MAX_CONCURRENT_PAGES: usize = 24;
 /// The outputs in flight take about this much memory.
@@ -27,9 +27,7 @@ const MIN_RANGE_LENGTH: i64 = 16_384;
 /// The least that a cell counts against `max_bytes`, which bounds the memory of many short cells.
 const MIN_CELL_BYTES: usize = 16;
 
-type PartitionRanges = BTreeMap<u32, Range<i64>>;
-
-fn select_ranges(readable: &PartitionRanges, bounds: &ScanBounds) -> VecDeque<(u32, Range<i64>)> {
+fn select_ranges(readable: &[(u32, Prefix)], bounds: &ScanBounds) -> VecDeque<(u32, Range<i64>)> {
     let (start, end) = (*bounds.offsets.start(), bounds.offsets.end().saturating_add(1));
     let ranges =
         readable.iter().map(|(index, range)| (*index, range.start.max(start)..range.end.min(end)));
@@ -41,7 +39,7 @@ fn select_ranges(readable: &PartitionRanges, bounds: &ScanBounds) -> VecDeque<(u
 async fn collect_outputs(
     mut query: Box<Query>,
     (scan_index, LogScan { sql, bounds, .. }): (usize, LogScan),
-    (reader, readable): (TargetReader<'_>, &PartitionRanges),
+    (reader, readable): (TargetReader<'_>, &[(u32, Prefix)]),
     scanned_bytes: &mut u64,
 ) -> Result<Box<Query>> {
     let mut ranges = select_ranges(readable, &bounds);
@@ -123,16 +121,26 @@ async fn run_query(
                 principal.authorize_consumer(&target)?;
             }
             let partitions = 0..target.get_placement().partition_count;
-            let readable = query_offsets(access, principal, &target, partitions).await?;
+            let reader = TargetReader {
+                access,
+                principal,
+                target: &target,
+                class: TrafficClass::Fork,
+                cuts: &[],
+            };
+            let readable = reader.query_contents(partitions).await?;
             logs.insert(log_name.clone(), (target, readable, fork_use));
         }
     }
     let (mut query, mut scanned_bytes) = (Box::new(query), 0);
     for (index, scan) in scans.into_iter().enumerate() {
         let (target, readable, _) = &logs[&scan.log_name];
-        let reader = TargetReader { access, principal, target, class: TrafficClass::Fork };
+        let cuts = &list_cuts(readable);
+        let reader = TargetReader { access, principal, target, class: TrafficClass::Fork, cuts };
         let scanned = select_ranges(readable, &scan.bounds).into_iter();
-        let end_offsets = Vec::from_iter(scanned.map(|(index, _)| (index, readable[&index].end)));
+        let end_offsets = Vec::from_iter(
+            scanned.map(|(index, _)| (index, readable[index as usize].1.get_stable_end())),
+        );
         query =
             collect_outputs(query, (index, scan), (reader, readable), &mut scanned_bytes).await?;
         reader.check_compaction(&end_offsets).await?;

@@ -311,7 +311,7 @@ async fn commit_branch(
             if !edits[index].is_empty() {
                 check_edits_follow_offsets(&groups, fork.parent_id, &edits[index])?;
                 let (target, class) = (&parents[index].1, TrafficClass::Fork);
-                let reader = TargetReader { access, principal, target, class };
+                let reader = TargetReader { access, principal, target, class, cuts: &[] };
                 Box::pin(apply_edits(reader, fork, &edits[index], &mut edit_bytes)).await?;
             }
         }

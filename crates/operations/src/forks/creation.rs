@@ -167,8 +167,13 @@ async fn attempt_creation(
             || prepare_fork(access, principal, name.clone(), &parent, configs, select_point);
         let mut fork = prepare_whole_fork(&access.cluster, &parent, prepare).await?;
         if !edits.is_empty() {
-            let reader =
-                TargetReader { access, principal, target: &parent, class: TrafficClass::Fork };
+            let reader = TargetReader {
+                access,
+                principal,
+                target: &parent,
+                class: TrafficClass::Fork,
+                cuts: &[],
+            };
             Box::pin(apply_edits(reader, &mut fork, sorted_edits, &mut 0)).await?;
             fork.request_digest = compute_request_digest(principal, configs, edits);
         }

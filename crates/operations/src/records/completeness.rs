@@ -8,7 +8,7 @@ use forklog_cluster::{RequestError, Result};
 use forklog_core::fork::Prefix;
 use tokio::time::{Instant, sleep};
 
-use super::routing::TargetReader;
+use super::routing::{PartitionCut, TargetReader};
 use crate::forks::query_prefixes;
 
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -17,6 +17,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) fn describe_partition((partition, contents): (u32, Prefix)) -> PartitionOffsets {
     let Prefix { start: start_offset, end: end_offset, base, .. } = contents;
     PartitionOffsets { partition, start_offset, end_offset, compaction_horizon: base.horizon }
+}
+
+/// A reader with these cuts sees what was committed when `contents` were queried.
+pub(crate) fn list_cuts(contents: &[(u32, Prefix)]) -> Vec<PartitionCut> {
+    let has_open_transaction = |(_, prefix): &&(u32, Prefix)| prefix.get_stable_end() < prefix.end;
+    let contents = contents.iter().filter(has_open_transaction);
+    contents.flat_map(|(index, prefix)| prefix.cuts.iter().map(|cut| (*index, *cut))).collect()
 }
 
 impl TargetReader<'_> {
@@ -28,8 +35,8 @@ impl TargetReader<'_> {
         query_prefixes(access, principal, target, partitions, PointRequest::ResolvedEnd).await
     }
 
-    /// Call it when a scan has not advanced from `offset`. Acknowledged records can follow the first
-    /// one of an open transaction, where a scan stops.
+    /// Call it when a scan has not advanced from `offset`. A node of release 0.4 stops at an open
+    /// transaction despite its cut, and acknowledged records can follow that.
     pub async fn wait_for_transactions(self, partition: u32, offset: i64) -> Result<()> {
         let deadline = Instant::now() + TRANSACTION_TIMEOUT;
         loop {
@@ -47,7 +54,7 @@ impl TargetReader<'_> {
         }
     }
 
-    /// Fails if a pass has gone beyond the end offset up to which a partition was read. It can then
+    /// Fails if a pass has gone beyond the last stable offset that a partition had before its read. It can then
     /// have removed a key's record because of a later one, which the reader has not seen.
     pub async fn check_compaction(self, end_offsets: &[(u32, i64)]) -> Result<()> {
         if self.target.is_fork() {

@@ -10,7 +10,7 @@ use forklog_api::{
 };
 use forklog_cluster::protocol::{Filter, PointRequest, Scan, TopicKey};
 use forklog_cluster::{Result, TrafficClass};
-use forklog_core::fork::Prefix;
+use forklog_core::fork::{Prefix, TransactionCut};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{Target, list_inherited_partitions};
 use futures::{StreamExt, TryStreamExt};
@@ -123,6 +123,9 @@ pub(crate) struct Divergence {
     /// The end offsets. The parent's is at least that of the records that the fork has of it.
     pub fork_end: i64,
     pub parent_end: Option<i64>,
+    /// The transactions to skip in each side. One that both have can end between the two queries.
+    pub fork_cuts: Vec<TransactionCut>,
+    pub parent_cuts: Vec<TransactionCut>,
 }
 
 pub(crate) async fn find_divergence(
@@ -153,8 +156,13 @@ pub(crate) async fn find_divergence(
         let inherited_end =
             descriptor.get_parent_offset(partition, contents.end - own_record_count);
         let parent = parent_contents.get(&partition);
+        let parent_cuts = parent.map_or(&[][..], |parent| &parent.cuts);
+        let has_parent_grown = parent.is_some_and(|parent| parent.end < inherited_end);
+        let later_cuts = if has_parent_grown { &contents.cuts[..] } else { &[] };
         Divergence {
             partition,
+            fork_cuts: [&contents.cuts, parent_cuts].concat(),
+            parent_cuts: [parent_cuts, later_cuts].concat(),
             fork_offset: prefix.end,
             own_record_count,
             fork: contents.start..contents.get_stable_end(),
@@ -221,7 +229,8 @@ pub(crate) async fn diff_fork(
         byte_count: request.max_bytes.div_ceil(2),
         max_value_bytes: request.max_value_bytes,
     };
-    let fork = TargetReader { access, principal, target: fork, class: TrafficClass::Fork };
+    let fork =
+        TargetReader { access, principal, target: fork, class: TrafficClass::Fork, cuts: &[] };
     let parent = parent.as_ref().map(|target| TargetReader { target, ..fork });
     diff.partitions = read_changes(fork, parent, changes, limits, request.max_bytes).await?;
     diff.next_partition = partitions.get(diff.partitions.len()).copied();

@@ -88,7 +88,7 @@ pub(crate) async fn read_records(
         max_scan_bytes: MAX_SCAN_BYTES,
         is_own_only: request.is_own_only,
     };
-    let reader = TargetReader { access, principal, target, class };
+    let reader = TargetReader { access, principal, target, class, cuts: &[] };
     let mut page = reader.scan_partition(partition, scan).await?;
     let records = page.records.iter_mut().map(|record| (reader, record)).collect();
     load_large_records(records, limits.max_value_bytes).await?;
@@ -109,7 +109,8 @@ pub(crate) async fn wait_for_records(
     check_range("wait_ms", wait_ms, 0..=MAX_WAIT_MS)?;
     let target = &access.names.resolve_request_target(principal, name, Permission::Use).await?;
     target.check_partition(partition)?;
-    let reader = TargetReader { access, principal, target, class: principal.get_class(target) };
+    let reader =
+        TargetReader { access, principal, target, class: principal.get_class(target), cuts: &[] };
     let wait_ms = wait_ms.min(MAX_LEADER_WAIT_MS);
     reader.call_leader(partition, || AwaitRecord { offset, wait_ms }).await
 }

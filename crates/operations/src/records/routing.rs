@@ -5,11 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use forklog_access::{LogAccess, Principal};
 use forklog_cluster::protocol::{PartitionAddress, PartitionRequest, PeerRequest, RecordRequest};
 use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::fork::TransactionCut;
 use forklog_logs::Target;
 use forklog_storage::STORE_READ_TIMEOUT;
 use tokio::time::{Instant, timeout_at};
 
 use crate::forks::retry_on_target;
+
+pub(crate) type PartitionCut = (u32, TransactionCut);
 
 /// A topic or fork that `principal` is authorized to read.
 #[derive(Clone, Copy)]
@@ -18,6 +21,8 @@ pub(crate) struct TargetReader<'a> {
     pub principal: &'a Principal,
     pub target: &'a Target,
     pub class: TrafficClass,
+    /// Sorted by partition. The reader skips these transactions, as a fork at the end would.
+    pub cuts: &'a [PartitionCut],
 }
 
 impl TargetReader<'_> {
@@ -26,11 +31,16 @@ impl TargetReader<'_> {
         partition: u32,
         create_request: impl Fn() -> R,
     ) -> Result<R::Response> {
-        let Self { access, principal, target, class } = self;
+        let Self { access, principal, target, class, cuts } = self;
         let create_request = &create_request;
         let call = |target: Target| async move {
             let shard_id = target.get_shard_id(&access.cluster, partition);
-            let source = target.get_source(partition).into();
+            let mut source = target.get_source(partition);
+            let cuts = cuts[cuts.partition_point(|(index, _)| *index < partition)..].iter();
+            source
+                .prefix
+                .add_cuts(cuts.map_while(|&(index, cut)| (index == partition).then_some(cut)));
+            let source = source.into();
             let address =
                 PartitionAddress { class, ..principal.create_address(&target, shard_id, source) };
             let (cluster, log_id) = (&access.cluster, address.source.log_id);

@@ -9,17 +9,19 @@ use forklog_api::{PageLimits, Partitioner, SearchPage, SearchRequest, parse_part
 use forklog_cluster::protocol::{Filter, Scan};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::catalog::{ClusterMap, select_key_partition};
+use forklog_core::fork::{Prefix, TransactionCut};
 use forklog_core::{TopicId, decode, encode};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use futures::future::join_all;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::completeness::list_cuts;
 use super::large_records::load_large_records;
 use super::routing::TargetReader;
 use super::scan::{MAX_SCAN_BYTES, MAX_SCAN_TIME, check_limits};
-use crate::forks::query_offsets;
 
 const MAX_CONCURRENT_PARTITIONS: usize = 32;
 /// The partitions that one page looks at.
@@ -34,12 +36,28 @@ struct Cursor {
     partition: u32,
     /// What remains of the partition, if its search has begun.
     offsets: Option<Range<i64>>,
+    /// The last stable offset and the cuts of that partition, if it had an open transaction when
+    /// its search began. They follow a period, so that release 0.4 reads the other cursors.
+    #[serde(skip)]
+    transactions: Option<(i64, Vec<TransactionCut>)>,
+}
+
+fn decode_part<T: DeserializeOwned>(text: &str) -> Option<T> {
+    decode(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()
 }
 
 impl Cursor {
+    fn format(&self) -> String {
+        let parts = [encode(self)].into_iter().chain(self.transactions.as_ref().map(encode));
+        Vec::from_iter(parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part))).join(".")
+    }
+
     fn parse(text: &str, target: &Target) -> Result<Self> {
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok();
-        let cursor = bytes.and_then(|bytes| decode::<Self>(&bytes).ok());
+        let cursor: Option<Self> = match text.split_once('.') {
+            None => decode_part(text),
+            Some((text, suffix)) => (decode_part(text).zip(decode_part(suffix)))
+                .map(|(cursor, transactions)| Self { transactions: Some(transactions), ..cursor }),
+        };
         cursor.filter(|cursor| cursor.target_id == target.get_id()).ok_or_else(|| {
             RequestError::invalid_request(
                 "cursor is not a next_cursor of a search of this topic or fork; omit it to start \
@@ -191,6 +209,7 @@ pub(crate) async fn search_records(
             now_ms: access.cluster.read_current_time_ms(request.filter.has_relative_time()).await?,
             partition: 0,
             offsets: None,
+            transactions: None,
         },
     };
     let mut partitions = select_partitions(&request, &access.cluster.map.load(), target)?;
@@ -198,18 +217,26 @@ pub(crate) async fn search_records(
     let later_partitions = partitions.split_off(partitions.len().min(MAX_PAGE_PARTITIONS));
     let filter = Filter::parse(request.filter, cursor.now_ms)?;
 
-    let ranges = query_offsets(access, principal, target, partitions);
-    let get_pending = |(partition, readable): (u32, Range<i64>)| match &cursor.offsets {
-        Some(offsets) if partition == cursor.partition => {
-            Some((partition, Some(offsets.start.max(0)), offsets.end.min(readable.end)))
+    let reader = TargetReader { access, principal, target, class: TrafficClass::Fork, cuts: &[] };
+    let contents = reader.query_contents(partitions).await?;
+    let (mut pending, mut stable_ends, mut cuts) = (VecDeque::new(), Vec::new(), Vec::new());
+    for entry @ &(partition, Prefix { start, end, .. }) in &contents {
+        if let Some(offsets) = cursor.offsets.as_ref().filter(|_| partition == cursor.partition) {
+            let (stable_end, own_cuts) =
+                cursor.transactions.take().unwrap_or((offsets.end, vec![]));
+            pending.push_back((partition, Some(offsets.start.max(0)), offsets.end.min(end)));
+            stable_ends.push((partition, stable_end));
+            cuts.extend(own_cuts.into_iter().map(|cut| (partition, cut)));
+        } else if start < end {
+            pending.push_back((partition, None, end));
+            stable_ends.push((partition, entry.1.get_stable_end()));
+            cuts.extend(list_cuts(std::slice::from_ref(entry)));
         }
-        _ => (!readable.is_empty()).then_some((partition, None, readable.end)),
-    };
-    let mut pending = VecDeque::from_iter(ranges.await?.into_iter().filter_map(get_pending));
-    let end_offsets = Vec::from_iter(pending.iter().map(|&(partition, _, end)| (partition, end)));
-    let reader = TargetReader { access, principal, target, class: TrafficClass::Fork };
+    }
+    let reader = TargetReader { cuts: &cuts, ..reader };
     let mut page = fill_page(reader, &mut pending, filter, request.limits).await?;
-    reader.check_compaction(&end_offsets[..end_offsets.len() - pending.len()]).await?;
+    let (searched, remaining) = stable_ends.split_at(stable_ends.len() - pending.len());
+    reader.check_compaction(searched).await?;
     let records = page.records.iter_mut().map(|record| (reader, record)).collect();
     load_large_records(records, request.limits.max_value_bytes).await?;
 
@@ -221,6 +248,9 @@ pub(crate) async fn search_records(
         (None, Some(&partition)) => (partition, None),
         (None, None) => return Ok(page),
     };
-    page.next_cursor = Some(BASE64_URL_SAFE_NO_PAD.encode(encode(&cursor)));
+    cuts.retain(|(partition, _)| *partition == cursor.partition && cursor.offsets.is_some());
+    cursor.transactions =
+        (!cuts.is_empty()).then(|| (remaining[0].1, cuts.iter().map(|(_, cut)| *cut).collect()));
+    page.next_cursor = Some(cursor.format());
     Ok(page)
 }

@@ -62,17 +62,21 @@ impl Shard {
     }
 
     /// The last stable offset of `source`, which has the readable `offsets`, unless it is their end.
+    /// A transaction that `source` cuts delays nothing, since its batches are hidden.
     #[inline]
     pub fn find_unstable_offset(&self, source: &LogSource, offsets: &Range<i64>) -> Option<i64> {
         if self.transactions.index.is_empty() {
             return None;
         }
-        let find_offset = |log_id| {
-            Some(self.translate_own_offset(
-                source,
-                log_id,
-                self.find_first_unstable_offset(log_id)?,
-            ))
+        let find_offset = |log_id: LogId| {
+            let is_cut = |start: &TransactionStart| {
+                source.prefix.cuts.iter().any(|cut| {
+                    (cut.owner_id, cut.producer_id) == (log_id.owner_id, start.producer_id)
+                        && cut.first_offset <= start.first_offset
+                })
+            };
+            let start = self.transactions.index.get_open(log_id).iter().find(|s| !is_cut(s))?;
+            Some(self.translate_own_offset(source, log_id, start.first_offset))
         };
         let offset = self.iter_active_logs(source).filter_map(find_offset).min()?;
         Some(offset.max(offsets.start)).filter(|offset| *offset < offsets.end)
