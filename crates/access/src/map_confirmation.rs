@@ -32,8 +32,6 @@ pub enum MapDependence {
     Refusal,
     /// Like `Refusal`, but see [`MapConfirmer::confirm_configs`].
     AppendRefusal,
-    /// Like `Refusal`, but it covers all partitions of a log. A lease shows that none was added.
-    PartitionCount,
     AnyOutcome,
 }
 
@@ -60,7 +58,10 @@ impl MapDependence {
             | DropForkTree { .. }
             | RenewFork { .. }
             | DescribeFork { .. } => Self::Refusal,
-            DescribeTopic { .. } | SearchRecords(_) | QueryRecords(_) => Self::PartitionCount,
+            // No added partition can change its result.
+            SearchRecords(search) if search.partitions.is_some() => Self::Refusal,
+            // It confirms the map itself, unless its filters exclude all further partitions.
+            QueryRecords(_) => Self::Refusal,
             // It needs a `FreshMap`, and so confirms the map itself.
             ListTopics { .. } => Self::Refusal,
             _ => Self::AnyOutcome,
@@ -132,14 +133,11 @@ impl MapConfirmer {
         use AdminErrorKind::*;
         if dependence == MapDependence::AnyOutcome {
             self.confirm_map(principal).await?;
-        } else if dependence == MapDependence::PartitionCount {
-            self.cluster.read_map(Freshness::Leased).await?;
         }
         let map = self.cluster.map.load_full();
         let error = match (attempt().await, dependence) {
-            (Ok(value), _) => return Ok(value),
-            (result, MapDependence::None | MapDependence::AnyOutcome) => return result,
-            (Err(error), _) => error,
+            (Err(error), MapDependence::Refusal | MapDependence::AppendRefusal) => error,
+            (result, _) => return result,
         };
         let confirmation = match error.clone().into().kind {
             // A shard's quorum has decided these.

@@ -5,8 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use forklog_api::{execute_admin, parse_partition_ranges, parse_partitions};
+use forklog_api::{
+    PageLimits, ReadRequest, describe_late_compaction, execute_admin, parse_partition_ranges,
+    parse_partitions,
+};
 use forklog_client::{Client, OffsetQuery, TopicPartition};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 /// How often a command that keeps running looks for added partitions.
@@ -29,21 +33,32 @@ pub async fn confirm_partitions(client: &Client, name: &str) -> anyhow::Result<(
     Ok(())
 }
 
-/// Fails if compaction has passed the end of one of `ranges`, which were read.
+/// Fails if compaction has passed the end of one of `ranges`, which were read. Unlike a description,
+/// it needs no controller.
 pub async fn check_compaction(
     client: &Client,
     name: &str,
     ranges: &BTreeMap<u32, Range<i64>>,
 ) -> anyhow::Result<()> {
-    let description = execute_admin!(client, DescribeTopic { name: name.into() })
-        .with_context(|| format!("cannot confirm that compaction has removed no key of {name}"))?;
-    for entry in description.partitions {
-        if let Some(Range { end, .. }) = ranges.get(&entry.partition).filter(|r| !r.is_empty()) {
-            let error = || forklog_api::describe_late_compaction(name, entry.partition, *end);
-            ensure!(entry.compaction_horizon <= *end, error());
-        }
-    }
-    Ok(())
+    const MAX_CONCURRENT_READS: usize = 32;
+    let expected_id = Some(client.get_topic_metadata(name).await?.topic_id.as_u64_pair().1);
+    let check_partition = async |(&partition, &Range { end, .. })| {
+        let limits = PageLimits { record_count: 1, byte_count: 1, max_value_bytes: None };
+        let request = ReadRequest {
+            end_offset: Some(0),
+            expected_id,
+            needs_bounds: true,
+            ..ReadRequest::new(name.into(), partition, limits)
+        };
+        let page = execute_admin!(client, ReadRecords(request)).with_context(|| {
+            format!("cannot confirm that compaction has removed no key of {name}")
+        })?;
+        let is_late = page.bounds.is_some_and(|bounds| bounds.compaction_horizon > end);
+        ensure!(!is_late, describe_late_compaction(name, partition, end));
+        Ok(())
+    };
+    let checks = ranges.iter().filter(|(_, range)| !range.is_empty()).map(check_partition);
+    stream::iter(checks).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await
 }
 
 /// Fails if `name` has no partition `index`. Only a failure needs the controller.

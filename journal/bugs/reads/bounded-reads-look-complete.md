@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | `query_omits_acknowledged_records.py` | A query and a search found 0 of 100 records behind an open transaction | Their end was the last stable offset | It is the end offset, and the reader cuts the open transactions as a fork at the end does. Diffs by content do the same. A stream waits, since its client can continue at its last offset. |
 | `page_reports_false_end_offset.py` | A page above the last stable offset ended there | `end_offset` was raised to the page's start | It is the last stable offset. |
-| `reader_misses_compacted_key.py` | A search, `consume --until-end` and `replay_records` lacked a key | Only queries compared the horizon with their end | All do, and streams too. A description has the horizons for the two clients. |
+| `reader_misses_compacted_key.py` | A search, `consume --until-end` and `replay_records` lacked a key | Only queries compared the horizon with their end | All do, and streams too. Descriptions and pages give the horizon to the two clients. |
 | `continuous_diff_invents_differences.py` | An untouched fork lacked its parent's newest records | The two ends were read concurrently | The parent is read first, and its end is raised to what the fork has of it. |
 | `mcp_omits_last_records.py` | The offset -10 gave five records, or none | It counted offsets | The leader counts records backwards, in windows that double. |
 
@@ -19,4 +19,4 @@ A search's cursor has the cuts of its partition, so that it gets no part of a tr
 the fault that stopped a fork.
 
 **Cost.** A stream without `follow` fails if a transaction below its end stays open for 20 s. A bounded read fails whenever a pass goes beyond its end,
-also if no key was lost. A search, a stream and the two clients take one more round at their end, and a negative offset reads its records twice. Speed was not measured.
+also if no key was lost. A search, a stream and the two clients take one more round at their end, which for `replay_records` needs the controller, as its start does, and a negative offset reads its records twice. Speed was not measured.

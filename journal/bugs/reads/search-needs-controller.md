@@ -6,8 +6,10 @@
 
 **Cause.** They confirmed the map with the controller, to know each partition.
 
-**Fix.** Added partitions and dropped topics are enforced before their acknowledgement, so a lease on the map is enough. Refusals are still confirmed. A topic's description
-follows the same rule, since bounded reads now end with one.
+**Fix.** They skip that if they name their partitions: a search by `partitions`, and a query by an upper bound on `partition`. A query now also asks only for the ends of the partitions that it reads.
+
+**Failed attempt.** A lease on the map seemed enough for all of them. `side_without_the_controller_serves_production_but_denies_no_added_partition` refuted it: a side without the controller
+keeps its lease, while the other side adds a partition and appends to it. A search of all partitions cannot tell that from an unchanged topic, so it still needs the controller.
 
 **Test.** `test_search_and_query_need_no_controller`.
 

@@ -56,8 +56,8 @@ pub struct ReadRequest {
     /// Only the own records of a continuous fork.
     #[serde(default)]
     pub is_own_only: bool,
-    /// Asks for the partition's offsets after the read, within the node's process.
-    #[serde(skip)]
+    /// Asks for the partition's offsets after the read.
+    #[serde(default, with = "crate::json_only")]
     pub needs_bounds: bool,
 }
 
@@ -96,7 +96,8 @@ pub struct RecordPage {
     /// The bytes of records that the node examined.
     pub scanned_bytes: u64,
     /// For a request with `needs_bounds`.
-    #[serde(skip)]
+    #[serde(default, with = "crate::json_only", skip_serializing_if = "Option::is_none")]
+    #[schema(ignore)]
     pub bounds: Option<crate::PartitionOffsets>,
 }
 

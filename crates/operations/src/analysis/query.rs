@@ -111,16 +111,32 @@ async fn run_query(
     let limits = guard.create_limits(memory_bytes, permit);
     let (query, scans) = run_sql(move || Query::prepare(&sql, limits)).await?;
     // All ends are fixed before the first read, and each use of a name sees the same records.
-    let mut logs = BTreeMap::new();
+    let (mut logs, mut is_map_confirmed) = (BTreeMap::new(), false);
     for LogScan { log_name, .. } in &scans {
         if !logs.contains_key(log_name) {
             let fork_use = access.track_fork(principal, log_name);
-            let target =
-                access.names.resolve_request_target(principal, log_name, Permission::Use).await?;
+            let resolve =
+                || access.names.resolve_request_target(principal, log_name, Permission::Use);
+            let mut target = resolve().await?;
+            let partition_count = target.get_placement().partition_count;
+            // The map can lack an added partition.
+            let can_read_more = |scan: &LogScan| {
+                scan.log_name == *log_name && scan.bounds.has_partition_from(partition_count)
+            };
+            if !is_map_confirmed && scans.iter().any(can_read_more) {
+                access.confirmer.confirm_map(principal).await?;
+                (target, is_map_confirmed) = (resolve().await?, true);
+            }
             if !is_inspection {
                 principal.authorize_consumer(&target)?;
             }
-            let partitions = 0..target.get_placement().partition_count;
+            let is_read = |partition: &u32| {
+                scans
+                    .iter()
+                    .any(|scan| scan.log_name == *log_name && scan.bounds.has_partition(*partition))
+            };
+            let partitions =
+                Vec::from_iter((0..target.get_placement().partition_count).filter(is_read));
             let reader = TargetReader {
                 access,
                 principal,
@@ -137,9 +153,10 @@ async fn run_query(
         let (target, readable, _) = &logs[&scan.log_name];
         let cuts = &list_cuts(readable);
         let reader = TargetReader { access, principal, target, class: TrafficClass::Fork, cuts };
-        let scanned = select_ranges(readable, &scan.bounds).into_iter();
+        let stable_ends =
+            readable.iter().filter(|(partition, _)| scan.bounds.has_partition(*partition));
         let end_offsets = Vec::from_iter(
-            scanned.map(|(index, _)| (index, readable[index as usize].1.get_stable_end())),
+            stable_ends.map(|(partition, prefix)| (*partition, prefix.get_stable_end())),
         );
         query =
             collect_outputs(query, (index, scan), (reader, readable), &mut scanned_bytes).await?;

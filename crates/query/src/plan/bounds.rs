@@ -81,6 +81,10 @@ impl ScanBounds {
             && self.partition_sets.iter().all(|set| set.contains(partition))
     }
 
+    pub fn has_partition_from(&self, partition: u32) -> bool {
+        *self.partitions.end() >= i64::from(partition)
+    }
+
     fn add_integer_condition(&mut self, condition: &Condition, values: &[Value]) -> Option<()> {
         let range = match condition.column_name {
             "partition" => &mut self.partitions,

@@ -110,7 +110,7 @@ fn edits_leave_the_outcomes_of_transactions_unchanged() {
             let request = json!({"name": mode, "parent": TOPIC, "mode": mode, "edits": edits});
             scenario.execute_json(json!({"create_fork": request})).await?;
         }
-        scenario.check_all_interfaces("continuous", &[0, 51, 2, 55]).await?;
+        scenario.check_interfaces("continuous", &[0, 51, 2, 55], &[59]).await?;
         producer.end_transaction(true).await?;
         scenario.check_all_interfaces("continuous", &[0, 51, 2, 55, 8, 59, 9]).await?;
         scenario.check_all_interfaces("severed", &[0, 51, 2, 55, 59]).await?;

@@ -55,6 +55,16 @@ impl Scenario {
 
     /// Checks Fetch, a page, a search and a query. Each record's timestamp is its ID.
     pub(super) async fn check_all_interfaces(&self, name: &str, expected: &[i64]) -> Result<()> {
+        self.check_interfaces(name, expected, &[]).await
+    }
+
+    /// Only a search and a query have `later_ids`, which follow an open transaction.
+    pub(super) async fn check_interfaces(
+        &self,
+        name: &str,
+        expected: &[i64],
+        later_ids: &[i64],
+    ) -> Result<()> {
         self.check_committed(name, expected.iter().copied()).await?;
         let limits = json!({"record_count": 1000, "byte_count": 1 << 20});
         let read = json!({"read_records": {"name": name, "partition": 0, "filter": {"headers": []}, "is_low_priority": false, "limits": limits}});
@@ -63,6 +73,7 @@ impl Scenario {
         let stable_offset = self.list_stable_offset(name, LATEST).await?;
         assert_eq!([&page["next_offset"], &page["end_offset"]], [stable_offset; 2], "{name}");
 
+        let expected = [expected, later_ids].concat();
         let filter = json!({"since": "0", "headers": []});
         let search = json!({"search_records": {"name": name, "filter": filter, "limits": limits}});
         let page = self.execute_json(search).await?;
@@ -110,7 +121,7 @@ fn every_interface_stops_below_an_open_transaction_and_hides_an_aborted_one() {
         second.end_transaction(true).await?;
         scenario.append_records(TOPIC, 6..7).await?;
         for reader in [scenario, &agent] {
-            reader.check_all_interfaces(TOPIC, &[0, 1]).await?;
+            reader.check_interfaces(TOPIC, &[0, 1], &[4, 6]).await?;
             reader.check_records(TOPIC, [0, 1, 2, 3, 4, 6]).await?;
             assert_eq!(reader.list_stable_offset(TOPIC, LATEST).await?, 2);
             assert_eq!(reader.list_stable_offset(TOPIC, 2).await?, -1);
