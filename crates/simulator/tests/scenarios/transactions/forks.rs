@@ -78,10 +78,10 @@ fn continuous_fork_waits_for_each_log_and_gets_the_outcome_after_its_parents_dro
         scenario.append_records("nested", 3..4).await?;
         inner.write(FORK, 4..5).await?;
         scenario.append_records(TOPIC, 5..6).await?;
-        scenario.check_all_interfaces("nested", &[0, 1]).await?;
+        scenario.check_interfaces("nested", &[0, 1], &[3, 5]).await?;
         scenario.create_fork("severed", "nested").await?;
         outer.end_transaction(true).await?;
-        scenario.check_all_interfaces("nested", &[0, 1, 2, 3]).await?;
+        scenario.check_interfaces("nested", &[0, 1, 2, 3], &[5]).await?;
         scenario.client.delete_topic(FORK).await?;
         sleep(COLLECTION_TIMEOUT).await;
         inner.end_transaction(true).await?;
