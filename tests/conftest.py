@@ -20,6 +20,7 @@ REPLAY_MODULES = {
     "test_committed_reads",
     "test_content_diff",
     "test_continuous_forks",
+    "test_delayed_coordinator_requests",
     "test_fetch",
     "test_groups",
     "test_http_forks",

@@ -12,6 +12,7 @@ const AIOKAFKA_PRODUCER_PREFIX: &str = "aiokafka-producer-";
 const MIN_FORKLOG_METADATA_VERSION: i16 = 12;
 const MIN_FORKLOG_FETCH_VERSION: i16 = 16;
 const MIN_FORKLOG_LIST_OFFSETS_VERSION: i16 = 6;
+const MIN_FORKLOG_FIND_COORDINATOR_VERSION: i16 = 3;
 const MIN_EPOCH_STARTING_PRODUCE_VERSION: i16 = 9;
 /// kafkajs sends at most version 11.
 const MIN_RETURNING_FETCH_VERSION: i16 = 12;
@@ -66,6 +67,7 @@ pub(crate) struct ClientProfile {
     library: ClientLibrary,
     has_software_name: bool,
     is_kafka_python: bool,
+    has_software_name: bool,
     /// `None` for another library, or an unknown version.
     librdkafka_version: Option<(u32, u32)>,
     /// Both `forklog-client` and aiokafka begin with ApiVersions 0.
@@ -83,6 +85,7 @@ impl ClientProfile {
             parse_librdkafka_version(version).filter(|_| self.library == ClientLibrary::Librdkafka);
         self.has_software_name = !name.is_empty();
         self.is_kafka_python = name == "kafka-python";
+        self.has_software_name = !name.is_empty();
         if name == PYTHON_PACKAGE_NAME {
             self.bound_fork_id = version.strip_prefix("fork-").and_then(|text| text.parse().ok());
         }
@@ -133,6 +136,27 @@ impl ClientProfile {
 
     pub fn is_aiokafka_lookup(&self, list_offsets_version: i16) -> bool {
         self.has_api_versions_0 && list_offsets_version < MIN_FORKLOG_LIST_OFFSETS_VERSION
+    }
+
+    /// A closed connection during such a request ends the client's producer.
+    pub fn is_aiokafka_coordinator_lookup(&self, find_coordinator_version: i16) -> bool {
+        self.has_api_versions_0 && find_coordinator_version < MIN_FORKLOG_FIND_COORDINATOR_VERSION
+    }
+
+    /// kafkajs partitions a send again after any retriable error, and then loses or repeats records.
+    pub fn may_be_kafkajs(&self) -> bool {
+        self.library == ClientLibrary::Other && !self.has_software_name && !self.has_api_versions_0
+    }
+
+    /// Whether the client sends the parts of a batch that MESSAGE_TOO_LARGE has refused.
+    pub fn splits_large_batches(&self) -> bool {
+        self.library == ClientLibrary::Java || self.is_kafka_python
+    }
+
+    /// Whether a sequence error makes the client start an epoch, and report the commit of the
+    /// transaction that this aborts as successful.
+    pub fn hides_sequence_errors(&self) -> bool {
+        self.is_kafka_python
     }
 
     pub fn may_be_aiokafka_consumer(&self, metadata_version: i16, client_id: &str) -> bool {

@@ -155,10 +155,12 @@ pub(crate) fn check_coordinator_lookup(
 
 /// Clients send these requests to an idle node, which an isolated one is, and stay with it for
 /// as long as it responds. Only a closed connection makes them select another.
-pub(crate) fn check_discovery(client: &Client, key: ApiKey) -> io::Result<()> {
+pub(crate) fn check_discovery(client: &Client, key: ApiKey, version: i16) -> io::Result<()> {
     use ApiKey::*;
     let is_discovery = match key {
-        Metadata | FindCoordinator | InitProducerId => true,
+        Metadata | InitProducerId => true,
+        // aiokafka selects a random node for each attempt.
+        FindCoordinator => !client.profile.is_aiokafka_coordinator_lookup(version),
         // Each command starts with these two, and `cluster status` and `recover` must reach any node.
         DescribeCluster | ApiVersions => !client.profile.is_forklog_client(),
         _ => false,

@@ -15,8 +15,8 @@ use forklog_core::shard::{ProducerEpoch, Shard, ShardCommand, TransactionCommand
 use forklog_env::Pool;
 use forklog_groups::{
     BackendError, CommittedOffset, ConsumerSettings, Coordinator, GroupBackend, GroupCommand,
-    GroupKey, GroupQuota, GroupSnapshot, GroupStore, PartitionId, Permit, ResolvedLog,
-    TopicReference, TransactionalProducer,
+    GroupKey, GroupQuota, GroupSnapshot, GroupStore, PartitionId, Permit, RequestEffects,
+    ResolvedLog, TopicReference, TransactionalProducer,
 };
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
@@ -274,6 +274,12 @@ impl GroupBackend for Backend {
         {
             offsets.iter_mut().for_each(|(_, offset)| offset.retention_ms = None);
         }
+        if let GroupCommand::StoreConsumers { group_epoch, .. }
+        | GroupCommand::StoreConsumersWithSilences { group_epoch, .. } = &mut command
+            && !self.access.cluster.supports(forklog_core::Feature::EpochFloors)
+        {
+            *group_epoch = 0;
+        }
         let command = ShardCommand::Group { time_ms, command };
         self.storage.commit_command(self.class, shard_id, term, &command)
     }
@@ -282,9 +288,16 @@ impl GroupBackend for Backend {
         &self,
         shard_id: u32,
         term: u64,
-        TransactionalProducer { transactional_id, producer_id, epoch }: TransactionalProducer,
+        producer: TransactionalProducer,
         (group_key, offsets): (GroupKey, Vec<(PartitionId, CommittedOffset)>),
     ) -> BoxFuture<'static, Result<(), BackendError>> {
+        let TransactionalProducer { transactional_id, producer_id, epoch, origin } = producer;
+        // The request may precede an abort. The coordinator has already checked it against earlier terms.
+        let effects = RequestEffects::for_transaction(&group_key, Some((producer_id, epoch)));
+        if self.access.cluster.group_aborts.has_change_since(&effects, origin.min_send_instant) {
+            let error = BackendError::Refused(ResponseError::CoordinatorLoadInProgress);
+            return Box::pin(async move { Err(error) });
+        }
         let producer = ProducerEpoch { producer_id, epoch };
         let command = ShardCommand::Transaction {
             time_ms: self.access.cluster.gossip.get_view().clock.get_append_time_ms(),

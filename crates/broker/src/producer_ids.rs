@@ -1,5 +1,6 @@
 //! InitProducerId.
 
+use forklog_access::OriginTracker;
 use forklog_cluster::protocol::AllocateProducerId;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
@@ -10,11 +11,12 @@ use crate::transactions::initialize_producer;
 /// Any shard can issue the ID of a producer without transactions, so this needs no controller.
 pub(crate) async fn allocate_producer_id(
     client: &Client,
+    tracker: &OriginTracker,
     version: i16,
     request: InitProducerIdRequest,
 ) -> InitProducerIdResponse {
     if let Some(transactional_id) = &request.transactional_id {
-        return initialize_producer(client, version, transactional_id, &request).await;
+        return initialize_producer(client, tracker, version, transactional_id, &request).await;
     }
     let response = InitProducerIdResponse::default().with_producer_epoch(-1);
     let (access, view) = (&client.access, client.access.cluster.gossip.get_view().clone());

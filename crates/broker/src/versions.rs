@@ -146,7 +146,7 @@ pub(crate) fn answer_api_versions(
         let response = ApiVersionsResponse::default().with_error_code(error.code());
         return output.push_response(header, &response);
     }
-    check_discovery(client, key)?;
+    check_discovery(client, key, version)?;
     let mut response = list_versions(cluster);
     if version >= FIRST_FEATURE_VERSION && cluster.supports(Feature::Transactions) {
         response = add_transaction_feature(response);

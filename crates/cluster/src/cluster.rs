@@ -39,6 +39,8 @@ pub struct Cluster {
     pub gossip: Gossip,
     pub peers: Peers,
     pub slow_store_reads: SlowStoreReads,
+    /// When this node has aborted a transaction in one of its groups.
+    pub group_aborts: forklog_groups::RequestHistory,
     /// The user of `admin_password_hash`, who is not in the catalog.
     pub(crate) config_admin: Option<Arc<User>>,
     pub(crate) gained_leaderships: Counter,
@@ -103,6 +105,7 @@ impl Cluster {
             map: ArcSwap::from_pointee(map),
             gossip: Gossip::new(&environment),
             slow_store_reads: SlowStoreReads::default(),
+            group_aborts: Default::default(),
             config_admin: config.admin_password_hash.clone().map(create_config_admin),
             gained_leaderships: Counter::default(),
             last_split_time: parking_lot::Mutex::default(),

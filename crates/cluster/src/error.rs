@@ -110,6 +110,7 @@ impl From<AppendError> for RequestError {
             | AppendError::MissingDigest => ResponseError::NotEnoughReplicas,
             // KIP-360: the client aborts, and starts a new epoch.
             AppendError::SequenceOfAbortedBatch => ResponseError::UnknownProducerId,
+            AppendError::AmbiguousAfterAbort => ResponseError::InvalidTxnState,
             AppendError::StaleEpoch { .. } | AppendError::NoOpenTransaction => {
                 ResponseError::InvalidProducerEpoch
             }

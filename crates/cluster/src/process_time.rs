@@ -25,8 +25,11 @@ pub struct PeerClockReadings(Mutex<BTreeMap<NodeId, (ProcessTime, Duration)>>);
 
 impl Cluster {
     pub fn get_process_time(&self) -> ProcessTime {
-        let boot_id = self.get_process_identity().boot_id;
-        ProcessTime { boot_id, time_since_boot: self.environment.get_time_since_boot() }
+        self.create_process_time(self.environment.get_time_since_boot())
+    }
+
+    pub fn create_process_time(&self, time_since_boot: Duration) -> ProcessTime {
+        ProcessTime { boot_id: self.get_process_identity().boot_id, time_since_boot }
     }
 
     /// Returns `None` if `time` is of another process.

@@ -22,9 +22,9 @@ pub fn get_transaction_error_code(error: TransactionError) -> ResponseError {
     match error {
         TransactionError::UnknownProducer => ResponseError::InvalidProducerIdMapping,
         TransactionError::Fenced => ResponseError::InvalidProducerEpoch,
-        TransactionError::NoTransaction | TransactionError::OtherOutcome => {
-            ResponseError::InvalidTxnState
-        }
+        TransactionError::NoTransaction
+        | TransactionError::OtherOutcome
+        | TransactionError::RefusedBatch => ResponseError::InvalidTxnState,
         TransactionError::Unconfirmed { .. } => ResponseError::CoordinatorLoadInProgress,
         TransactionError::TooManyOffsets => ResponseError::InvalidCommitOffsetSize,
         TransactionError::TooManyParticipants

@@ -112,4 +112,12 @@ define_features! {
     ReopenedSplits since 7,
     /// A link deletes no copied group offset, and its reports have `ReadDetails`.
     LinkReadDetails since 7,
+    /// A coordinator records refused batches and earlier aborts, and fences the producers of evicted IDs.
+    TransactionGuards since 7,
+    /// A log records the sequences that a batch has skipped, and a stamped batch's own timestamps.
+    ProducerBounds since 7,
+    /// Each producer ID has the cluster's tag.
+    TaggedProducerIds since 7,
+    /// A shard stores the highest epoch of its groups' members.
+    EpochFloors since 7,
 }

@@ -65,6 +65,7 @@ pub struct TransactionalProducer {
     pub transactional_id: String,
     pub producer_id: i64,
     pub epoch: i16,
+    pub origin: SendOrigin,
 }
 
 /// A group's offsets at one instant.

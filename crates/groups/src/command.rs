@@ -149,6 +149,9 @@ pub enum GroupCommand {
         key: GroupKey,
         scope: Scope,
         changes: ConsumerChanges,
+        /// The highest epoch that a member of `scope` has had. It is 0 before protocol 7.
+        #[tag(170)]
+        group_epoch: i32,
     } = 5,
     /// Like [`Self::CommitOffsets`], and the group does not expire for `retention_ms`. Since protocol 5.
     CommitRetainedOffsets {
@@ -162,6 +165,8 @@ pub enum GroupCommand {
         scope: Scope,
         changes: ConsumerChanges,
         silences: Silences,
+        #[tag(170)]
+        group_epoch: i32,
     } = 7,
     /// Removes the members of all groups, once for each `cluster_uid`. They can have read past the
     /// backup from which that cluster was restored.

@@ -41,7 +41,7 @@ pub use coordinator::{FIRST_TOPIC_ID_VERSION, create_refusal_response};
 pub use forklog_kafka::LogEpoch;
 pub use limits::MAX_IDENTIFIER_BYTES;
 pub use quota::{GroupQuota, is_within_share};
-pub use request_history::SendOrigin;
+pub use request_history::{RequestEffects, RequestHistory, SendOrigin};
 pub use store::{GroupStore, list_stored_groups};
 pub use stored_group::StoredGroup;
 

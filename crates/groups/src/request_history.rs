@@ -16,6 +16,9 @@ const MAX_ENTRY_COUNT: usize = 28_672;
 /// Above the retry backoff of clients.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The IDs of connections are random.
+const NO_CONNECTION_ID: u64 = 0;
+
 /// The connection of a request, and a time before which the request was not sent.
 #[derive(Clone, Copy, Debug)]
 pub struct SendOrigin {
@@ -41,10 +44,12 @@ enum Subject<'a> {
     Instance(Scope, &'a str),
     /// A client ID and a host.
     Client(&'a str, &'a str),
+    /// The transactions of a producer ID and epoch. Without those, the start of any epoch.
+    Transactions(Option<(i64, i16)>),
 }
 
 /// What a request changes, and which other changes it must not follow.
-pub(crate) struct RequestEffects {
+pub struct RequestEffects {
     /// Each subject's table index and hash.
     checked: Vec<(usize, u64)>,
     changed: Vec<(usize, u64)>,
@@ -120,6 +125,11 @@ impl RequestEffects {
         effects.checked.extend(commit.checked.into_iter().filter(|_| tolerates_refusal));
         effects.changed.extend(commit.changed);
         effects
+    }
+
+    /// A request to the coordinator of the transactional ID in `key`, or for its offsets in a group.
+    pub fn for_transaction(key: &GroupKey, producer: Option<(i64, i16)>) -> Self {
+        Self::new(key, [Subject::Transactions(producer)], [], [])
     }
 
     /// A request that adds, changes or removes a member. `member_id` is empty if it has none.
@@ -202,9 +212,26 @@ impl Table {
 
 /// Partitions have the second table, so that wide commits evict no member.
 #[derive(Default)]
-pub(crate) struct RequestHistory(Mutex<[Table; 2]>);
+pub struct RequestHistory(Mutex<[Table; 2]>);
 
 impl RequestHistory {
+    /// Records a change that the requests of every connection must follow.
+    pub fn record_change(&self, effects: &RequestEffects) {
+        let mut tables = self.0.lock();
+        for &(index, hash) in &effects.changed {
+            tables[index].insert_entry(hash, NO_CONNECTION_ID, Instant::now());
+        }
+    }
+
+    /// Whether any connection can have changed what `effects` checks at `instant` or later.
+    pub fn has_change_since(&self, effects: &RequestEffects, instant: Instant) -> bool {
+        let tables = self.0.lock();
+        effects.checked.iter().any(|&(index, hash)| {
+            let entry_time = tables[index].find_entry(hash).map(|entry| entry.time);
+            entry_time.or(tables[index].start_times[1]) >= Some(instant)
+        })
+    }
+
     /// Records the request, or fails with a retriable error if it may be late. Requests before
     /// `term_start` are unknown, since another node can have been the coordinator.
     pub fn admit_request(

@@ -102,7 +102,9 @@ impl<B: GroupBackend> Shard<B> {
             let mut groups = self.list_groups(first_namespace, is_owned).await?;
             groups.retain(|(_, group)| group.has_members());
             let settings = self.dependencies.settings;
+            let epoch_floor = self.read_store(GroupStore::get_epoch_floor).await?;
             self.lock_table(|table, now| {
+                table.epoch_floor = epoch_floor;
                 for (key, stored) in groups {
                     for (&scope, membership) in &stored.memberships {
                         let restored_group = ClassicGroup::restore(membership, now);

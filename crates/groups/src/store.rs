@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::consumer::EpochFloor;
 use crate::consumer_protocol::PROTOCOL_TYPE;
 use crate::offset_table::OffsetTable;
 use crate::stored_group::{EntryId, Header};
@@ -36,6 +37,12 @@ fn replace_bytes<K: Clone + Ord>(counts: &mut BTreeMap<K, usize>, key: &K, [old,
     };
 }
 
+/// A checkpoint entry of the whole store.
+fn encode_store_entry(id: EntryId, value: &impl serde::Serialize) -> (Bytes, Option<Bytes>) {
+    let key = GroupKey { namespace: String::new(), group_id: String::new() };
+    (forklog_encoding::encode(&(key, id)).into(), Some(forklog_encoding::encode(value).into()))
+}
+
 /// A deterministic state machine. The cost of a command depends only on the groups that it changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GroupStore {
@@ -52,6 +59,8 @@ pub struct GroupStore {
     /// Of the last [`GroupCommand::ClearMemberships`].
     restored_uid: Option<u64>,
     is_restored_uid_changed: bool,
+    epoch_floor: EpochFloor,
+    checkpointed_epoch_floor: EpochFloor,
 }
 
 impl GroupStore {
@@ -72,7 +81,8 @@ impl GroupStore {
                 self.clear_memberships(cluster_uid, now_ms)
             }
             GroupCommand::ExpireGroups => self.expire_groups(now_ms),
-            GroupCommand::StoreConsumers { key, scope, changes } => {
+            GroupCommand::StoreConsumers { key, scope, changes, group_epoch } => {
+                self.epoch_floor.record_epoch(group_epoch);
                 self.store_consumers(&key, scope, changes, Silences::new(), now_ms);
             }
             GroupCommand::CommitRetainedOffsets { key, offsets, retention_ms } => {
@@ -84,7 +94,14 @@ impl GroupStore {
                 });
                 self.commit_offsets(&key, offsets, now_ms);
             }
-            GroupCommand::StoreConsumersWithSilences { key, scope, changes, silences } => {
+            GroupCommand::StoreConsumersWithSilences {
+                key,
+                scope,
+                changes,
+                silences,
+                group_epoch,
+            } => {
+                self.epoch_floor.record_epoch(group_epoch);
                 self.store_consumers(&key, scope, changes, silences, now_ms);
             }
         }
@@ -103,11 +120,13 @@ impl GroupStore {
         let changes = Vec::from_iter(versions).into_iter().flat_map(|(group, key, previous)| {
             group.unwrap_or_default().encode_changes(&key, &previous)
         });
-        changes.chain(std::mem::take(&mut self.is_restored_uid_changed).then(|| {
-            let key = GroupKey { namespace: String::new(), group_id: String::new() };
-            let key = forklog_encoding::encode(&(key, EntryId::RestoredUid));
-            (key.into(), Some(forklog_encoding::encode(&self.restored_uid).into()))
-        }))
+        let restored_uid = std::mem::take(&mut self.is_restored_uid_changed)
+            .then(|| encode_store_entry(EntryId::RestoredUid, &self.restored_uid));
+        let previous_floor =
+            std::mem::replace(&mut self.checkpointed_epoch_floor, self.epoch_floor);
+        let epoch_floor = (previous_floor != self.epoch_floor)
+            .then(|| encode_store_entry(EntryId::EpochFloor, &self.epoch_floor.0));
+        changes.chain(restored_uid).chain(epoch_floor)
     }
 
     /// Loads one checkpoint entry. Entries may arrive in any order.
@@ -137,6 +156,10 @@ impl GroupStore {
                 self.update_group(&key, |group| group.consumers.insert(id, record));
             }
             EntryId::RestoredUid => self.restored_uid = forklog_encoding::decode(&value)?,
+            EntryId::EpochFloor => {
+                self.epoch_floor = EpochFloor(forklog_encoding::decode(&value)?);
+                self.checkpointed_epoch_floor = self.epoch_floor;
+            }
             EntryId::Silences(scope) => {
                 let silences = forklog_encoding::decode(&value)?;
                 self.update_group(&key, |group| group.silences.insert(scope, silences));
@@ -148,7 +171,7 @@ impl GroupStore {
     /// Returns the group of the checkpoint entry with `key`, or `None` if it is of the whole store.
     pub fn decode_group_key(key: &[u8]) -> Result<Option<GroupKey>, forklog_encoding::DecodeError> {
         let (key, entry_id): (GroupKey, EntryId) = forklog_encoding::decode(key)?;
-        Ok((entry_id != EntryId::RestoredUid).then_some(key))
+        Ok((!matches!(entry_id, EntryId::RestoredUid | EntryId::EpochFloor)).then_some(key))
     }
 
     /// Deletes a bounded number of the groups that `is_selected` accepts. Returns whether none remains.
@@ -198,6 +221,10 @@ impl GroupStore {
 
     pub fn get_group(&self, key: &GroupKey) -> Option<&Arc<StoredGroup>> {
         self.groups.get(key)
+    }
+
+    pub(crate) fn get_epoch_floor(&self) -> EpochFloor {
+        self.epoch_floor
     }
 
     pub(crate) fn has_short_retention(&self) -> bool {

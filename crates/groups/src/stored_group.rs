@@ -25,6 +25,8 @@ pub(crate) enum EntryId {
     Silences(Scope) = 4,
     /// Of the whole store, under an empty group key.
     RestoredUid = 70,
+    /// Likewise.
+    EpochFloor = 71,
 }
 
 #[wire_format]
@@ -76,7 +78,7 @@ impl StoredGroup {
 
     fn encode_entry(&self, entry_id: &EntryId) -> Option<Bytes> {
         match entry_id {
-            EntryId::RestoredUid => None,
+            EntryId::RestoredUid | EntryId::EpochFloor => None,
             EntryId::Header => (!self.is_empty()).then(|| encode_value(&self.header)),
             EntryId::Membership(scope) => self.memberships.get(scope).map(encode_value),
             EntryId::Offset(partition) => {

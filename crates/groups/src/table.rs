@@ -6,7 +6,7 @@ use kafka_protocol::ResponseError;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::consumer::Consumer;
+use crate::consumer::{Consumer, ConsumerGroup, EpochFloor};
 use crate::group::Group;
 use crate::limits::{MAX_SCOPES_PER_SHARD, MAX_SCOPES_PER_SHARD_FOR_FORKS};
 use crate::quota::is_within_share;
@@ -86,6 +86,7 @@ pub struct GroupTable {
     writes: Vec<(ScopeWrite, GroupCommand)>,
     pending_writes: Vec<PendingWrite>,
     latest_write_id: u64,
+    pub epoch_floor: EpochFloor,
 }
 
 impl GroupTable {
@@ -180,7 +181,7 @@ impl GroupTable {
             self.scope_count += 1;
             usage.scope_count += 1;
             Entry {
-                group: Group::default(),
+                group: Group { consumer: ConsumerGroup::new(self.epoch_floor), ..Group::default() },
                 indexed_deadline: None,
                 latest_write_id: 0,
                 charged_bytes: 0,
@@ -188,6 +189,8 @@ impl GroupTable {
             }
         });
         let result = update(&mut entry.group);
+        let group_epoch = entry.group.consumer.get_epoch();
+        self.epoch_floor.record_epoch(group_epoch);
         if key.is_fork_class(scope) {
             let new_bytes = entry.group.count_bytes();
             let old_bytes = std::mem::replace(&mut entry.charged_bytes, new_bytes);
@@ -231,8 +234,14 @@ impl GroupTable {
             }
             let key = key.clone();
             let command = match silences.is_empty() {
-                true => GroupCommand::StoreConsumers { key, scope, changes },
-                false => GroupCommand::StoreConsumersWithSilences { key, scope, changes, silences },
+                true => GroupCommand::StoreConsumers { key, scope, changes, group_epoch },
+                false => GroupCommand::StoreConsumersWithSilences {
+                    key,
+                    scope,
+                    changes,
+                    silences,
+                    group_epoch,
+                },
             };
             self.writes.push((create_write(None), command));
         }

@@ -63,8 +63,9 @@ fn generate_command() -> impl Strategy<Value = GroupCommand> {
                         vec![(format!("member-{topic_id}"), (kind == 5).then(Arc::default))];
                     let silences = [(format!("member-{index}"), 7000)].into();
                     match offset % 2 {
-                        0 => GroupCommand::StoreConsumers { key, scope, changes },
+                        0 => GroupCommand::StoreConsumers { key, scope, changes, group_epoch: 0 },
                         _ => GroupCommand::StoreConsumersWithSilences {
+                            group_epoch: 0,
                             key,
                             scope,
                             changes,
@@ -162,4 +163,18 @@ fn truncated_checkpoint_entries_are_rejected() {
         assert!(store.restore_entry(&key[..3], value.unwrap()).is_err());
         assert!(store.restore_entry(&key, Bytes::new()).is_err());
     }
+}
+
+#[test]
+fn checkpoint_keeps_the_epoch_of_a_group_that_is_gone() {
+    let (mut store, mut checkpoint) = (GroupStore::default(), BTreeMap::new());
+    let (key, scope, changes) = (create_key(0), Scope::Primary, Vec::new());
+    store.apply(GroupCommand::StoreConsumers { key, scope, changes, group_epoch: 7 }, 0);
+    update_checkpoint(&mut checkpoint, &mut store);
+    let mut restored = GroupStore::default();
+    for (key, value) in &checkpoint {
+        restored.restore_entry(key, value.clone()).unwrap();
+    }
+    assert_eq!(restored, store);
+    assert_ne!(restored, GroupStore::default());
 }

@@ -42,6 +42,8 @@ pub struct ShardService {
     pub(crate) promotions: PromotionResources,
     pub(crate) compaction: CompactionStatus,
     pub(crate) transaction_metrics: TransactionMetrics,
+    /// The clients' requests for the transactional IDs that this node has coordinated.
+    pub(crate) transaction_history: forklog_groups::RequestHistory,
     pub(crate) notifier: WatchNotifier,
     pub(crate) end_leases: Arc<EndLeases>,
     pub(crate) follower_confirmations: FollowerConfirmations,

@@ -71,6 +71,7 @@ impl ShardService {
         let service = Self {
             tiering: objects.map(|objects| Tiering::new(cluster.clone(), objects, router.clone())),
             router,
+            transaction_history: Default::default(),
             notifier: WatchNotifier::spawn(&cluster.environment),
             end_leases: Arc::new(EndLeases::new()),
             follower_confirmations: Default::default(),

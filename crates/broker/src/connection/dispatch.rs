@@ -106,7 +106,7 @@ impl Connection {
         };
         self.client.profile.record_request(key, version);
         self.client.named_controller.record_request(key);
-        check_discovery(&self.client, key)?;
+        check_discovery(&self.client, key, version)?;
         macro_rules! decode {
             () => {
                 self.decode_call(key, version, body).await?
@@ -122,9 +122,9 @@ impl Connection {
         macro_rules! call_transaction_handler {
             ($handler:path) => {{
                 let request = decode!();
-                let Self { client, transaction_session, output, .. } = self;
-                let response =
-                    Box::pin($handler(client, transaction_session, version, request)).await;
+                let Self { client, transaction_session, reader, output, .. } = self;
+                let state = (transaction_session, &reader.origin_tracker);
+                let response = Box::pin($handler(client, state, version, request)).await;
                 output.push_response(&header, &response)
             }};
         }
@@ -173,12 +173,23 @@ impl Connection {
             ApiKey::DescribeLogDirs => call_handler!(log_dirs::describe_log_dirs),
             ApiKey::OffsetForLeaderEpoch => call_handler!(offsets::find_epoch_ends),
             ApiKey::DeleteRecords => call_handler!(offsets::delete_records),
-            ApiKey::InitProducerId => call_handler!(producer_ids::allocate_producer_id, version),
+            ApiKey::InitProducerId => {
+                let request = decode!();
+                let (client, tracker) = (&self.client, &self.reader.origin_tracker);
+                let response =
+                    producer_ids::allocate_producer_id(client, tracker, version, request);
+                self.output.push_response(&header, &Box::pin(response).await)
+            }
             ApiKey::AddPartitionsToTxn => call_transaction_handler!(transactions::add_partitions),
             ApiKey::AddOffsetsToTxn => call_transaction_handler!(transactions::add_group),
             ApiKey::EndTxn => call_transaction_handler!(transactions::end_transaction),
             ApiKey::DescribeTransactions => call_handler!(transactions::describe_transactions),
-            ApiKey::ListTransactions => call_handler!(transactions::list_transactions),
+            ApiKey::ListTransactions => {
+                let (request, permit) = (decode!(), &mut self.output.permit);
+                let response = transactions::list_transactions(&self.client, request, permit);
+                let response = Box::pin(response).await;
+                self.output.push_response(&header, &response)
+            }
             ApiKey::DescribeProducers => call_handler!(transactions::describe_producers),
             ApiKey::CreatePartitions => call_handler!(partitions::create_partitions),
             ApiKey::AlterConfigs => call_handler!(configs::replace_configs),

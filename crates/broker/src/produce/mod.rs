@@ -6,6 +6,7 @@ mod forwarding;
 mod new_epoch;
 mod outcome;
 mod propose;
+mod refused_transaction;
 mod resolve;
 mod respond;
 mod retries;

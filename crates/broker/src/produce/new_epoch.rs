@@ -123,15 +123,19 @@ async fn compare_batches(
     let compared_offset = earlier_batches.last().map(|stored| stored.offsets.end);
     // Then the stored batches' headers do not bound their producer's timestamps.
     let is_stamped = batch.get_log_append_time().is_some();
-    earlier_batches.retain(
-        |EarlierBatch { offsets, digest, may_be_unanswered, timestamp_bounds }| {
-            let can_contain_batch = offsets.end - offsets.start > record_count + 1
-                && timestamp_bounds.is_none_or(|(min, max)| {
-                    is_stamped || (min..=max).contains(&header.max_timestamp)
-                });
-            digest.is_none() || (*may_be_unanswered && can_contain_batch)
-        },
-    );
+    earlier_batches.retain(|stored| {
+        let bounds =
+            stored.timestamp_bounds.filter(|_| !is_stamped || stored.has_create_time_bounds);
+        let can_have = |timestamp| bounds.is_none_or(|(min, max)| (min..=max).contains(&timestamp));
+        match stored.digest {
+            None => can_have(header.base_timestamp),
+            Some(_) => {
+                stored.may_be_unanswered
+                    && stored.offsets.end - stored.offsets.start > record_count + 1
+                    && can_have(header.max_timestamp)
+            }
+        }
+    });
     if earlier_batches.is_empty() {
         return Ok(EpochComparison { compared_offset, first_fingerprint: None });
     }

@@ -33,6 +33,8 @@ pub(super) struct PartitionAppend {
     pub shard_error: Option<AppendError>,
     /// Another node leads the shard, and has given the result.
     pub is_forwarded: bool,
+    /// A sequence error is final, if the batch has a transaction.
+    pub is_gap_confirmed: bool,
     pub result: Result<Appended>,
 }
 
@@ -46,6 +48,7 @@ impl PartitionAppend {
             stored_digest: None,
             shard_error: None,
             is_forwarded: false,
+            is_gap_confirmed: false,
             result: Err(RequestError::timed_out("")),
         }
     }

@@ -15,6 +15,7 @@ use super::admit::Admission;
 use super::forwarding::ForwardingOrder;
 use super::outcome::{PartitionAppend, ProduceOutcome};
 use super::propose::{Proposal, ShardEntries};
+use super::refused_transaction::{TransactionalSender, defer_unrecorded_gap};
 use super::resolve::{TargetResolver, check_producer_cluster};
 use super::respond::{ResponseBuilder, takes_leader_from_success};
 use super::retries::{RetryHistory, RetryTracker};
@@ -23,6 +24,7 @@ use super::transaction::AddedLogs;
 use super::validate::{BatchContext, prepare_batch};
 use crate::broker_aliases::WindowTracker;
 use crate::client::Client;
+use crate::client_profile::ClientProfile;
 use crate::transport::{Output, RequestReader, Shutdown};
 
 #[derive(Default)]
@@ -76,7 +78,11 @@ impl ProduceSession {
                 self.added_logs.prepare_transaction(client, request, &topics, deadline);
             transaction_key_digest = Some(Box::pin(preparation).await);
         }
+        let sender = TransactionalSender::new(client, &request);
         let context = BatchContext {
+            presumes_session: sender.is_some()
+                && client.profile.may_be_kafkajs()
+                && !ClientProfile::starts_new_epochs(header.request_api_version),
             transaction_key_digest,
             sources: ResolvedSources::look_up(client, &request, &topics, read_deadline).await,
             session_id: *self.session_id.get_or_insert_with(create_id),
@@ -98,7 +104,8 @@ impl ProduceSession {
             // Resolving is what renews a lease, and the buffered requests can each wait as long.
             self.forget_targets();
         }
-        Ok(wait_for_commits(client, outcome, proposals, map_version, (deadline, fork_timeout)))
+        let time_limits = (deadline, fork_timeout);
+        Ok(wait_for_commits(client, outcome, proposals, sender, map_version, time_limits))
     }
 
     /// Admits and validates each batch of `request`, and adds it to `outcome`.
@@ -119,6 +126,7 @@ impl ProduceSession {
                     Some(batch) => self.retries.record_arrival(batch, client.profile.get_library()),
                     None => RetryHistory::default(),
                 };
+                append.is_gap_confirmed = history.is_gap_confirmed;
                 let destination = (&outcome.topics[topic_index].1, append.partition);
                 let preparation = match admission.admit_batch(append.header) {
                     Ok(()) => prepare_batch(client, destination, records, history, context).await,
@@ -149,6 +157,7 @@ impl ProduceSession {
             if let Some(batch) = outcome.describe_batch(&append) {
                 self.retries.record_result(batch, append.stored_digest, &mut append.result);
             }
+            defer_unrecorded_gap(&mut append);
             if append.result.as_ref().is_err_and(|error| error.is(ResponseError::RequestTimedOut)) {
                 self.session_id = None;
             }
@@ -167,6 +176,7 @@ fn wait_for_commits(
     client: &Client,
     mut outcome: ProduceOutcome,
     proposals: SmallVec<[Proposal; 1]>,
+    sender: Option<Box<TransactionalSender>>,
     map_version: u64,
     time_limits: (Instant, Duration),
 ) -> impl Future<Output = ProduceOutcome> + Send + use<> {
@@ -185,6 +195,9 @@ fn wait_for_commits(
         }
         for proposal in proposals {
             proposal.collect_results((&access, principal_key), &mut outcome, time_limits).await;
+        }
+        if let Some(sender) = sender {
+            Box::pin(sender.record_refusals(&access, &mut outcome)).await;
         }
         outcome
     }

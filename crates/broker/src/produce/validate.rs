@@ -3,8 +3,8 @@
 
 use bytes::Bytes;
 use forklog_cluster::{RequestError, Result, TrafficClass};
-use forklog_core::ShardId;
 use forklog_core::shard::{AppendItem, BatchEvidence, FirstSequence, SessionId};
+use forklog_core::{Feature, ShardId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{
     BATCH_HEADER_SIZE, BatchHeader, stamp_append_time, validate_and_visit_batch,
@@ -16,12 +16,15 @@ use super::new_epoch::compare_new_epoch;
 use super::retries::RetryHistory;
 use super::sources::ResolvedSources;
 use crate::client::Client;
+use crate::client_profile::ClientLibrary;
 
 /// What the batches of one request share.
 pub(super) struct BatchContext {
     pub sources: ResolvedSources,
     /// Present if the request has a `transactional_id`.
     pub transaction_key_digest: Option<Result<u64>>,
+    /// See [`AppendItem::presumes_session`].
+    pub presumes_session: bool,
     pub has_batch_timestamps: bool,
     pub session_id: SessionId,
     pub is_response_expected: bool,
@@ -80,6 +83,11 @@ pub(super) async fn prepare_batch(
     }
     if let Some(time_ms) = target.get_log_append_time(&client.access.cluster) {
         batch = stamp_append_time(batch, time_ms);
+        if let Some(content) = content.as_mut()
+            && client.access.cluster.supports(Feature::ProducerBounds)
+        {
+            content.max_create_time = Some(header.max_timestamp);
+        }
     }
     let shard_id = target.get_shard_id(&client.access.cluster, partition);
     let source = context.sources.get_source(target, partition)?;
@@ -98,7 +106,14 @@ pub(super) async fn prepare_batch(
                 let message = "the batch is transactional, but the request has no transactional_id";
                 RequestError::new(ResponseError::TransactionalIdAuthorizationFailed, message)
             })??;
+        item.presumes_session = context.presumes_session;
     }
+    // kafka-python and aiokafka keep the sequences of a refused batch across an abort.
+    let may_follow_gap = match header.is_transactional {
+        true => history.is_gap_confirmed && client.profile.get_library() == ClientLibrary::Other,
+        false => history.is_gap_confirmed || history.may_skip_sequences,
+    };
+    item.records_gap = may_follow_gap && client.access.cluster.supports(Feature::ProducerBounds);
     if refusal.is_some() {
         item.first_sequence = FirstSequence::RetryOnly;
     } else if history.is_gap_confirmed {

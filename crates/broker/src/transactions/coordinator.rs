@@ -1,7 +1,7 @@
 //! Authorizes a `transactional.id`, and calls its coordinator.
 
-use forklog_access::{LogAccess, Principal};
-use forklog_cluster::protocol::{CoordinateTransaction, CoordinatorReply};
+use forklog_access::{LogAccess, OriginTracker, Principal};
+use forklog_cluster::protocol::{CoordinateTransaction, CoordinatorClient, CoordinatorReply};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::shard::{
     CoordinatorCommand, LogParticipant, Participant, ProducerEpoch, TransactionError,
@@ -10,6 +10,7 @@ use forklog_core::shard::{
 use forklog_core::{Feature, LogId, ShardId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
+use forklog_replication::Channel;
 
 use crate::client::Client;
 use crate::discovery::check_route;
@@ -76,6 +77,7 @@ pub(crate) fn create_log_participant(
 /// former leader would deliver the requests that have waited in its sockets during a pause.
 pub(super) async fn call_coordinator(
     client: &Client,
+    tracker: &OriginTracker,
     key: TransactionKey,
     command: CoordinatorCommand,
 ) -> Result<Result<CoordinatorReply, TransactionError>> {
@@ -87,11 +89,46 @@ pub(super) async fn call_coordinator(
         check_producer_cluster(cluster, producer)?;
     }
     let shard_id = find_shard(cluster, &key)?;
-    let request = CoordinateTransaction { shard_id, key, command };
-    match cluster.config.is_replay_node() {
-        true => cluster.call_shard_leader(class, shard_id, request).await,
-        false => cluster.call(cluster.config.node_id, class, request).await,
+    let time_since_boot = tracker.get_send_bound().time_since_boot;
+    let create_sender = |min_send_time| CoordinatorClient {
+        connection_id: tracker.get_connection_id(),
+        min_send_time,
+        tolerates_refusal: !client.profile.may_be_kafkajs(),
+    };
+    let mut request = CoordinateTransaction { shard_id, key, command, sender: None };
+    if !cluster.config.is_replay_node() {
+        request.sender = Some(create_sender(cluster.create_process_time(time_since_boot)));
+        return cluster.call(cluster.config.node_id, class, request).await;
     }
+    if cluster.supports(Feature::TransactionGuards) {
+        let leader = cluster.gossip.get_view().get_shard(shard_id).leader;
+        let leader =
+            leader.ok_or_else(|| RequestError::not_leader("the coordinator is unknown"))?;
+        let (readings, channel) = (&client.peer_clock_readings, Channel::GroupRpc);
+        let time = cluster.convert_to_peer_time(readings, leader, channel, time_since_boot).await?;
+        request.sender = Some(create_sender(time));
+    }
+    cluster.call_shard_leader(class, shard_id, request).await
+}
+
+/// For a command that any node can send on a client's behalf.
+async fn send_command(
+    cluster: &Cluster,
+    key: TransactionKey,
+    command: CoordinatorCommand,
+) -> Result<Result<CoordinatorReply, TransactionError>> {
+    let (shard_id, class) = (find_shard(cluster, &key)?, get_class(&key));
+    let request = CoordinateTransaction { shard_id, key, command, sender: None };
+    cluster.call_shard_leader(class, shard_id, request).await
+}
+
+/// Returns whether `producer` has an open transaction, which can now only be aborted.
+pub(crate) async fn record_refusal(
+    cluster: &Cluster,
+    key: TransactionKey,
+    producer: ProducerEpoch,
+) -> Result<bool> {
+    Ok(send_command(cluster, key, CoordinatorCommand::RecordRefusal { producer }).await?.is_ok())
 }
 
 /// KIP-890: a Produce or TxnOffsetCommit request adds its own participants, from any node.
@@ -101,10 +138,8 @@ pub(crate) async fn add_participants(
     producer: ProducerEpoch,
     participants: Vec<Participant>,
 ) -> Result<()> {
-    let (shard_id, class) = (find_shard(cluster, &key)?, get_class(&key));
     let command = CoordinatorCommand::Add { producer, participants };
-    let request = CoordinateTransaction { shard_id, key, command };
-    Ok(cluster.call_shard_leader(class, shard_id, request).await?.map(drop)?)
+    Ok(send_command(cluster, key, command).await?.map(drop)?)
 }
 
 /// Replaces each retriable error with one that all clients retry in a request to a coordinator.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_access::Permission;
+use forklog_admission::{MemoryPermit, MemoryUse};
 use forklog_cluster::protocol::{
     CoordinatorSummary, DescribeProducers, GetCoordinatorState, ListCoordinatorStates, TopicKey,
 };
@@ -123,6 +124,9 @@ pub(crate) async fn describe_transactions(
     DescribeTransactionsResponse::default().with_transaction_states(states)
 }
 
+/// A listed state and its element of the response, without their copies of the transactional ID.
+const LISTED_STATE_BYTES: usize = 192;
+
 /// A client asks every broker, so each lists the IDs whose coordinator it appears to be.
 async fn list_own_states(client: &Client) -> Result<Vec<(String, CoordinatorSummary)>> {
     let (cluster, routes, arrival_time) =
@@ -145,12 +149,30 @@ async fn list_own_states(client: &Client) -> Result<Vec<(String, CoordinatorSumm
     }
 }
 
+/// The size of a listing is unknown beforehand, so agents collect one at a time.
+async fn list_reserved_states(
+    client: &Client,
+    response_permit: &mut Option<MemoryPermit>,
+) -> Result<Vec<(String, CoordinatorSummary)>> {
+    if !client.principal.is_agent() {
+        return list_own_states(client).await;
+    }
+    let _guard = client.broker.transaction_listing_lock.lock().await;
+    let states = list_own_states(client).await?;
+    let byte_count = states.iter().map(|(id, _)| LISTED_STATE_BYTES + 2 * id.len()).sum();
+    let (access, memory_use) = (&client.access, MemoryUse::ForkResponse);
+    *response_permit =
+        access.reserve_memory_if_large(&client.principal, memory_use, byte_count).await;
+    Ok(states)
+}
+
 pub(crate) async fn list_transactions(
     client: &Client,
     request: ListTransactionsRequest,
+    response_permit: &mut Option<MemoryPermit>,
 ) -> ListTransactionsResponse {
     let response = ListTransactionsResponse::default();
-    let Ok(states) = list_own_states(client).await else {
+    let Ok(states) = list_reserved_states(client, response_permit).await else {
         return response.with_error_code(ResponseError::CoordinatorLoadInProgress.code());
     };
     let names = BTreeSet::from_iter(request.state_filters.iter().map(|name| name.as_str()));

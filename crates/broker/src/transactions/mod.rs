@@ -6,7 +6,9 @@ mod offsets;
 mod producer;
 mod stalled_offsets;
 
-pub(crate) use self::coordinator::{add_participants, authorize_key, create_log_participant};
+pub(crate) use self::coordinator::{
+    add_participants, authorize_key, create_log_participant, record_refusal,
+};
 pub(crate) use self::description::{describe_producers, describe_transactions, list_transactions};
 pub(crate) use self::producer::{
     TransactionSession, add_group, add_partitions, end_transaction, initialize_producer,

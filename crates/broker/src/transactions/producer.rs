@@ -2,8 +2,7 @@
 
 use std::io;
 
-use forklog_access::Permission;
-use forklog_access::{LogAccess, Principal};
+use forklog_access::{LogAccess, OriginTracker, Permission, Principal};
 use forklog_cluster::{RequestError, Result};
 use forklog_core::shard::{
     CoordinatorCommand, EndTarget, Outcome, Participant, ProducerEpoch, TransactionError,
@@ -44,8 +43,8 @@ pub(crate) struct TransactionSession {
     /// The latest transaction of each producer in the connection's responses, most recent last.
     ///
     /// Before KIP-890, EndTxn does not name its transaction, so a delayed one could end the next. It can
-    /// end only the one in this list. If another is open, the request gets a retriable error that records
-    /// it, and only a client that still waits on this connection then repeats the request.
+    /// end only the one in this list. If another is open and can have started after the request was sent,
+    /// the request gets a retriable error that records it. Only a client that still waits then repeats it.
     seen_ids: Vec<TransactionId>,
     pub expected_offsets: Option<Box<ExpectedOffsets>>,
 }
@@ -79,6 +78,7 @@ pub(super) fn create_producer(producer_id: ProducerId, epoch: i16) -> ProducerEp
 
 pub(crate) async fn initialize_producer(
     client: &Client,
+    tracker: &OriginTracker,
     version: i16,
     transactional_id: &str,
     request: &InitProducerIdRequest,
@@ -95,7 +95,7 @@ pub(crate) async fn initialize_producer(
         let expected = (request.producer_id.0 >= 0)
             .then(|| create_producer(request.producer_id, request.producer_epoch));
         let command = CoordinatorCommand::Initialize { timeout_ms: timeout_ms as u32, expected };
-        Ok(call_coordinator(client, key, command).await??.producer)
+        Ok(call_coordinator(client, tracker, key, command).await??.producer)
     };
     let result = initialization.await;
     let error_code = get_error_code(&result, version >= FIRST_FENCED_INIT_VERSION);
@@ -108,12 +108,13 @@ pub(crate) async fn initialize_producer(
 
 async fn register_participants(
     client: &Client,
-    session: &mut TransactionSession,
+    (session, tracker): (&mut TransactionSession, &OriginTracker),
     (key, producer): (TransactionKey, ProducerEpoch),
     participants: Vec<Participant>,
 ) -> Result<()> {
     let reply =
-        call_coordinator(client, key, CoordinatorCommand::Add { producer, participants }).await??;
+        call_coordinator(client, tracker, key, CoordinatorCommand::Add { producer, participants })
+            .await??;
     if let Some(number) = reply.number {
         session.record_number(producer.producer_id, number);
     }
@@ -142,7 +143,7 @@ async fn resolve_partitions(
 /// Adds all partitions or none. Later versions are for Kafka's brokers only.
 pub(crate) async fn add_partitions(
     client: &mut Client,
-    session: &mut TransactionSession,
+    (session, tracker): (&mut TransactionSession, &OriginTracker),
     version: i16,
     request: AddPartitionsToTxnRequest,
 ) -> AddPartitionsToTxnResponse {
@@ -157,7 +158,8 @@ pub(crate) async fn add_partitions(
         match resolutions.iter().cloned().collect::<Result<Vec<_>>>() {
             Ok(participants) if participants.is_empty() => Ok(()),
             Ok(participants) => {
-                register_participants(client, session, (key, producer), participants).await
+                register_participants(client, (session, tracker), (key, producer), participants)
+                    .await
             }
             // librdkafka aborts after OPERATION_NOT_ATTEMPTED, whatever the other errors are.
             Err(error) if error.is_retriable() => Err(error),
@@ -203,7 +205,7 @@ pub(super) async fn authorize_group(
 
 pub(crate) async fn add_group(
     client: &Client,
-    session: &mut TransactionSession,
+    (session, tracker): (&mut TransactionSession, &OriginTracker),
     version: i16,
     request: AddOffsetsToTxnRequest,
 ) -> AddOffsetsToTxnResponse {
@@ -215,7 +217,7 @@ pub(crate) async fn add_group(
         let class = get_class(&key);
         register_participants(
             client,
-            session,
+            (session, tracker),
             (key, producer),
             vec![Participant::Group(group.clone())],
         )
@@ -234,7 +236,7 @@ pub(crate) async fn add_group(
 /// It succeeds only once all participants have the outcome.
 pub(crate) async fn end_transaction(
     client: &Client,
-    session: &mut TransactionSession,
+    (session, tracker): (&mut TransactionSession, &OriginTracker),
     version: i16,
     request: EndTxnRequest,
 ) -> EndTxnResponse {
@@ -248,9 +250,13 @@ pub(crate) async fn end_transaction(
     let decision = async {
         let key =
             authorize_key(&client.access, &client.principal, &request.transactional_id).await?;
-        let result =
-            call_coordinator(client, key, CoordinatorCommand::Decide { producer, outcome, target })
-                .await?;
+        let result = call_coordinator(
+            client,
+            tracker,
+            key,
+            CoordinatorCommand::Decide { producer, outcome, target },
+        )
+        .await?;
         if let Err(TransactionError::Unconfirmed { number }) = result {
             session.record_number(producer.producer_id, number);
         }

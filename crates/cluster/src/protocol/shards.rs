@@ -20,7 +20,9 @@ use forklog_storage::{SegmentId, SegmentManifest, TransferClass};
 use super::objects::ObjectStatus;
 use super::promotion::{PartitionAnswer, PromotionQuery};
 use super::records::{PartitionAddress, PartitionRequest, RecordRequest};
-use super::transactions::{CoordinatorReply, CoordinatorSummary, HistoryPosition};
+use super::transactions::{
+    CoordinatorClient, CoordinatorReply, CoordinatorSummary, HistoryPosition,
+};
 use super::typing::{PeerRequest, define_requests};
 use crate::traffic_class::TrafficClass;
 
@@ -47,6 +49,8 @@ define_requests! {
             shard_id: ShardId,
             key: TransactionKey,
             command: CoordinatorCommand,
+            /// Present for a client's own request. Between nodes it needs `Feature::TransactionGuards`.
+            #[tag(184)] sender: Option<CoordinatorClient>,
         } -> Result<CoordinatorReply, TransactionError> = 100;
         /// Returns the shards that have committed their command.
         CommitToParticipants {

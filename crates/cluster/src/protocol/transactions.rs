@@ -1,7 +1,20 @@
-//! The responses of a transaction's coordinator.
+//! The parts of the requests to a transaction's coordinator, and of its responses.
 
 use forklog_core::shard::{CoordinatorState, Outcome, ProducerEpoch};
 use forklog_encoding::wire_format;
+
+use crate::process_time::ProcessTime;
+
+/// The connection of a client's request to its coordinator.
+#[wire_format]
+#[derive(Clone, Copy, PartialEq)]
+pub struct CoordinatorClient {
+    pub connection_id: u64,
+    /// On the coordinator's clock. The request was not sent before it.
+    pub min_send_time: ProcessTime,
+    /// Otherwise an addition is refused only if it is known to be late.
+    pub tolerates_refusal: bool,
+}
 
 #[wire_format]
 #[derive(Clone, Copy)]

@@ -80,6 +80,8 @@ impl Append {
             first_sequence: Default::default(),
             compared_offset: None,
             transaction_key_digest: 0,
+            presumes_session: false,
+            records_gap: false,
             first_offset: 0,
         };
         let session_id = SessionId([1; 4]);

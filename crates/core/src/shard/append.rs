@@ -233,11 +233,18 @@ impl Shard {
             (self.get_writable_log(item)?.is_none(), self.get_parent_end(item)?);
         let header = BatchHeader::parse(&batch.bytes).expect("the leader validated the batch");
         let first_sequence = item.first_sequence;
-        let produced =
-            ProducedBatch { header: &header, first_sequence, evidence, keeps_first_record };
+        let records_gap = item.records_gap
+            && (!header.is_transactional || self.is_first_after_abort(item.log_id, &header));
+        let produced = ProducedBatch {
+            header: &header,
+            first_sequence,
+            evidence,
+            keeps_first_record,
+            records_gap,
+        };
         if header.is_transactional {
             self.check_open_transaction(item, &header)?;
-            self.confirm_session(item.log_id, produced)?;
+            self.confirm_session(item, produced)?;
         }
         if item.is_lookup() {
             let appended = self.look_up_batch(item.log_id, produced)?;

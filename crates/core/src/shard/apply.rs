@@ -66,9 +66,10 @@ impl Shard {
             }
 
             // Producers
-            ShardCommand::AllocateProducerId { time_ms } => {
+            ShardCommand::AllocateProducerId { time_ms, needs_tag } => {
                 let next_sequence = &mut self.counters.next_producer_sequence;
-                let producer_id = allocate_plain_id(next_sequence, self.shard_id, time_ms);
+                let producer_id =
+                    allocate_plain_id(next_sequence, self.shard_id, time_ms, needs_tag);
                 return ShardOutput::ProducerId(producer_id);
             }
             ShardCommand::ExpireProducers { topic_ids, before_ms } => {

@@ -67,6 +67,14 @@ pub struct AppendItem {
     /// For a transactional batch: [`TransactionKey::compute_digest`](super::TransactionKey).
     #[tag(130)]
     pub transaction_key_digest: u64,
+    /// After an abort, a transaction's first session needs no confirmation, and a second one fails it.
+    /// Needs [`Feature::TransactionGuards`].
+    #[tag(175)]
+    pub presumes_session: bool,
+    /// The log records the sequences that the batch skips. A transactional one may skip those of an
+    /// aborted transaction. Needs [`Feature::ProducerBounds`].
+    #[tag(176)]
+    pub records_gap: bool,
 }
 
 impl AppendItem {
@@ -94,6 +102,8 @@ impl AppendItem {
             compared_offset: None,
             first_offset: source.first_offset,
             transaction_key_digest: 0,
+            presumes_session: false,
+            records_gap: false,
         }
     }
 
@@ -116,6 +126,9 @@ pub enum ShardCommand {
     } = 0,
     AllocateProducerId {
         time_ms: i64,
+        /// The cluster supports [`Feature::TaggedProducerIds`].
+        #[tag(174)]
+        needs_tag: bool,
     } = 1,
     Group {
         time_ms: i64,
@@ -391,6 +404,11 @@ pub enum AppendError {
     UnconfirmedAfterAbort = 101,
     #[error("an aborted batch has this sequence; abort the transaction, and start a new epoch")]
     SequenceOfAbortedBatch = 102,
+    #[error(
+        "another connection has written to the transaction, possibly records of an aborted one; \
+         abort the transaction"
+    )]
+    AmbiguousAfterAbort = 103,
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

@@ -274,6 +274,8 @@ impl Shard {
                 first_sequence: Default::default(),
                 compared_offset: None,
                 transaction_key_digest: 0,
+                presumes_session: false,
+                records_gap: false,
                 first_offset: 0,
             };
             self.append_batch(&item, (None, false), batch, time_ms, on_change)

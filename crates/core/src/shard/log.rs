@@ -239,8 +239,8 @@ impl Log {
         let original = state.producers.accept_batch(produced, base_offset, append_time_ms)?;
         let may_follow_gap = state.producers.may_lack_first_batch(produced.header.producer_id);
         let log_append_time_ms = batch.get_log_append_time().and_then(|time_ms| {
-            let original_bounds = original.as_ref().and_then(|original| original.timestamp_bounds);
-            NonZeroI64::new(original_bounds.map_or(time_ms, |(_, max_timestamp)| max_timestamp))
+            let original_ms = original.and_then(|original| original.get_log_append_time_ms());
+            NonZeroI64::new(original_ms.unwrap_or(time_ms))
         });
         let appended = Appended {
             log_append_time_ms,

@@ -21,11 +21,20 @@ const TAGGED_SEQUENCE_BITS: u32 = 7;
 const TAGGED_SHARD_BITS: u32 = 11;
 const TAG_BITS: u32 = 14;
 
-/// Returns a plain ID, and advances the shard's `next_sequence`.
-pub(super) fn allocate_plain_id(next_sequence: &mut i64, shard_id: ShardId, time_ms: i64) -> i64 {
+/// Returns a plain ID, and advances the shard's `next_sequence`. With `needs_tag`, it continues in the
+/// next second once the tagged layout has no sequence left.
+pub(super) fn allocate_plain_id(
+    next_sequence: &mut i64,
+    shard_id: ShardId,
+    time_ms: i64,
+    needs_tag: bool,
+) -> i64 {
     // A clock that is wrong by centuries must not exhaust the sequence.
     let seconds = (time_ms / 1000).clamp(0, i64::from(u32::MAX));
-    let sequence = (*next_sequence).max(seconds * SEQUENCES_PER_SECOND);
+    let mut sequence = (*next_sequence).max(seconds * SEQUENCES_PER_SECOND);
+    if needs_tag && sequence % SEQUENCES_PER_SECOND >= 1 << TAGGED_SEQUENCE_BITS {
+        sequence = (sequence / SEQUENCES_PER_SECOND + 1) * SEQUENCES_PER_SECOND;
+    }
     *next_sequence = sequence + 1;
     sequence << SHARD_BITS | i64::from(shard_id)
 }
@@ -49,11 +58,18 @@ pub fn tag_producer_id(plain_id: i64, cluster_uid: u64) -> i64 {
     fields.into_iter().try_fold(0, append_field).map_or(plain_id, |id| TAGGED_FLAG | id)
 }
 
+pub(super) fn has_tag(producer_id: i64) -> bool {
+    producer_id >= TAGGED_FLAG
+}
+
+/// Whether the shard and the time fit the tagged layout.
+pub(super) fn can_tag_ids(shard_id: ShardId, time_ms: i64) -> bool {
+    has_tag(tag_producer_id(allocate_plain_id(&mut 0, shard_id, time_ms, false), 0))
+}
+
 /// Whether `producer_id` has the tag of another cluster. A `cluster_uid` of 0 is an unknown one.
 pub fn is_foreign_producer_id(producer_id: i64, cluster_uid: u64) -> bool {
-    producer_id >= TAGGED_FLAG
-        && cluster_uid != 0
-        && get_tag(producer_id as u64) != get_tag(cluster_uid)
+    has_tag(producer_id) && cluster_uid != 0 && get_tag(producer_id as u64) != get_tag(cluster_uid)
 }
 
 /// Whether two clusters would accept each other's producers.
@@ -63,7 +79,7 @@ pub fn have_same_producer_tag(cluster_uid: u64, other_uid: u64) -> bool {
 
 /// The start of the second in which `producer_id` was allocated.
 pub fn get_allocation_time_ms(producer_id: i64) -> i64 {
-    let second = if producer_id >= TAGGED_FLAG {
+    let second = if has_tag(producer_id) {
         let shift = TAGGED_SEQUENCE_BITS + TAGGED_SHARD_BITS + TAG_BITS;
         FIRST_TAGGED_SECOND + ((producer_id - TAGGED_FLAG) >> shift)
     } else {
@@ -79,6 +95,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn burst_continues_with_the_tagged_ids_of_later_seconds() {
+        let (mut next_sequence, time_ms) = (0, 1_800_000_000_000);
+        let allocate_id =
+            |_| tag_producer_id(allocate_plain_id(&mut next_sequence, 0, time_ms, true), 1);
+        let ids = Vec::from_iter((0..300).map(allocate_id));
+        assert!(ids.is_sorted_by(|earlier, later| earlier < later));
+        assert!(ids.iter().all(|&id| is_foreign_producer_id(id, 2)));
+    }
+
+    #[test]
     fn ids_stay_unique_and_keep_their_time_whether_or_not_the_tag_fits() {
         let (own_uid, other_uid, mut ids) = (u64::MAX, u64::MAX - 1, BTreeSet::new());
         for shard_id in [0, 1, 2047, 2048, 65_534] {
@@ -91,7 +117,8 @@ mod tests {
                 (FIRST_TAGGED_SECOND + (1 << 30), false),
             ] {
                 for index in 0..300 {
-                    let plain_id = allocate_plain_id(&mut next_sequence, shard_id, second * 1000);
+                    let plain_id =
+                        allocate_plain_id(&mut next_sequence, shard_id, second * 1000, false);
                     let id = tag_producer_id(plain_id, own_uid);
                     assert!(id >= 0 && ids.insert(id));
                     assert_eq!(get_allocation_time_ms(id), second * 1000);

@@ -86,6 +86,7 @@ pub struct Cluster {
     /// Selects `ShardCommand::Produce`, which release 0.2 writes.
     pub uses_release_0_2_command: bool,
     pub may_skip_sequences: bool,
+    pub records_gaps: bool,
     pub first_sequence: FirstSequence,
     pub compared_offset: Option<i64>,
 }
@@ -105,6 +106,7 @@ impl Cluster {
             session_id: Some(SessionId([1; 4])),
             uses_release_0_2_command: false,
             may_skip_sequences: false,
+            records_gaps: false,
         };
         let shards = vec![vec![1, 2, 3]; SHARD_COUNT];
         let topology = Topology::new(Default::default(), vec![1], shards);
@@ -254,6 +256,7 @@ impl Cluster {
         let mut item =
             AppendItem::new(&source, target.catalog_index, &batch, self.catalog.get_map());
         (item.first_sequence, item.compared_offset) = (self.first_sequence, self.compared_offset);
+        item.records_gap = self.records_gaps && self.may_skip_sequences;
         let append_time_ms = self.time_ms;
         let command = match (expected_offset, self.session_id) {
             (None, None) => ShardCommand::Append { append_time_ms, items: vec![item].into() },

@@ -39,6 +39,8 @@ fn append_record(
             first_sequence: Default::default(),
             compared_offset: None,
             transaction_key_digest: 0,
+            presumes_session: false,
+            records_gap: false,
             first_offset: 0,
         },
         condition: AppendCondition { expected_offset, idempotency_key: None },

@@ -576,3 +576,24 @@ fn archived_producers_expire_except_the_last_1024() {
     producer.producer_id = 2000;
     assert_eq!(producer.send_text(0, 0, "-"), Ok(129));
 }
+
+#[test]
+fn skipped_sequence_is_accepted_only_in_the_session_that_skipped_it() {
+    for (batches, gap_start) in [(&["a"][..], 1), (&[], 0)] {
+        for is_delayed in [true, false] {
+            let mut producer = Producer::with_batches(Command::Current, batches);
+            (producer.cluster.may_skip_sequences, producer.cluster.records_gaps) = (true, true);
+            assert_eq!(producer.send_text(0, gap_start + 1, "c"), Ok(gap_start.into()));
+            producer.cluster.may_skip_sequences = false;
+            producer.cluster.restart();
+            if is_delayed {
+                producer.start_session();
+            }
+            let expected = match is_delayed {
+                true => refuse_sequence(gap_start + 2),
+                false => Ok(i64::from(gap_start) + 1),
+            };
+            assert_eq!(producer.send_text(0, gap_start, "b"), expected);
+        }
+    }
+}

@@ -188,9 +188,10 @@ fn producer_ids_are_unique_across_shards_restarts_and_clock_jumps() {
     let (mut cluster, mut producer_ids) = (Cluster::new(), std::collections::BTreeSet::new());
     for time_ms in [5000, 5000, 0, i64::MIN, i64::MAX, 6000] {
         for shard_index in 0..2 {
-            match cluster
-                .commit_to_shard(shard_index, &ShardCommand::AllocateProducerId { time_ms })
-            {
+            match cluster.commit_to_shard(
+                shard_index,
+                &ShardCommand::AllocateProducerId { time_ms, needs_tag: false },
+            ) {
                 ShardOutput::ProducerId(id) => assert!(id >= 0 && producer_ids.insert(id)),
                 output => panic!("an allocation returned {output:?}"),
             }

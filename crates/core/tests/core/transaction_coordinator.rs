@@ -7,6 +7,7 @@ use forklog_core::shard::{
     CoordinatorCommand, CoordinatorState, EndTarget, LogParticipant, MAX_KEY_COUNTS,
     MAX_PARTICIPANT_COUNT, Outcome, Participant, ProducerEpoch, ShardCommand, ShardOutput,
     Transaction, TransactionCommand, TransactionError, TransactionKey, TransactionStatus,
+    is_foreign_producer_id,
 };
 
 use crate::cluster::Cluster;
@@ -53,6 +54,7 @@ impl Cluster {
             key: key.clone(),
             cluster_uid,
             command,
+            has_guards: true,
         }) {
             ShardOutput::Coordinated(state, _) => Ok(*state),
             ShardOutput::TransactionRefused(error) => Err(error),
@@ -193,6 +195,48 @@ fn limits_refuse_participants_and_change_nothing() {
 }
 
 #[test]
+fn long_names_count_against_the_participants_of_agents() {
+    let (mut cluster, key) = (Cluster::new(), &create_key("agent-1", "x".repeat(1000)));
+    let producer = cluster.initialize(key, None).unwrap();
+    assert_eq!(cluster.add_logs(key, producer, 2000), Err(TransactionError::AgentCapacity));
+    assert!(cluster.add_logs(key, producer, 1000).is_ok());
+}
+
+#[test]
+fn refused_batch_leaves_only_the_abort_of_its_transaction() {
+    let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
+    let producer = cluster.initialize(key, None).unwrap();
+    let refusal = CoordinatorCommand::RecordRefusal { producer };
+    assert_eq!(cluster.coordinate(key, refusal.clone()), Err(TransactionError::NoTransaction));
+    cluster.add_logs(key, producer, 1).unwrap();
+    cluster.coordinate(key, refusal).unwrap();
+    cluster.add_logs(key, producer, 2).unwrap();
+    cluster.restart();
+    let commit = cluster.decide(key, producer, Outcome::Committed);
+    assert_eq!(commit, Err(TransactionError::RefusedBatch));
+    assert!(cluster.decide(key, producer, Outcome::Aborted).is_ok());
+}
+
+#[test]
+fn initialization_replaces_a_producer_id_without_a_tag() {
+    let (mut cluster, keys) =
+        (Cluster::new(), Vec::from_iter((0..130).map(|id| create_key("", id))));
+    let command = CoordinatorCommand::Initialize { timeout_ms: 1000, expected: None };
+    for key in keys.iter().cloned() {
+        let command = command.clone();
+        cluster.commit_step(TransactionCommand::Coordinate {
+            key,
+            cluster_uid: 1,
+            command,
+            has_guards: false,
+        });
+    }
+    for key in &keys {
+        assert!(is_foreign_producer_id(cluster.initialize(key, None).unwrap().producer_id, 2));
+    }
+}
+
+#[test]
 fn agent_with_many_ids_evicts_only_its_own_idle_ones() {
     let mut cluster = Cluster::new();
     let keys = [("", "idle"), ("agent-1", "idle"), ("agent-2", "open"), ("agent-2", "idle")]
@@ -207,10 +251,8 @@ fn agent_with_many_ids_evicts_only_its_own_idle_ones() {
     let errors =
         [0, 1, 2, 3].map(|index| cluster.add_logs(&keys[index], producers[index], 1).err());
     assert_eq!(errors, [None, None, None, Some(TransactionError::UnknownProducer)]);
-    assert_eq!(
-        cluster.initialize(&keys[3], Some(producers[3])).map(|producer| producer.epoch),
-        Ok(0)
-    );
+    assert_eq!(cluster.initialize(&keys[3], Some(producers[3])), Err(TransactionError::Fenced));
+    assert_eq!(cluster.initialize(&keys[3], None).map(|producer| producer.epoch), Ok(0));
 }
 
 /// Otherwise a delayed batch of the aborted one could enter it, and a delayed `End` would commit that.

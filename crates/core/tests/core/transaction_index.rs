@@ -74,8 +74,14 @@ impl Model {
         let digest = key.compute_digest();
         if !self.open.contains_key(&producer_id) {
             let id = TransactionId { producer_id, number: self.transactions.len() as u64 };
-            let transaction =
-                Arc::new(Transaction { id, epoch: 0, key, start_time_ms: 0, timeout_ms: 1 });
+            let transaction = Arc::new(Transaction {
+                id,
+                epoch: 0,
+                key,
+                start_time_ms: 0,
+                timeout_ms: 1,
+                follows_abort: false,
+            });
             self.commit_step(|participants| TransactionCommand::Begin {
                 transaction,
                 participants,

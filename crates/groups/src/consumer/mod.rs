@@ -5,6 +5,7 @@
 //! Only the members' records are replicated. A new coordinator computes the targets again.
 
 mod assignor;
+mod epoch_floor;
 mod heartbeat;
 mod record;
 mod writes;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use kafka_protocol::ResponseError;
 use tokio::time::Instant;
 
+pub use epoch_floor::EpochFloor;
 pub use heartbeat::{Heartbeat, HeartbeatOutcome, SubscriptionUpdate};
 pub use record::{Assignor, ConsumerProfile, ConsumerRecord, Partitions, SubscribedTopic};
 
@@ -81,7 +83,7 @@ impl Consumer {
 
 #[derive(Default)]
 pub struct ConsumerGroup {
-    /// The highest epoch that a member has been given.
+    /// No member has been given a higher epoch.
     epoch: i32,
     members: BTreeMap<String, Consumer>,
     /// The union of the members' assigned and revoking partitions.
@@ -91,6 +93,10 @@ pub struct ConsumerGroup {
 }
 
 impl ConsumerGroup {
+    pub fn new(EpochFloor(epoch): EpochFloor) -> Self {
+        Self { epoch, ..Self::default() }
+    }
+
     /// Resumes a stored member, whose revocation starts at `now`, and its session `silence` earlier.
     pub fn restore_member(
         &mut self,

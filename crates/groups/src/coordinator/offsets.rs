@@ -169,8 +169,11 @@ impl<B: GroupBackend> Coordinator<B> {
             let consumer_scope = table.find_consumer(&key, member_id).map(|(scope, _)| scope);
             let scope = consumer_scope.unwrap_or_else(|| Scope::from_member_id(member_id));
             let group = table.get_scopes(&key).get_active(scope);
-            let is_simple_commit =
-                generation < 0 && group.is_none_or(|group| !group.has_member(member_id));
+            // After its eviction, a member of kafka-python sends only its instance ID.
+            let names_member =
+                producer.is_some() && (!member_id.is_empty() || identity.instance_id.is_some());
+            let is_simple_commit = generation < 0
+                && group.is_none_or(|group| !names_member && !group.has_member(member_id));
             if !is_simple_commit {
                 table.update_group(&key, scope, |group| match consumer_scope {
                     Some(_) => group.consumer.check_commit_epoch(member_id, generation),

@@ -15,6 +15,10 @@ use kafka_protocol::messages::{
 use super::{Coordinator, get_error_code};
 use crate::{GroupBackend, RequestContext, TransactionalProducer};
 
+/// kafkajs sends this version. Of all retriable errors, it repeats the request only after
+/// UNKNOWN_TOPIC_OR_PARTITION, as every other client does too.
+const KAFKAJS_VERSION: i16 = 1;
+
 fn convert_topic(topic: &TxnOffsetCommitRequestTopic) -> OffsetCommitRequestTopic {
     let partitions = topic.partitions.iter().map(|partition| {
         OffsetCommitRequestPartition::default()
@@ -63,6 +67,7 @@ impl<B: GroupBackend> Coordinator<B> {
             transactional_id: request.transactional_id.to_string(),
             producer_id: request.producer_id.0,
             epoch: request.producer_epoch,
+            origin: context.origin,
         };
         let mut commit = OffsetCommitRequest::default()
             .with_group_id(request.group_id.clone())
@@ -80,6 +85,13 @@ impl<B: GroupBackend> Coordinator<B> {
                 }
             });
         let mut error_codes = results.iter().flatten().map(get_error_code);
-        create_response(request, || error_codes.next().unwrap_or(get_error_code(&results)))
+        create_response(request, || {
+            let code = error_codes.next().unwrap_or(get_error_code(&results));
+            let is_loading = code == ResponseError::CoordinatorLoadInProgress.code();
+            match is_loading && context.version == KAFKAJS_VERSION {
+                true => ResponseError::UnknownTopicOrPartition.code(),
+                false => code,
+            }
+        })
     }
 }

@@ -6,6 +6,7 @@ mod client;
 mod consumer;
 mod consumer_reconciliation;
 mod consumer_scopes;
+mod evicted_members;
 mod failover;
 mod forks;
 mod late_requests;

@@ -38,6 +38,9 @@ pub struct BatchContent {
     /// The header has the maximum. `None` below protocol version 6.
     #[tag(90)]
     pub min_timestamp: Option<i64>,
+    /// The maximum that the header had before it got `LogAppendTime`. `None` below protocol version 7.
+    #[tag(183)]
+    pub max_create_time: Option<i64>,
 }
 
 #[derive(Default)]
@@ -88,6 +91,7 @@ impl ContentHasher {
             digest,
             fingerprints: self.fingerprints,
             min_timestamp: self.min_timestamp,
+            max_create_time: None,
         })
     }
 }

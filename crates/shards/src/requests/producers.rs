@@ -2,6 +2,7 @@
 
 use forklog_cluster::protocol::{AllocateProducerId, ListEarlierBatches};
 use forklog_cluster::{Result, convert_batch_error};
+use forklog_core::Feature;
 use forklog_core::shard::{EarlierBatch, ShardCommand, ShardOutput, tag_producer_id};
 use forklog_kafka::records::BatchHeader;
 
@@ -14,6 +15,7 @@ pub(super) async fn allocate_producer_id(
 ) -> Result<i64> {
     let command = ShardCommand::AllocateProducerId {
         time_ms: service.cluster.gossip.get_view().clock.get_time_ms(),
+        needs_tag: service.cluster.supports(Feature::TaggedProducerIds),
     };
     match service.commit_to_shard(class.get_priority(), shard_id, &command).await? {
         ShardOutput::ProducerId(plain_id) => {

@@ -6,11 +6,13 @@ use forklog_cluster::protocol::{
 };
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::shard::{
-    CoordinatorCommand, CoordinatorState, LatestTransaction, Participant, ReadError, ShardCommand,
-    ShardOutput, TransactionCommand, TransactionError, TransactionKey, TransactionStatus,
+    CoordinatorCommand, CoordinatorState, EndTarget, LatestTransaction, Participant, ReadError,
+    ShardCommand, ShardOutput, TransactionCommand, TransactionError, TransactionKey,
+    TransactionStatus,
 };
-use forklog_core::{ShardId, encode};
+use forklog_core::{Feature, ShardId, encode};
 
+use super::admission::{ClientRequest, admit_fork_work};
 use super::delivery::deliver_command;
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
@@ -41,6 +43,7 @@ fn propose_command(
             key: key.clone(),
             cluster_uid,
             command,
+            has_guards: cluster.supports(Feature::TransactionGuards),
         }),
     };
     let output =
@@ -79,11 +82,41 @@ pub(super) async fn complete_transaction(
 
 pub(crate) async fn coordinate_transaction(
     service: &ShardService,
-    CoordinateTransaction { shard_id, key, command }: CoordinateTransaction,
+    request: CoordinateTransaction,
 ) -> Result<Result<CoordinatorReply, TransactionError>> {
     service.cluster.check_cluster_time()?;
+    admit_fork_work(service, &request).await?;
+    let client_request = ClientRequest::new(service, &request)?;
+    let CoordinateTransaction { shard_id, key, command, .. } = request;
+    let Some(client_request) = client_request else {
+        return run_command(service, (shard_id, &key), command).await;
+    };
+    let CoordinatorCommand::Decide { producer, outcome, .. } = command else {
+        client_request.admit_request()?;
+        return run_command(service, (shard_id, &key), command).await;
+    };
+    let mut result = run_command(service, (shard_id, &key), command).await?;
+    if let Err(TransactionError::Unconfirmed { number }) = result
+        && client_request.is_latest()
+    {
+        let target = EndTarget::Number(Some(number));
+        let command = CoordinatorCommand::Decide { producer, outcome, target };
+        result = run_command(service, (shard_id, &key), command).await?;
+    }
+    if result.is_ok() {
+        // The decision stands. This only makes the delayed additions of its transaction late.
+        let _ = client_request.admit_request();
+    }
+    Ok(result)
+}
+
+async fn run_command(
+    service: &ShardService,
+    (shard_id, key): (ShardId, &TransactionKey),
+    command: CoordinatorCommand,
+) -> Result<Result<CoordinatorReply, TransactionError>> {
     loop {
-        let state = match propose_command(service, (shard_id, &key), command.clone()).await? {
+        let state = match propose_command(service, (shard_id, key), command.clone()).await? {
             Ok(state) => state,
             Err(error) => return Ok(Err(error)),
         };
@@ -96,7 +129,7 @@ pub(crate) async fn coordinate_transaction(
                     transaction: open.transaction.clone(),
                     participants,
                 };
-                let class = get_class(&key, participants);
+                let class = get_class(key, participants);
                 deliver_command(&service.cluster, class, participants.clone(), create_command)
                     .await?;
             }

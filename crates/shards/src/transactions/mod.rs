@@ -1,5 +1,6 @@
 //! The leaders' work for transactions. `docs/internals/transactions.md` has the protocol.
 
+mod admission;
 mod coordinator;
 mod delivery;
 mod history;

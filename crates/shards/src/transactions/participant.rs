@@ -1,12 +1,13 @@
 //! Requests to the leader of a transaction's participants.
 
-use forklog_cluster::Result;
-use forklog_cluster::TrafficClass;
 use forklog_cluster::protocol::{CommitToParticipants, DescribeProducers, HasStagedOffsets};
+use forklog_cluster::{Cluster, Result, TrafficClass};
 use forklog_core::shard::{
-    Participant, ProducerDescription, ShardCommand, ShardOutput, TransactionCommand,
+    Outcome, Participant, ProducerDescription, Shard, ShardCommand, ShardOutput,
+    TransactionCommand, TransactionId,
 };
 use forklog_core::{ShardId, TopicId, encode};
+use forklog_groups::{GroupKey, RequestEffects};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 
@@ -23,6 +24,26 @@ fn list_marked_forks(command: &TransactionCommand) -> Vec<TopicId> {
     participants.iter().filter_map(get_fork_id).collect()
 }
 
+/// The groups in which `command` aborts a transaction.
+fn list_aborted_groups(command: &TransactionCommand) -> Vec<(GroupKey, TransactionId)> {
+    let TransactionCommand::End { id, outcome: Outcome::Aborted, participants } = command else {
+        return Vec::new();
+    };
+    let get_group = |participant: &Participant| match participant {
+        Participant::Group(key) => Some((key.clone(), *id)),
+        Participant::Log(_) => None,
+    };
+    participants.iter().filter_map(get_group).collect()
+}
+
+/// Makes each TxnOffsetCommit late that can be of the transaction `id`, and could join the next.
+fn record_group_abort(cluster: &Cluster, shard: &Shard, (key, id): (GroupKey, TransactionId)) {
+    if let Some(staged) = shard.iter_staged_offsets(&key).find(|open| open.transaction.id == id) {
+        let producer = Some((id.producer_id, staged.transaction.epoch));
+        cluster.group_aborts.record_change(&RequestEffects::for_transaction(&key, producer));
+    }
+}
+
 /// It passes no admission and no disk budget: a transaction that could not end would block readers.
 async fn commit_command(
     service: &ShardService,
@@ -30,6 +51,7 @@ async fn commit_command(
     (shard_id, command): (ShardId, TransactionCommand),
 ) -> Option<ShardId> {
     let (fork_ids, cluster) = (list_marked_forks(&command), &service.cluster);
+    let (aborted_groups, owned_cluster) = (list_aborted_groups(&command), cluster.clone());
     let time_ms = cluster.gossip.get_view().clock.get_append_time_ms();
     let entry = encode(&ShardCommand::Transaction { time_ms, command: Box::new(command) });
     let end_leases = (!fork_ids.is_empty()).then(|| service.end_leases.clone());
@@ -38,6 +60,9 @@ async fn commit_command(
         let Ok(replica) = replicas.get_mut(shard_id) else { return };
         if let Some((end_leases, lease)) = end_leases.zip(replica.get_lease()) {
             end_leases.record_leadership_start(lease.get_start_time());
+        }
+        for group in aborted_groups {
+            record_group_abort(&owned_cluster, &replica.get_machine().shard, group);
         }
         replica.propose(entry, reply);
     });

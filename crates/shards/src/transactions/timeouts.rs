@@ -70,7 +70,7 @@ async fn finish_transaction(
     let Transaction { key, id, timeout_ms, .. } = (*latest.transaction).clone();
     tracing::info!(key.namespace, key.transactional_id, timeout_ms, "a transaction has timed out");
     let command = CoordinatorCommand::Expire { id };
-    coordinate_transaction(service, CoordinateTransaction { shard_id, key, command })
+    coordinate_transaction(service, CoordinateTransaction { shard_id, key, command, sender: None })
         .await
         .map(drop)
 }

@@ -4,9 +4,10 @@
 //! compares any other batch of that sequence with the stored one. See `journal/decisions/producer-archive.md`.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU64;
+use std::num::{NonZeroI64, NonZeroU64};
 use std::ops::RangeInclusive;
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -32,7 +33,8 @@ struct ArchivedProducer {
     batches: SmallVec<[(i32, i64, [u8; 8]); WINDOW_SIZE]>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone)]
 pub(in crate::shard) struct ProducerPage {
     ids: RangeInclusive<i64>,
     /// Of this page and all earlier ones. It ends the search for a new producer.
@@ -42,6 +44,9 @@ pub(in crate::shard) struct ProducerPage {
     timestamp_bounds: (i64, i64),
     /// An encoded list of [`ArchivedProducer`], by ascending ID.
     producers: Box<[u8]>,
+    /// All its batches had a `log_append_time_ms`.
+    #[tag(182)]
+    has_create_time_bounds: bool,
 }
 
 impl RecentBatch {
@@ -112,6 +117,7 @@ impl ProducerPage {
             max_archived_id: *ids.end(),
             ids,
             last_append_time_ms: producers.iter().map(|p| p.last_append_time_ms).fold(0, i64::max),
+            has_create_time_bounds: batches.clone().all(|batch| batch.log_append_time_ms.is_some()),
             timestamp_bounds: batches.fold((i64::MAX, i64::MIN), widen_bounds),
             producers: crate::encode(&archived)[..].into(),
         }
@@ -146,6 +152,8 @@ impl ProducerPage {
                 timestamp_bounds: Some(self.timestamp_bounds),
                 archived_digest: NonZeroU64::new(u64::from_le_bytes(digest)),
                 has_returned: true,
+                log_append_time_ms: NonZeroI64::new(-1).filter(|_| self.has_create_time_bounds),
+                skipped_count: 0,
             }
         };
         Some(Producer {

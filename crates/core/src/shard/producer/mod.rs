@@ -9,7 +9,7 @@ mod rewinds;
 mod sequence_only;
 mod table;
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroI64, NonZeroU64};
 use std::ops::Range;
 
 use forklog_encoding::wire_format;
@@ -58,6 +58,9 @@ pub struct EarlierBatch {
     /// The lowest and the highest timestamp of its records, if they are known.
     #[tag(90)]
     pub timestamp_bounds: Option<(i64, i64)>,
+    /// The batch has `LogAppendTime`, and both `timestamp_bounds` are nevertheless its producer's.
+    #[tag(179)]
+    pub has_create_time_bounds: bool,
 }
 
 /// Sequences wrap from 2^31 - 1 to 0.
@@ -89,10 +92,19 @@ pub(super) struct RecentBatch {
     /// Its producer has returned from the archive, at this batch or an earlier one.
     #[tag(48)]
     has_returned: bool,
+    /// Of a batch with `LogAppendTime`, and -1 once it was archived. Before protocol 7 it is absent, and
+    /// replaces the upper one of `timestamp_bounds`.
+    #[tag(180)]
+    log_append_time_ms: Option<NonZeroI64>,
+    /// The sequences before the batch that the log lacked when it accepted it.
+    #[tag(181)]
+    skipped_count: i32,
 }
 
 impl RecentBatch {
     fn new(header: &BatchHeader, evidence: Option<&BatchEvidence>, base_offset: i64) -> Self {
+        let max_create_time = evidence.and_then(|evidence| evidence.content.max_create_time);
+        let max_timestamp = max_create_time.unwrap_or(header.max_timestamp);
         Self {
             epoch: header.producer_epoch,
             base_sequence: header.base_sequence,
@@ -101,10 +113,28 @@ impl RecentBatch {
             digest: evidence.map(|evidence| evidence.content.digest),
             session_id: evidence.map(|evidence| evidence.session_id).unwrap_or_default(),
             timestamp_bounds: evidence
-                .and_then(|evidence| Some((evidence.content.min_timestamp?, header.max_timestamp))),
+                .and_then(|evidence| Some((evidence.content.min_timestamp?, max_timestamp))),
             archived_digest: None,
             has_returned: false,
+            log_append_time_ms: max_create_time.and(NonZeroI64::new(header.max_timestamp)),
+            skipped_count: 0,
         }
+    }
+
+    /// For the response to a retry that has `LogAppendTime`. It is -1 if the archive has dropped it.
+    pub fn get_log_append_time_ms(&self) -> Option<i64> {
+        if self.was_archived() || self.archived_digest.is_some() {
+            return Some(-1);
+        }
+        (self.log_append_time_ms.map(i64::from)).or(self.timestamp_bounds.map(|(_, max)| max))
+    }
+
+    /// Whether `late` is from the gap before this batch, and can have been sent before it.
+    fn has_overtaken(&self, late: &Self) -> bool {
+        let distance = add_sequences(self.base_sequence, late.base_sequence.wrapping_neg());
+        self.epoch == late.epoch
+            && (1..=self.skipped_count).contains(&distance)
+            && self.session_id != late.session_id
     }
 
     fn get_end_sequence(&self) -> i32 {
@@ -271,16 +301,29 @@ impl Producer {
     fn check_transactional_batch(
         &self,
         batch: RecentBatch,
+        may_skip_sequences: bool,
     ) -> Result<Option<RecentBatch>, AppendError> {
         if let Some(original) = self.batches.iter().find(|stored| batch.is_retry_of(stored)) {
             return Ok(Some(*original));
         }
-        let last_batch = self.get_last_batch();
-        let expected_sequence =
-            if batch.epoch == last_batch.epoch { last_batch.get_end_sequence() } else { 0 };
-        (batch.base_sequence == expected_sequence)
+        let expected_sequence = self.get_expected_sequence(batch.epoch);
+        (batch.base_sequence == expected_sequence
+            || (may_skip_sequences && self.count_skipped_sequences(&batch) > 0))
             .then_some(None)
             .ok_or(AppendError::OutOfOrderSequence { expected_sequence })
+    }
+
+    fn get_expected_sequence(&self, epoch: i16) -> i32 {
+        let last_batch = self.batches.last().filter(|last| last.epoch == epoch);
+        last_batch.map_or(0, RecentBatch::get_end_sequence)
+    }
+
+    fn count_skipped_sequences(&self, batch: &RecentBatch) -> i32 {
+        let expected_sequence = self.get_expected_sequence(batch.epoch);
+        match is_sequence_after(batch.base_sequence, expected_sequence) {
+            true => add_sequences(batch.base_sequence, expected_sequence.wrapping_neg()),
+            false => 0,
+        }
     }
 
     fn can_be_forgotten(&self, batch: &RecentBatch) -> bool {
@@ -328,8 +371,13 @@ impl Producer {
                 && batch.get_first_record() != self.epoch_first_record
                 && contradicts_all()
         };
+        let is_overtaken = batch.base_sequence != last_batch.get_end_sequence()
+            && self.batches.iter().any(|stored| stored.has_overtaken(&batch));
         // After a rewind, a request that was delayed on an earlier connection can repeat a forgotten batch.
-        if is_new && (batch.session_id == last_batch.session_id || !self.can_be_forgotten(&batch)) {
+        if is_new
+            && !is_overtaken
+            && (batch.session_id == last_batch.session_id || !self.can_be_forgotten(&batch))
+        {
             return true;
         }
         // No digest tells whether the records are stored. A client that has now sent two different

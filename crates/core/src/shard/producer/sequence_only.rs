@@ -36,6 +36,8 @@ impl From<SequenceOnlyProducer> for Producer {
                 timestamp_bounds: None,
                 archived_digest: None,
                 has_returned: false,
+                log_append_time_ms: None,
+                skipped_count: 0,
             }
         };
         let batches = value.batches.into_iter().map(create_batch).collect();

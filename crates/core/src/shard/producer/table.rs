@@ -24,6 +24,8 @@ pub(in crate::shard) struct ProducedBatch<'a> {
     pub evidence: Option<&'a BatchEvidence>,
     /// The command is `ProduceKeepingFirstRecord`.
     pub keeps_first_record: bool,
+    /// See [`AppendItem::records_gap`](crate::shard::AppendItem::records_gap).
+    pub records_gap: bool,
 }
 
 #[derive(Clone)]
@@ -122,6 +124,7 @@ impl ProducerTable {
             digest: batch.digest,
             may_be_unanswered: producer.may_be_unanswered(batch, session_id),
             timestamp_bounds: batch.timestamp_bounds,
+            has_create_time_bounds: batch.log_append_time_ms.is_some(),
         };
         producer.batches[producer.get_window_start()..].iter().map(describe_batch).collect()
     }
@@ -166,6 +169,7 @@ impl ProducerTable {
         let ProducedBatch { header, first_sequence, evidence, .. } = produced;
         let accepts_any_sequence = match first_sequence {
             _ if evidence.is_some_and(|e| e.may_skip_sequences) && !header.is_transactional => true,
+            _ if header.is_transactional && produced.records_gap => true,
             FirstSequence::Zero | FirstSequence::RetryOnly => false,
             FirstSequence::AnyIfExpired => header.producer_id <= self.max_expired_id,
             FirstSequence::Any => true,
@@ -188,13 +192,15 @@ impl ProducerTable {
         if id < 0 {
             return Ok(None);
         }
-        let batch = RecentBatch::new(header, evidence, base_offset);
+        let mut batch = RecentBatch::new(header, evidence, base_offset);
         let may_rewind = produced.keeps_first_record && !header.is_transactional;
         let producer = match self.find_or_restore(id) {
             Ok(index) => {
                 let producer = &mut self.producers[index];
                 let original = match evidence {
-                    _ if header.is_transactional => producer.check_transactional_batch(batch)?,
+                    _ if header.is_transactional => {
+                        producer.check_transactional_batch(batch, produced.records_gap)?
+                    }
                     Some(evidence) => {
                         // A retry and a refusal change the producer too.
                         producer.mark_dirty(&mut self.dirty_ids);
@@ -219,6 +225,9 @@ impl ProducerTable {
                 self.producers.insert_mut(index, Producer { id, ..Producer::default() })
             }
         };
+        if produced.records_gap {
+            batch.skipped_count = producer.count_skipped_sequences(&batch);
+        }
         match evidence {
             Some(_) => {
                 let first_record = producer.find_epoch_first_record(batch.epoch);

@@ -10,7 +10,7 @@ use forklog_encoding::wire_format;
 use forklog_groups::is_within_share;
 
 use super::{Outcome, Participant, Transaction, TransactionError, TransactionId, TransactionKey};
-use crate::shard::producer_ids::allocate_plain_id;
+use crate::shard::producer_ids::{allocate_plain_id, can_tag_ids, has_tag};
 use crate::shard::{Shard, is_foreign_producer_id, tag_producer_id};
 
 /// Partitions and groups together.
@@ -19,6 +19,8 @@ pub const MAX_PARTICIPANT_COUNT: usize = 10_000;
 pub const MAX_KEY_COUNTS: [usize; 2] = [4096, 1024];
 /// In the unfinished transactions of agents that one shard coordinates.
 const MAX_AGENT_PARTICIPANT_COUNT: usize = 16_384;
+/// An agent's participant counts once more for each such part of its transactional ID and group ID.
+const NAME_BYTES_PER_PARTICIPANT: usize = 128;
 /// Kafka's clients expect no higher one.
 const MAX_EPOCH: i16 = i16::MAX - 1;
 
@@ -65,6 +67,18 @@ pub enum CoordinatorCommand {
     Complete {
         id: TransactionId,
     } = 4,
+    /// The open transaction lacks a batch, and must not commit. Needs [`crate::Feature::TransactionGuards`].
+    RecordRefusal {
+        producer: ProducerEpoch,
+    } = 5,
+}
+
+/// See [`super::TransactionCommand::Coordinate`].
+#[derive(Clone, Copy)]
+pub(super) struct CommandContext {
+    pub cluster_uid: u64,
+    pub time_ms: i64,
+    pub has_guards: bool,
 }
 
 #[wire_format]
@@ -74,9 +88,26 @@ pub struct LatestTransaction {
     /// Empty once it is complete.
     pub participants: Arc<BTreeSet<Participant>>,
     pub outcome: Option<Outcome>,
+    #[tag(173)]
+    pub has_refused_batch: bool,
 }
 
 impl LatestTransaction {
+    /// What it takes of [`MAX_AGENT_PARTICIPANT_COUNT`]. Each participant stores the transactional ID.
+    fn count_agent_participants(&self, counts_names: bool) -> usize {
+        if !counts_names {
+            return self.participants.len();
+        }
+        // Groups sort last.
+        let group_ids = self.participants.iter().rev().map_while(|participant| match participant {
+            Participant::Group(key) => Some(&key.group_id),
+            Participant::Log(_) => None,
+        });
+        let count_name = |name: &String| name.len() / NAME_BYTES_PER_PARTICIPANT;
+        self.participants.len() * (1 + count_name(&self.transaction.key.transactional_id))
+            + group_ids.map(count_name).sum::<usize>()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.outcome.is_some() && self.participants.is_empty()
     }
@@ -144,6 +175,9 @@ impl CoordinatorState {
             (None, EndTarget::Number(seen)) if seen != Some(number) => {
                 Err(TransactionError::Unconfirmed { number })
             }
+            (None, _) if current.has_refused_batch && outcome == Outcome::Committed => {
+                Err(TransactionError::RefusedBatch)
+            }
             _ => Ok(()),
         }
     }
@@ -190,11 +224,17 @@ impl Shard {
         &mut self,
         key: TransactionKey,
         command: CoordinatorCommand,
-        allocation @ (_, time_ms): (u64, i64),
+        context: CommandContext,
     ) -> Result<CoordinatorState, TransactionError> {
         let stored = self.get_coordinator_state(&key).cloned();
         let mut state = match (stored, &command) {
             (Some(state), _) => state,
+            // A successor can have fenced that producer before the key was evicted.
+            (None, CoordinatorCommand::Initialize { expected: Some(_), .. })
+                if context.has_guards =>
+            {
+                return Err(TransactionError::Fenced);
+            }
             (None, CoordinatorCommand::Initialize { .. }) => {
                 self.make_room_for_key(&key)?;
                 let producer = ProducerEpoch { producer_id: -1, epoch: MAX_EPOCH };
@@ -212,11 +252,7 @@ impl Shard {
                 }
                 state.decide_transaction(Outcome::Aborted);
                 state.timeout_ms = timeout_ms;
-                self.advance_epoch(
-                    &mut state,
-                    expected.map(|producer| (producer, None)),
-                    allocation,
-                );
+                self.advance_epoch(&mut state, expected.map(|producer| (producer, None)), context);
             }
             CoordinatorCommand::Add { producer, participants } => {
                 state.check_producer(producer)?;
@@ -224,7 +260,7 @@ impl Shard {
                 if state.latest.as_ref().is_some_and(LatestTransaction::is_ending) {
                     return Ok(state);
                 }
-                self.add_participants(&key, &mut state, participants, time_ms)?;
+                self.add_participants(&key, &mut state, participants, context)?;
             }
             CoordinatorCommand::Decide { producer, outcome, target } => {
                 if let Some((previous, Some(decided))) = state.previous
@@ -238,13 +274,13 @@ impl Shard {
                 state.check_decision(outcome, target)?;
                 state.decide_transaction(outcome);
                 if matches!(target, EndTarget::Epoch) {
-                    self.advance_epoch(&mut state, Some((producer, Some(outcome))), allocation);
+                    self.advance_epoch(&mut state, Some((producer, Some(outcome))), context);
                 }
             }
             CoordinatorCommand::Expire { id } => {
                 if self.get_transaction_status(&key, id) == TransactionStatus::Open {
                     state.decide_transaction(Outcome::Aborted);
-                    self.advance_epoch(&mut state, None, allocation);
+                    self.advance_epoch(&mut state, None, context);
                 }
             }
             CoordinatorCommand::Complete { id } => {
@@ -253,26 +289,33 @@ impl Shard {
                     latest.participants = Arc::default();
                 }
             }
+            CoordinatorCommand::RecordRefusal { producer } => {
+                state.check_producer(producer)?;
+                let open = state.latest.as_mut().filter(|latest| latest.outcome.is_none());
+                open.ok_or(TransactionError::NoTransaction)?.has_refused_batch = true;
+            }
         }
-        state.update_time_ms = time_ms;
+        state.update_time_ms = context.time_ms;
         self.transactions.coordinated.insert(key, state.clone());
         Ok(state)
     }
 
-    /// Takes a new producer ID after the last epoch, and in a cluster that was restored from a backup.
+    /// Takes a new producer ID after the last epoch, and unless the ID has this cluster's tag.
     fn advance_epoch(
         &mut self,
         state: &mut CoordinatorState,
         previous: Option<(ProducerEpoch, Option<Outcome>)>,
-        (cluster_uid, time_ms): (u64, i64),
+        CommandContext { cluster_uid, time_ms, has_guards }: CommandContext,
     ) {
         let ProducerEpoch { producer_id, epoch } = state.producer;
         state.previous = previous;
-        state.producer = if epoch < MAX_EPOCH && !is_foreign_producer_id(producer_id, cluster_uid) {
+        let needs_tag = is_foreign_producer_id(producer_id, cluster_uid)
+            || (has_guards && !has_tag(producer_id) && can_tag_ids(self.shard_id, time_ms));
+        state.producer = if epoch < MAX_EPOCH && !needs_tag {
             ProducerEpoch { producer_id, epoch: epoch + 1 }
         } else {
             let next_sequence = &mut self.counters.next_producer_sequence;
-            let plain_id = allocate_plain_id(next_sequence, self.shard_id, time_ms);
+            let plain_id = allocate_plain_id(next_sequence, self.shard_id, time_ms, has_guards);
             ProducerEpoch { producer_id: tag_producer_id(plain_id, cluster_uid), epoch: 0 }
         };
     }
@@ -282,8 +325,12 @@ impl Shard {
         key: &TransactionKey,
         state: &mut CoordinatorState,
         participants: Vec<Participant>,
-        time_ms: i64,
+        CommandContext { time_ms, has_guards, .. }: CommandContext,
     ) -> Result<(), TransactionError> {
+        let follows_abort = has_guards
+            && state.get_current_transaction().is_some_and(|previous| {
+                previous.transaction.follows_abort || previous.outcome == Some(Outcome::Aborted)
+            });
         let mut latest = match state.latest.take() {
             Some(open) if open.outcome.is_none() => open,
             complete => {
@@ -296,19 +343,26 @@ impl Shard {
                     key: key.clone(),
                     start_time_ms: time_ms,
                     timeout_ms: state.timeout_ms,
+                    follows_abort,
                 };
                 let (transaction, participants) = (Arc::new(transaction), Arc::default());
-                LatestTransaction { transaction, participants, outcome: None }
+                LatestTransaction {
+                    transaction,
+                    participants,
+                    outcome: None,
+                    has_refused_batch: false,
+                }
             }
         };
-        let previous_count = latest.participants.len();
+        let previous_count = latest.count_agent_participants(has_guards);
         Arc::make_mut(&mut latest.participants).extend(participants);
         let all = &latest.participants;
         if all.len() > MAX_PARTICIPANT_COUNT {
             return Err(TransactionError::TooManyParticipants);
         }
         if !key.is_production() {
-            self.check_agent_capacity(key, all.len() - previous_count)?;
+            let added_count = latest.count_agent_participants(has_guards) - previous_count;
+            self.check_agent_capacity(key, added_count, has_guards)?;
         } else if all.iter().any(Participant::is_fork) && all.iter().any(Participant::is_topic) {
             return Err(TransactionError::MixedLogs);
         }
@@ -334,10 +388,12 @@ impl Shard {
         &self,
         key: &TransactionKey,
         added_count: usize,
+        counts_names: bool,
     ) -> Result<(), TransactionError> {
         let (mut total_count, mut own_count) = (0, 0);
         for (other, state) in self.iter_states_of_class(key) {
-            let count = state.latest.as_ref().map_or(0, |latest| latest.participants.len());
+            let count =
+                state.latest.as_ref().map_or(0, |l| l.count_agent_participants(counts_names));
             total_count += count;
             own_count += if other.namespace == key.namespace { count } else { 0 };
         }

@@ -32,4 +32,6 @@ pub enum TransactionError {
     TooManyKeys = 8,
     #[error("a transaction's offsets of one group can take at most {MAX_STAGED_BYTES} bytes")]
     TooManyOffsets = 9,
+    #[error("a batch of the transaction was refused, so it can only be aborted")]
+    RefusedBatch = 10,
 }

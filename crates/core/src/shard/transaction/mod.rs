@@ -3,6 +3,7 @@
 //! A shard coordinates the transactional IDs that hash to it, and is a participant of each transaction
 //! that writes to one of its logs or commits offsets of one of its groups.
 
+mod abort_table;
 mod aborts;
 mod coordinator;
 mod error;
@@ -81,6 +82,9 @@ pub struct Transaction {
     pub key: TransactionKey,
     pub start_time_ms: i64,
     pub timeout_ms: u32,
+    /// An earlier transaction with this epoch was aborted, so its requests can still arrive.
+    #[tag(171)]
+    pub follows_abort: bool,
 }
 
 impl Transaction {
@@ -132,8 +136,15 @@ pub enum TransactionCommand {
     /// Ends the transaction in those `participants` in which it is open. Each log that has records of
     /// it gets a marker.
     End { id: TransactionId, outcome: Outcome, participants: Vec<Participant> } = 1,
-    /// `cluster_uid` tags a new producer ID.
-    Coordinate { key: TransactionKey, cluster_uid: u64, command: CoordinatorCommand } = 2,
+    Coordinate {
+        key: TransactionKey,
+        /// It tags a new producer ID.
+        cluster_uid: u64,
+        command: CoordinatorCommand,
+        /// The cluster supports [`crate::Feature::TransactionGuards`].
+        #[tag(172)]
+        has_guards: bool,
+    } = 2,
     /// Adds `offsets`, which have distinct partitions, to the transaction that is open in the group.
     StageOffsets {
         group_key: GroupKey,
@@ -147,8 +158,7 @@ pub enum TransactionCommand {
 pub(super) struct Transactions {
     /// By log and producer ID.
     pub open: TrackedMap<(LogId, i64), OpenTransaction>,
-    /// By log and producer ID.
-    pub aborts: TrackedMap<(LogId, i64), aborts::LastAbort>,
+    pub aborts: abort_table::AbortTable,
     pub index: TransactionIndex,
     history: history::CommitHistory,
     /// By group and producer ID.
@@ -159,7 +169,7 @@ pub(super) struct Transactions {
 impl Transactions {
     pub fn write_changes(&mut self, changes: &mut ChangeList) {
         self.open.write_changes(changes, |&(log_id, id)| Key::OpenTransaction(log_id, id));
-        self.aborts.write_changes(changes, |&(log_id, id)| Key::LastAbort(log_id, id));
+        self.aborts.write_changes(changes);
         self.index.write_changes(changes);
         self.staged.write_changes(changes, |(key, id)| Key::StagedOffsets(key.clone(), *id));
         self.coordinated.write_changes(changes, |key| Key::Coordinator(key.clone()));
@@ -180,7 +190,7 @@ impl Transactions {
 
     pub fn remove_moved_state(&mut self, split: &ShardSplit) {
         self.open.remove_entries(|(log_id, _)| split.has_log(*log_id));
-        self.aborts.remove_entries(|(log_id, _)| split.has_log(*log_id));
+        self.aborts.remove_moved_logs(split);
         self.staged.remove_entries(|(key, _)| split.has_key(key.compute_hash()));
         self.coordinated.remove_entries(|key| split.has_key(key.compute_hash()));
     }
@@ -200,14 +210,15 @@ impl Shard {
             TransactionCommand::End { id, outcome, participants } => {
                 self.end_transaction((id, outcome), &participants, (term, time_ms), on_change)
             }
-            TransactionCommand::Coordinate { key, cluster_uid, command } => {
+            TransactionCommand::Coordinate { key, cluster_uid, command, has_guards } => {
                 if self.check_key_hash(key.compute_hash()).is_err() {
                     return ShardOutput::Moved;
                 }
                 let get_outcome = |state: &CoordinatorState| state.latest.as_ref()?.outcome;
                 let was_undecided =
                     self.get_coordinator_state(&key).and_then(get_outcome).is_none();
-                match self.apply_coordinator_command(key, command, (cluster_uid, time_ms)) {
+                let context = coordinator::CommandContext { cluster_uid, time_ms, has_guards };
+                match self.apply_coordinator_command(key, command, context) {
                     Ok(state) => {
                         let decision = get_outcome(&state).filter(|_| was_undecided);
                         ShardOutput::Coordinated(Box::new(state), decision)

@@ -5,9 +5,12 @@ use std::sync::Arc;
 use forklog_encoding::wire_format;
 use forklog_kafka::records::{BatchHeader, GAP_TIMESTAMP, StoredBatch, create_marker};
 
+use super::aborts::LastAbort;
 use super::{Outcome, Participant, Transaction, TransactionId};
 use crate::shard::append::create_batch;
-use crate::shard::{AppendError, AppendItem, Appended, FollowedLogs, Shard, ShardOutput};
+use crate::shard::{
+    AppendError, AppendItem, Appended, FollowedLogs, SessionId, Shard, ShardOutput,
+};
 use crate::{LogId, TopicId};
 
 /// A transaction between its `Begin` and its `End` in one log.
@@ -21,6 +24,12 @@ pub struct OpenTransaction {
     key_digest: u64,
     /// Present once it has records in a continuous fork, whose marker needs the parent's end offset.
     followed: Option<Box<FollowedLogs>>,
+    /// Replaces the log's last abort if the shard has none. No eviction can restart its confirmation.
+    #[tag(177)]
+    pub(super) assumed_abort: Option<LastAbort>,
+    /// See [`Shard::confirm_session`].
+    #[tag(178)]
+    pub(super) presumed_session_id: Option<SessionId>,
 }
 
 impl Shard {
@@ -76,6 +85,8 @@ impl Shard {
                 root_id: log.root_id,
                 key_digest,
                 followed: None,
+                assumed_abort: None,
+                presumed_session_id: None,
             };
             self.transactions.open.insert(key, open);
         }
@@ -119,8 +130,9 @@ impl Shard {
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) {
         let Some(open) = self.transactions.open.remove(&key) else { return };
-        if outcome == Outcome::Aborted {
-            self.record_abort(log_id, &open);
+        match outcome {
+            Outcome::Aborted => self.record_abort(log_id, &open),
+            Outcome::Committed => self.keep_assumed_abort(log_id, &open),
         }
         let Some((first_offset, log)) = open.first_offset.zip(self.get_log(log_id)) else { return };
         let (own_offset, is_commit) = (log.end_offset, outcome == Outcome::Committed);

@@ -1,5 +1,6 @@
 //! Transactions of both protocol generations, driven request by request.
 
+mod evicted_aborts;
 mod faults;
 mod forks;
 mod pipeline;

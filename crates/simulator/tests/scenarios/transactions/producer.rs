@@ -113,14 +113,17 @@ impl<'a> Producer<'a> {
     }
 
     pub async fn add_partition(&self, partition: &TopicPartition) -> Result<()> {
+        self.add_partitions(&partition.topic, vec![partition.partition]).await
+    }
+
+    pub async fn add_partitions(&self, topic: &str, indexes: Vec<i32>) -> Result<()> {
         let ProducerIdentity { producer_id, producer_epoch } = self.identity.get();
-        let topic =
-            AddPartitionsToTxnTopic::default().with_name(TopicName(partition.topic.clone()));
+        let topic = AddPartitionsToTxnTopic::default().with_name(create_topic_name(topic));
         let request = AddPartitionsToTxnRequest::default()
             .with_v3_and_below_transactional_id(self.transactional_id.clone())
             .with_v3_and_below_producer_id(producer_id.into())
             .with_v3_and_below_producer_epoch(producer_epoch)
-            .with_v3_and_below_topics(vec![topic.with_partitions(vec![partition.partition])]);
+            .with_v3_and_below_topics(vec![topic.with_partitions(indexes)]);
         let get_code = |response: &AddPartitionsToTxnResponse| {
             response.results_by_topic_v3_and_below[0].results_by_partition[0].partition_error_code
         };

@@ -101,12 +101,18 @@ fn equal_records_follow_an_abort_and_no_retry_is_stored_twice() {
             aborted.write_records(partition, 0..10).await?;
             let producer = Producer::start(scenario, "orders", generation).await?;
             producer.add_partition(partition).await?;
-            let batches = [0..10, 10..20, 20..30].map(|ids| producer.prepare_batch(partition, ids));
-            let offset = producer.send_batch(partition, batches[0].clone()).await?;
-            let gap = producer.send_batch(partition, batches[2].clone()).await;
-            assert_eq!(get_error_code(gap), Some(ResponseError::OutOfOrderSequenceNumber));
-            assert_eq!(producer.send_batch(partition, batches[0].clone()).await?, offset);
+            let batch = producer.prepare_batch(partition, 0..10);
+            let offset = producer.send_batch(partition, batch.clone()).await?;
+            assert_eq!(producer.send_batch(partition, batch).await?, offset);
             producer.end_transaction(true).await?;
+
+            producer.write_records(partition, 30..40).await?;
+            let [_, batch] = [40..50, 50..60].map(|ids| producer.prepare_batch(partition, ids));
+            let gap = producer.send_batch(partition, batch).await;
+            assert_eq!(get_error_code(gap), Some(ResponseError::OutOfOrderSequenceNumber));
+            let commit = producer.end_transaction(true).await;
+            assert_eq!(get_error_code(commit), Some(ResponseError::InvalidTxnState));
+            producer.end_transaction(false).await?;
         }
         scenario.check_committed(TOPIC, (0..10).chain(0..10)).await
     });
@@ -203,10 +209,12 @@ fn agents_and_other_ids_can_neither_fence_nor_join_a_transaction() {
         let agent = &scenario.with_client_id("agent-planner");
         for generation in GENERATIONS {
             let service = Producer::start(scenario, "orders", generation).await?;
-            service.write_records(fork, 0..10).await?;
-            service.write_offset(1).await?;
+            service.write_records(fork, 80..90).await?;
             let mixed = service.write_records(partition, 0..10).await;
             assert_eq!(get_error_code(mixed), Some(ResponseError::PolicyViolation));
+            let service = Producer::start(scenario, "orders", generation).await?;
+            service.write_records(fork, 0..10).await?;
+            service.write_offset(1).await?;
 
             let impostor = Producer::start(scenario, "other", generation).await?;
             impostor.identity.set(service.identity.get());

@@ -1,0 +1,166 @@
+"""kafkajs repeats neither EndTxn nor most of TxnOffsetCommit's errors, and partitions each retry again."""
+
+import contextlib
+import queue
+import socket
+import subprocess
+import threading
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from confluent_kafka import TopicPartition
+from kafka.protocol.metadata import FindCoordinatorRequest
+
+from support.cluster import Cluster
+from support.links import read_contents
+from support.ports import parse_address
+from support.proxy import HookProxy, add_length
+from support.raw import RawClient, retry_request
+from support.tcp_proxy import Link
+from support.transactions import open_consumer, read_committed, start_producer
+from support.waiting import TIMEOUT_S, wait_until
+
+CLIENT_DIRECTORY = Path(__file__).parents[1] / "clients/kafkajs"
+PRODUCE, FIND_COORDINATOR, TXN_OFFSET_COMMIT = 0, 10, 28
+# Evaluates each line of its input, and prints the outcome.
+PROGRAM = """
+const { Kafka, logLevel } = require("kafkajs");
+const [, servers, topic] = process.argv;
+const kafka = new Kafka({ brokers: servers.split(","), logLevel: logLevel.NOTHING });
+const producer = kafka.producer({ transactionalId: topic, idempotent: true });
+let transaction;
+const begin = async () => (transaction = await producer.transaction());
+const send = (...values) => transaction.send({ topic, messages: values.map((value) => ({ value })) });
+const sendOffset = (consumerGroupId, partition) =>
+  transaction.sendOffsets({ consumerGroupId, topics: [{ topic, partitions: [{ partition, offset: "1" }] }] });
+async function runSteps() {
+  for await (const line of require("node:readline").createInterface({ input: process.stdin })) {
+    console.log(await eval(line).then(() => "ok", (error) => error.type ?? error.name));
+  }
+}
+runSteps();
+"""
+
+RunSteps = Callable[..., list[str]]
+
+pytestmark = pytest.mark.skipif(
+    not (CLIENT_DIRECTORY / "node_modules").exists(), reason="scripts/test installs kafkajs"
+)
+
+
+@pytest.fixture
+def proxy(cluster: Cluster) -> Iterator[HookProxy]:
+    with contextlib.closing(HookProxy(cluster)) as proxy:
+        yield proxy
+
+
+@pytest.fixture
+def run_steps(proxy: HookProxy, name: str) -> Iterator[RunSteps]:
+    """Runs expressions in a producer whose topic and transactional ID are `name`."""
+
+    def run_step(step: str) -> str:
+        print(step, file=process.stdin, flush=True)
+        return process.stdout.readline().strip()
+
+    command = ["node", "--eval", PROGRAM, proxy.bootstrap_servers, name]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, cwd=CLIENT_DIRECTORY, **pipes) as process:
+        try:
+            assert run_step("producer.connect()") == "ok"
+            yield lambda *steps: [run_step(step) for step in steps]
+        finally:
+            process.kill()
+
+
+def test_send_to_several_partitions_is_exact_after_an_abort(
+    cluster: Cluster, name: str, run_steps: RunSteps
+) -> None:
+    cluster.create_topic(name, 3)
+    cluster.wait_until_healthy()
+    values = [str(index) for index in range(10)]
+    steps = ["begin()", "send('aborted')", "transaction.abort()"]
+    steps += ["begin()", f"send(...{values})", "transaction.commit()"]
+    assert set(run_steps(*steps)) == {"ok"}
+    assert (
+        sorted(value.decode() for _, _, value, _ in read_contents(cluster, name).values()) == values
+    )
+
+
+def test_commit_succeeds_on_a_new_connection(
+    cluster: Cluster, proxy: HookProxy, topic: str, run_steps: RunSteps
+) -> None:
+    assert run_steps("begin()", "send('first')") == ["ok", "ok"]
+    assert run_steps("producer.disconnect()", "producer.connect()") == ["ok", "ok"]
+    assert run_steps("transaction.commit()") == ["ok"]
+    assert read_committed(cluster, topic) == [b"first"]
+
+
+@pytest.mark.parametrize("next_value", ["aborted", "next"])
+def test_commit_fails_if_a_delayed_batch_has_arrived_first(
+    cluster: Cluster, proxy: HookProxy, topic: str, run_steps: RunSteps, next_value: str
+) -> None:
+    held: queue.SimpleQueue[tuple[str, bytes]] = queue.SimpleQueue()
+
+    def hold_request(link: Link, request: bytes) -> None:
+        held.put((link.target_address, request))
+        link.close()
+
+    def send_delayed_first(_: Link, request: bytes) -> bytes:
+        proxy.hooks, (address, delayed_request) = {}, held.get_nowait()
+        with socket.create_connection(parse_address(address), TIMEOUT_S) as connection:
+            connection.sendall(add_length(delayed_request))
+            connection.recv(4096)
+        return request
+
+    proxy.hooks = {PRODUCE: hold_request}
+    assert run_steps("begin()", "send('aborted')", "transaction.abort()")[::2] == ["ok", "ok"]
+    proxy.hooks = {PRODUCE: send_delayed_first}
+    results = run_steps("begin()", f"send('{next_value}')", "transaction.commit()")
+    assert results == ["ok", "INVALID_TXN_STATE", "INVALID_TXN_STATE"]
+    start_producer(cluster, topic)
+    assert read_committed(cluster, topic) == []
+
+
+def select_group_id(raw: RawClient, name: str) -> str:
+    """Returns a group with another coordinator than the transactional ID `name` has."""
+    connection = raw.connect_node()
+
+    def find_coordinator(key: str, key_type: int) -> int:
+        request = FindCoordinatorRequest(version=3, key=key, key_type=key_type)
+        return retry_request(lambda: connection.call(request)).node_id
+
+    node_id, group_ids = find_coordinator(name, 1), (f"{name}-{index}" for index in range(100))
+    return next(key for key in group_ids if find_coordinator(key, 0) != node_id)
+
+
+def test_delayed_offsets_of_an_abort_do_not_join_the_next_transaction(
+    cluster: Cluster, raw: RawClient, proxy: HookProxy, name: str, run_steps: RunSteps
+) -> None:
+    cluster.create_topic(name, 2)
+    cluster.wait_until_healthy()
+    group_id, is_released = select_group_id(raw, name), threading.Event()
+
+    def delay_request(delayed_link: Link, request: bytes) -> bytes:
+        def release_request(_: Link, lookup: bytes) -> bytes:
+            # kafkajs looks up the group's coordinator between AddOffsetsToTxn and TxnOffsetCommit.
+            if group_id.encode() in lookup:
+                proxy.hooks = {}
+                is_released.set()
+                wait_until(lambda: delayed_link not in proxy.links, "the delayed response")
+            return lookup
+
+        proxy.hooks = {FIND_COORDINATOR: release_request}
+        delayed_link.client.shutdown(socket.SHUT_RDWR)
+        is_released.wait(TIMEOUT_S)
+        return request
+
+    proxy.hooks[TXN_OFFSET_COMMIT] = delay_request
+    results = run_steps("begin()", f"sendOffset('{group_id}', 0)", "transaction.abort()")
+    assert results == ["ok", "KafkaJSConnectionClosedError", "ok"]
+    assert set(run_steps("begin()", f"sendOffset('{group_id}', 1)", "transaction.commit()")) == {
+        "ok"
+    }
+    with contextlib.closing(open_consumer(cluster, group_id)) as consumer:
+        committed = consumer.committed([TopicPartition(name, index) for index in [0, 1]], TIMEOUT_S)
+    assert [item.offset == 1 for item in committed] == [False, True]

@@ -1,0 +1,149 @@
+"""A transaction cannot commit once one of its batches is refused, whatever its client then does."""
+
+import asyncio
+import contextlib
+import threading
+from collections.abc import Coroutine, Iterator
+from typing import Any
+
+import aiokafka
+import confluent_kafka
+import kafka
+import pytest
+
+from support.cluster import Cluster
+from support.transactions import read_committed, start_producer, write_value
+from support.waiting import TIMEOUT_S
+
+CLIENT_ERRORS = (kafka.errors.KafkaError, aiokafka.errors.KafkaError)
+LARGE_VALUE = b"x" * 20_000
+
+
+class KafkaPythonProducer:
+    def __init__(self, cluster: Cluster, name: str) -> None:
+        self.producer = kafka.KafkaProducer(
+            bootstrap_servers=cluster.bootstrap_servers, transactional_id=name
+        )
+        self.producer.init_transactions()
+
+    def run_call(self, name: str, *arguments: Any) -> None:
+        getattr(self.producer, name)(*arguments)
+
+    def close(self) -> None:
+        self.producer.close(0)
+
+
+class AiokafkaProducer:
+    def __init__(self, cluster: Cluster, name: str) -> None:
+        async def create_producer() -> aiokafka.AIOKafkaProducer:
+            return aiokafka.AIOKafkaProducer(
+                bootstrap_servers=cluster.bootstrap_servers, transactional_id=name
+            )
+
+        self.loop = asyncio.new_event_loop()
+        self.loop.set_exception_handler(lambda *_: None)
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
+        self.producer = self.run_coroutine(create_producer())
+        self.run_call("start")
+
+    def run_coroutine(self, coroutine: Coroutine[Any, Any, Any]) -> Any:
+        return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result(TIMEOUT_S)
+
+    def run_call(self, name: str, *arguments: Any) -> None:
+        self.run_coroutine(getattr(self.producer, name)(*arguments))
+
+    def close(self) -> None:
+        with contextlib.suppress(*CLIENT_ERRORS):
+            self.run_call("stop")
+        self.loop.call_soon_threadsafe(self.loop.stop)
+
+
+Producer = KafkaPythonProducer | AiokafkaProducer
+
+
+@pytest.fixture(params=[KafkaPythonProducer, AiokafkaProducer])
+def producer(request: pytest.FixtureRequest, cluster: Cluster, name: str) -> Iterator[Producer]:
+    with contextlib.closing(request.param(cluster, name)) as producer:
+        yield producer
+
+
+@pytest.fixture
+def limited_topic(cluster: Cluster, name: str) -> str:
+    cluster.create_topic(f"{name}-limited", 1, "max.message.bytes=10000")
+    return f"{name}-limited"
+
+
+def commit_records(producer: Producer, records: list[tuple[str, bytes]]) -> None:
+    for topic, value in records:
+        producer.run_call("send", topic, value)
+    producer.run_call("commit_transaction")
+
+
+def recreate_topic(cluster: Cluster, topic: str) -> None:
+    cluster.run_command("topic", "drop", topic)
+    cluster.create_topic(topic, 1)
+
+
+def test_commit_fails_after_an_oversized_record(
+    cluster: Cluster, producer: Producer, topic: str, limited_topic: str
+) -> None:
+    producer.run_call("begin_transaction")
+    with pytest.raises(CLIENT_ERRORS):
+        commit_records(producer, [(topic, b"debit"), (limited_topic, LARGE_VALUE)])
+    start_producer(cluster, topic)
+    assert read_committed(cluster, topic) == []
+
+
+def test_transactions_are_whole_after_an_oversized_record_and_an_abort(
+    cluster: Cluster, producer: Producer, topic: str, limited_topic: str
+) -> None:
+    producer.run_call("begin_transaction")
+    producer.run_call("send", limited_topic, LARGE_VALUE)
+    producer.run_call("flush")
+    producer.run_call("abort_transaction")
+    for value in [b"first", b"second"]:
+        producer.run_call("begin_transaction")
+        commit_records(producer, [(limited_topic, value), (topic, value)])
+    for name in [limited_topic, topic]:
+        assert read_committed(cluster, name) == [b"first", b"second"]
+
+
+def test_commit_fails_after_the_recreation_of_a_topic(
+    cluster: Cluster, producer: Producer, topic: str, limited_topic: str
+) -> None:
+    producer.run_call("begin_transaction")
+    producer.run_call("send", limited_topic, b"first")
+    producer.run_call("flush")
+    recreate_topic(cluster, limited_topic)
+    with pytest.raises(CLIENT_ERRORS):
+        commit_records(producer, [(topic, b"second"), (limited_topic, b"second")])
+    start_producer(cluster, topic)
+    assert read_committed(cluster, topic) == []
+
+
+def test_kafka_python_commits_the_parts_of_an_oversized_batch(
+    cluster: Cluster, name: str, limited_topic: str
+) -> None:
+    values = [bytes([index]) * 4000 for index in range(3)]
+    with contextlib.closing(KafkaPythonProducer(cluster, name)) as producer:
+        producer.run_call("begin_transaction")
+        commit_records(producer, [(limited_topic, value) for value in values])
+    assert read_committed(cluster, limited_topic) == values
+
+
+@pytest.mark.parametrize("cause", ["size", "recreation"])
+def test_librdkafka_continues_after_an_abort(
+    cluster: Cluster, name: str, limited_topic: str, cause: str
+) -> None:
+    producer = start_producer(cluster, name)
+    write_value(producer, limited_topic, b"aborted")
+    if cause == "recreation":
+        recreate_topic(cluster, limited_topic)
+    producer.produce(limited_topic, LARGE_VALUE if cause == "size" else b"refused")
+    with pytest.raises(confluent_kafka.KafkaException) as failure:
+        producer.commit_transaction(TIMEOUT_S)
+    assert failure.value.args[0].txn_requires_abort()
+    producer.abort_transaction(TIMEOUT_S)
+    write_value(producer, limited_topic, b"next")
+    producer.commit_transaction(TIMEOUT_S)
+    assert cluster.open_failover_http().read_values(limited_topic) == ["next"]
