@@ -1,4 +1,4 @@
-"""kafkajs repeats neither EndTxn nor most of TxnOffsetCommit's errors, and partitions each retry again."""
+"""Transactions of kafkajs, which never repeats EndTxn, and partitions each retry again."""
 
 import contextlib
 import queue
@@ -31,9 +31,12 @@ const kafka = new Kafka({ brokers: servers.split(","), logLevel: logLevel.NOTHIN
 const producer = kafka.producer({ transactionalId: topic, idempotent: true });
 let transaction;
 const begin = async () => (transaction = await producer.transaction());
-const send = (...values) => transaction.send({ topic, messages: values.map((value) => ({ value })) });
-const sendOffset = (consumerGroupId, partition) =>
-  transaction.sendOffsets({ consumerGroupId, topics: [{ topic, partitions: [{ partition, offset: "1" }] }] });
+const send = (...values) =>
+  transaction.send({ topic, messages: values.map((value) => ({ value })) });
+const sendOffset = (consumerGroupId, partition) => {
+  const topics = [{ topic, partitions: [{ partition, offset: "1" }] }];
+  return transaction.sendOffsets({ consumerGroupId, topics });
+};
 async function runSteps() {
   for await (const line of require("node:readline").createInterface({ input: process.stdin })) {
     console.log(await eval(line).then(() => "ok", (error) => error.type ?? error.name));

@@ -1,0 +1,15 @@
+# An agent's transactions stalled production, and took its memory and disk
+
+**Found by** model-written testers.
+
+| Script | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| `agent_aborts_stall_production.py`, `abandoned_agent_transactions_stop_production.py` | Appends waited 10 s | Each aborted partition scanned the table of aborts twice, in apply | An index by number, with the same victim. Additions are paced by participant. |
+| `agent_transactions_fill_disk.py`, `agent_transactions_exceed_memory.py` | Production was refused; nodes took 1.2 GB | No command passed admission, and the limits counted participants | New producers and additions are refused like appends to forks. From protocol 7, long names count against the limit. |
+| `transaction_listings_exceed_memory.py` | Twice the memory limit | Each listing reserved 128 KiB | Agents collect one listing at a time, and reserve its size before the next starts. |
+
+The refusal is `COORDINATOR_LOAD_IN_PROGRESS`, which clients already get during an election. Commits, aborts and epoch bumps always pass.
+
+**Tests.** `long_names_count_against_the_participants_of_agents`. No test asserts the speed of the index.
+
+**Cost.** An agent's addition of 2,000 partitions takes about 25 ms of the pacer's initial rate, by calculation. Not measured.
