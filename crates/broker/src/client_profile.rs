@@ -67,7 +67,6 @@ pub(crate) struct ClientProfile {
     library: ClientLibrary,
     has_software_name: bool,
     is_kafka_python: bool,
-    has_software_name: bool,
     /// `None` for another library, or an unknown version.
     librdkafka_version: Option<(u32, u32)>,
     /// Both `forklog-client` and aiokafka begin with ApiVersions 0.
@@ -85,7 +84,6 @@ impl ClientProfile {
             parse_librdkafka_version(version).filter(|_| self.library == ClientLibrary::Librdkafka);
         self.has_software_name = !name.is_empty();
         self.is_kafka_python = name == "kafka-python";
-        self.has_software_name = !name.is_empty();
         if name == PYTHON_PACKAGE_NAME {
             self.bound_fork_id = version.strip_prefix("fork-").and_then(|text| text.parse().ok());
         }
