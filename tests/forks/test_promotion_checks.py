@@ -1,8 +1,10 @@
 """A promotion's checks and counts beside compaction, transactions and offsets without records."""
 
+import contextlib
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import confluent_kafka
@@ -10,7 +12,7 @@ import pytest
 
 from support.clients import ConfluentClient
 from support.clocks import get_time_ms
-from support.cluster import Cluster
+from support.cluster import Cluster, run_cluster
 from support.http import HttpClient, get_records_path
 from support.transactions import start_producer
 from support.waiting import TIMEOUT_S, wait_until
@@ -61,12 +63,14 @@ def test_check_compares_each_record_of_a_compacted_batch(
     confluent.create_topic(name, 1, COMPACTED)
     api.create_fork(fork, name)
     # The base's only batch starts with the first of these records.
-    steps = [(name, "a"), (name, "a"), (fork, "k")] if is_last_write_own else []
-    for target, key in steps or [(fork, "a"), (fork, "k"), (name, "k")]:
+    steps = [(fork, "a"), (fork, "k"), (name, "k")]
+    if is_last_write_own:
+        steps = [(name, "a"), (fork, "k"), (name, "b"), (name, "b")]
+    for target, key in steps:
         append_pair(api, target, key, target)
         assert promote_fork(api, fork)["status"] == "promoted"
     cluster.run_text_command("topic", "alter", name, "--config=max.compaction.lag.ms=100")
-    wait_until(lambda: len(api.read_values(name)) == 2, "compaction", interval_s=0.2)
+    wait_until(lambda: len(api.read_values(name)) < len(steps), "compaction", interval_s=0.2)
     append_pair(api, fork, "k", "second")
     assert promote_fork(api, fork)["status"] == ("promoted" if is_last_write_own else "refused")
 
@@ -233,3 +237,21 @@ def test_insertion_after_offsets_without_records_gets_the_previous_timestamp(
     edit = {"partition": 0, "offset": 19, "operation": "insert", "record": {"value": "inserted"}}
     api.create_fork(fork, topic, edits=[edit])
     assert api.fetch_json("GET", get_records_path(fork))["records"][-1]["timestamp_ms"] == time_ms
+
+
+def test_promotion_that_waits_in_a_paused_node_takes_no_later_record(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, ["initial_shard_count=1"]) as cluster:
+        cluster.create_topic("orders", 1, "fork.promote.enable=true")
+        api, paused = cluster.open_failover_http([2, 3]), cluster.nodes[1]
+        api.create_fork("plan", "orders")
+        api.append_values("plan", ["reviewed"])
+        with contextlib.closing(HttpClient(paused.http_address).open_connection()) as connection:
+            paused.pause()
+            try:
+                connection.request("POST", "/v1/forks/plan/promote", "{}")
+                time.sleep(2)
+                api.append_values("plan", ["later"])
+            finally:
+                paused.resume()
+            assert connection.getresponse().status == 503
+        assert api.read_values("orders") == []

@@ -71,9 +71,11 @@ class Log:
     is_edited: bool = False
     continuous_forks: list["Log"] = field(default_factory=list)
     unpromoted_entries: list[Entry] = field(default_factory=list)
+    own_ids: set[str] = field(default_factory=set)
 
     def append_entries(self, entries: list[Entry], promoted_fork: "Log | None" = None) -> None:
         self.unpromoted_entries += entries
+        self.own_ids.update(entry.get_id() for entry in entries)
         self.receive_entries(entries, promoted_fork)
 
     def receive_entries(self, entries: list[Entry], promoted_fork: "Log | None" = None) -> None:
@@ -94,18 +96,27 @@ class Log:
             if entry.record and entry.has_outcome("committed")
         ]
 
+    def find_past_stable_offset(self, end_offset: int) -> int:
+        """Where readers stopped when the log ended at `end_offset`."""
+        entries = list(enumerate(self.entries))[self.start_offset : end_offset]
+        ended = {None, *(entry.transaction for _, entry in entries if entry.is_marker)}
+        return next((index for index, e in entries if e.transaction not in ended), end_offset)
+
     def list_conflicts(self) -> list[str]:
         """The IDs of the parent's records that the check `keys` must find."""
         assert self.parent
         indexes = {entry.get_id(): index for index, entry in enumerate(self.entries)}
         written = (e for e in self.unpromoted_entries if e.record and e.has_outcome("committed"))
-        last_indexes = {entry.get_key(): indexes[entry.get_id()] for entry in written}
+        seen_ends = {
+            e.get_key(): self.find_past_stable_offset(indexes[e.get_id()]) for e in written
+        }
         return [
             entry.get_id()
             for entry in self.parent.entries[self.start_offset :]
-            if entry.get_key() in last_indexes
+            if entry.get_key() in seen_ends
+            and entry.get_id() not in self.own_ids
             and not entry.has_outcome("aborted")
-            and indexes.get(entry.get_id(), len(self.entries)) > last_indexes[entry.get_key()]
+            and indexes.get(entry.get_id(), len(self.entries)) >= seen_ends[entry.get_key()]
         ]
 
     def cut_entries(self, end_offset: int) -> list[Entry]:

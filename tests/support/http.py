@@ -16,6 +16,7 @@ from urllib.parse import urlencode
 from support.waiting import TIMEOUT_S
 
 ATTEMPT_TIMEOUT_S = 10
+LATE_PROMOTION_ATTEMPT_COUNT = 3
 RETRIABLE_STATUSES = (429, 503)
 
 
@@ -75,8 +76,13 @@ class HttpClient:
             yield connection.getresponse()
 
     def send_request(self, method: str, path: str, *arguments: Any, **query: Any) -> Response:
-        with self.open_response(method, path, *arguments, **query) as response:
-            return Response(response.status, response.headers, response.read())
+        """Repeats a promotion that a stalled node takes to be older than the fork's last record."""
+        for _ in range(LATE_PROMOTION_ATTEMPT_COUNT):
+            with self.open_response(method, path, *arguments, **query) as response:
+                result = Response(response.status, response.headers, response.read())
+            if result.status != 503 or b"records since this request was sent" not in result.body:
+                break
+        return result
 
     def fetch_json(self, method: str, path: str, *arguments: Any, **query: Any) -> Any:
         response = self.send_request(method, path, *arguments, **query)

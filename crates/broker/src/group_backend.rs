@@ -369,17 +369,24 @@ impl GroupBackend for Backend {
         principal: &Principal,
         group_id: &str,
         is_selected: &(dyn Fn(PartitionId) -> bool + Sync),
-    ) -> Result<Vec<(PartitionId, i64)>, BackendError> {
+        names_partitions: bool,
+    ) -> Result<Vec<(PartitionId, i64, String)>, BackendError> {
         let Some(branch) = principal.get_branch() else { return Ok(Vec::new()) };
-        let query = GetCopiedOffsets { branch_id: branch.id, group_id: Some(group_id.into()) };
+        let query = GetCopiedOffsets {
+            branch_id: branch.id,
+            group_id: Some(group_id.into()),
+            includes_missing: names_partitions
+                && self.access.cluster.supports(forklog_core::Feature::CompleteCopiedOffsets),
+        };
         let groups = self.access.cluster.query_catalog(query).await;
         let mut groups = groups.map_err(|_| BackendError::Unavailable)?;
         for offsets in groups.values_mut() {
-            offsets.retain(|(partition, _)| is_selected(*partition));
+            offsets.retain(|copied| is_selected(copied.partition));
         }
         let result = clamp_copied_offsets(&self.access, principal, &mut groups).await;
         result.map_err(|_| BackendError::Unavailable)?;
-        Ok(groups.into_values().flatten().collect())
+        let offsets = groups.into_values().flatten();
+        Ok(offsets.map(|copied| (copied.partition, copied.offset, copied.metadata)).collect())
     }
 
     fn encode_topic_id(&self, topic_id: u64) -> Uuid {

@@ -1,9 +1,10 @@
 //! `forklog mcp`: the MCP server on standard input and output.
 
-use forklog_api::{AdminError, AdminErrorKind};
+use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse};
 use forklog_client::{Client, ClientError};
 use forklog_http::McpServer;
 
+use crate::fork::fetch_record_limits;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -19,9 +20,23 @@ pub async fn run_mcp(_: McpArguments, client: &Client, _: &mut Output) -> anyhow
     let client = client.clone();
     let server = McpServer::new(move |request| {
         let client = client.clone();
-        async move { client.execute_admin(request).await.map_err(convert_error) }
+        async move { execute_request(&client, request).await.map_err(convert_error) }
     });
     server.serve_stdio().await
+}
+
+/// With limits, a delayed promotion takes no later record.
+async fn execute_request(
+    client: &Client,
+    mut request: AdminRequest,
+) -> Result<AdminResponse, ClientError> {
+    if let AdminRequest::PromoteFork(promotion) = &mut request
+        && promotion.record_limits.is_none()
+        && promotion.expected_record_count.is_none()
+    {
+        promotion.record_limits = fetch_record_limits(client, &promotion.name).await?;
+    }
+    client.execute_admin(request).await
 }
 
 fn convert_error(error: ClientError) -> AdminError {

@@ -71,4 +71,4 @@ pub use self::upgrade::{check_protocol_version, raise_protocol_version};
 pub use self::users::get_role_of_client_id;
 pub use self::view::{ClusterView, DiskReport, LedShard, NodeReport};
 pub use self::view_updates::{handle_disconnection, handle_report};
-pub use self::whole_transactions::TransactionObserver;
+pub use self::whole_transactions::{ObservedLogs, TransactionObserver};

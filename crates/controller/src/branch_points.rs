@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cluster::protocol::{GetEndOffsets, GroupOffsets, ListProductionOffsets};
-use forklog_cluster::{Cluster, Result, TrafficClass, TransactionObserver};
+use forklog_cluster::{Cluster, ObservedLogs, Result, TrafficClass, TransactionObserver};
 use forklog_core::branch_point::{
     BranchPoint, BranchPointChange, EncodedOffsets, PointSize, TopicOffsets, list_excess_points,
 };
 use forklog_core::catalog::{Catalog, CatalogCommand};
+use forklog_core::fork::CopiedOffset;
 use forklog_core::{Feature, LogId, Placement, TopicId};
+use forklog_groups::PartitionId;
 use tokio::time::{Instant, sleep_until};
 
 use crate::replica::CatalogReplica;
@@ -72,13 +74,21 @@ fn encode_topics(
     groups: &GroupOffsets,
 ) -> EncodedTopics {
     for (group_id, offsets) in groups {
-        for offsets in offsets.chunk_by(|left, right| left.0.topic_id == right.0.topic_id) {
-            let Some(topic) = offsets_by_topic.get_mut(&offsets[0].0.topic_id) else { continue };
-            let offsets = offsets.iter().map(|(partition, offset)| (partition.index, *offset));
-            let offsets = offsets.filter(|&(index, offset)| {
-                (index as usize) < topic.end_offsets.len() && offset >= 0
-            });
-            topic.groups.insert(group_id.clone(), offsets.collect());
+        for CopiedOffset { partition: PartitionId { topic_id, index }, offset, metadata } in offsets
+        {
+            if let Some(topic) = offsets_by_topic.get_mut(topic_id)
+                && (*index as usize) < topic.end_offsets.len()
+                && *offset >= 0
+            {
+                topic.groups.entry(group_id.clone()).or_default().push((*index, *offset));
+                if !metadata.is_empty() {
+                    topic
+                        .metadata
+                        .entry(group_id.clone())
+                        .or_default()
+                        .insert(*index, metadata.clone());
+                }
+            }
         }
     }
     offsets_by_topic.into_iter().map(|(id, offsets)| (id, offsets.encode())).collect()
@@ -94,12 +104,19 @@ async fn read_new_point(replica: &CatalogReplica) -> Result<Option<BranchPoint>>
     }
     let now_ms = cluster.read_current_time_ms(true).await?;
     let observer = match cluster.supports(Feature::Transactions) {
-        true => Some(TransactionObserver::start(cluster, topic_ids.clone(), None).await?),
+        true => {
+            let logs = ObservedLogs { owner_ids: topic_ids.clone(), ..ObservedLogs::default() };
+            Some(TransactionObserver::start(cluster, &cluster.map.load_full(), logs).await?)
+        }
         false => None,
     };
     // Each later step must see the output of all input below these offsets: first the partitions
     // that it can be in, and then their ends.
     let mut groups = query_group_offsets(cluster, &topic_ids).await?;
+    let observer = match observer {
+        Some(observer) => Some((observer.find_decided_transactions().await?, observer)),
+        None => None,
+    };
     let read_catalog = move |catalog: &Catalog| {
         let topics = topic_ids.iter().filter_map(|&topic_id| {
             let placement = catalog.get_map().get_topic_by_id(topic_id)?.placement;
@@ -116,8 +133,8 @@ async fn read_new_point(replica: &CatalogReplica) -> Result<Option<BranchPoint>>
     }
     let (topics, _) = replica.read_confirmed(read_catalog).await?;
     let mut topics = query_end_offsets(cluster, &topics, true).await?;
-    if let Some(observer) = observer {
-        let selection = observer.finish().await?;
+    if let Some((decided, observer)) = observer {
+        let selection = observer.finish(&decided).await?;
         selection.correct_offsets("", &mut groups);
         topics.iter_mut().for_each(|(&id, offsets)| offsets.add_cuts(id, &selection));
     }

@@ -12,7 +12,8 @@ use forklog_cluster::protocol::{
     ListRevokedPromotions, ListStartedPromotions, respond_now,
 };
 use forklog_core::catalog::{BranchEntry, Catalog, ForkScope, NameRequest};
-use forklog_core::{TopicId, decode};
+use forklog_core::decode;
+use forklog_core::fork::CopiedOffset;
 use forklog_groups::PartitionId;
 use forklog_logs::get_mode;
 
@@ -44,9 +45,7 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
             })
         }
         CatalogQuery::GetCopiedOffsets(request) => {
-            respond_now(request, |GetCopiedOffsets { branch_id, group_id }| {
-                Ok(get_copied_offsets(catalog, branch_id, group_id))
-            })
+            respond_now(request, |request| Ok(get_copied_offsets(catalog, request)))
         }
         CatalogQuery::FindBranchPoint(request) => {
             respond_now(request, |FindBranchPoint { time_ms, topic_ids }| {
@@ -175,22 +174,29 @@ fn list_branches(
 
 fn get_copied_offsets(
     catalog: &Catalog,
-    branch_id: TopicId,
-    group_id: Option<String>,
+    GetCopiedOffsets { branch_id, group_id, includes_missing }: GetCopiedOffsets,
 ) -> GroupOffsets {
     let Some(entry) = catalog.get_branch_by_id(branch_id) else { return GroupOffsets::new() };
     let forks = catalog.iter_branch_forks(branch_id).map(|fork| &fork.descriptor);
-    let fork_ids: BTreeMap<_, _> = forks.map(|fork| (fork.parent_id, fork.id)).collect();
-    let translate = |(partition, offset): (PartitionId, i64)| {
-        Some((PartitionId { topic_id: *fork_ids.get(&partition.topic_id)?, ..partition }, offset))
+    let forks = BTreeMap::from_iter(forks.map(|fork| (fork.parent_id, fork)));
+    let translate = |mut copied: CopiedOffset| {
+        copied.partition.topic_id = forks.get(&copied.partition.topic_id)?.id;
+        Some((copied.partition, copied))
     };
+    let includes_missing = includes_missing && !entry.branch.rerun_topics.is_empty();
+    let partitions = forks.values().filter(|_| includes_missing).flat_map(|fork| {
+        (0..fork.placement.partition_count).map(|index| PartitionId { topic_id: fork.id, index })
+    });
     let groups = match &group_id {
         Some(group_id) => entry.copied_offsets.range::<String, _>(group_id..=group_id),
         None => entry.copied_offsets.range::<String, _>(..),
     };
     let decode_group = |(group_id, bytes): (&String, &Bytes)| {
         let offsets: Vec<_> = decode(bytes).expect("the branch's creation encoded them");
-        (group_id.clone(), offsets.into_iter().filter_map(translate).collect())
+        let mut all_offsets =
+            BTreeMap::from_iter(partitions.clone().map(|id| (id, CopiedOffset::new(id, 0))));
+        all_offsets.extend(offsets.into_iter().filter_map(translate));
+        (group_id.clone(), all_offsets.into_values().collect())
     };
     groups.map(decode_group).collect()
 }

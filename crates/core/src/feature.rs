@@ -120,4 +120,13 @@ define_features! {
     TaggedProducerIds since 7,
     /// A shard stores the highest epoch of its groups' members.
     EpochFloors since 7,
+    /// Copied offsets and branch points have the offsets' metadata, and a rerun's groups start every
+    /// other partition at its first record.
+    CompleteCopiedOffsets since 7,
+    /// A descriptor names each cut producer once, and a fork observes only its own partitions.
+    WideTransactionForks since 7,
+    /// While no replay node serves, an agent's Metadata request renews its forks, so others can expire.
+    WaitingAgentUses since 7,
+    /// A base's fence does not refuse a fork that has only inserted records.
+    UnfencedInsertions since 7,
 }

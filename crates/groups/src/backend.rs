@@ -261,13 +261,15 @@ pub trait GroupBackend: Send + Sync + 'static {
     }
 
     /// The offsets that the group has in partitions for which it has committed none. Each can take
-    /// a query, so it returns only those that pass `is_selected`.
+    /// a query, so it returns only those that pass `is_selected`. A request that names its partitions
+    /// also gets those that the group has never read. Each offset comes with its metadata.
     async fn get_initial_offsets(
         &self,
         _principal: &Self::Principal,
         _group_id: &str,
         _is_selected: &(dyn Fn(PartitionId) -> bool + Sync),
-    ) -> Result<Vec<(PartitionId, i64)>, BackendError> {
+        _names_partitions: bool,
+    ) -> Result<Vec<(PartitionId, i64, String)>, BackendError> {
         Ok(Vec::new())
     }
 

@@ -71,6 +71,10 @@ impl StoredGroup {
         self.offsets.get_offset(partition).map(|committed| committed.offset)
     }
 
+    pub fn find_metadata(&self, partition: PartitionId) -> Option<String> {
+        self.offsets.get_offset(partition).map(|committed| committed.metadata)
+    }
+
     /// The store keeps no empty group.
     pub(crate) fn is_empty(&self) -> bool {
         !self.has_members() && self.offsets.is_empty()

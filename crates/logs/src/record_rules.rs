@@ -58,7 +58,7 @@ impl Target {
 
     /// The timestamp that replaces those of the records that are appended now.
     pub fn get_log_append_time(&self, cluster: &Cluster) -> Option<i64> {
-        self.has_log_append_time().then(|| cluster.gossip.get_view().clock.get_append_time_ms())
+        self.has_log_append_time().then(|| cluster.get_current_time_ms())
     }
 
     /// Fails if the log takes no record without a key.

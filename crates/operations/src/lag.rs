@@ -49,7 +49,7 @@ pub(crate) async fn get_group_lag(
     if let Some(branch) = principal.get_branch() {
         let copied =
             get_initial_offsets(access, principal, branch.id, Some(group_id.clone())).await?;
-        offsets.extend(copied.into_values().flatten());
+        offsets.extend(copied.into_values().flatten().map(|c| (c.partition, c.offset)));
     }
     let key = GroupKey { namespace: principal.get_group_namespace(), group_id };
     let shard_id = find_group_shard(&access.cluster.map.load(), &key)

@@ -3,7 +3,8 @@
 use forklog_api::matches_any_pattern;
 use forklog_cluster::Result;
 use forklog_cluster::protocol::{CommittedOffsets, GroupOffsets};
-use forklog_core::{ShardId, TopicId};
+use forklog_core::fork::CopiedOffset;
+use forklog_core::{Feature, ShardId, TopicId};
 use forklog_groups::{GroupKey, list_stored_groups};
 use forklog_replication::Priority;
 
@@ -60,10 +61,10 @@ pub(crate) async fn list_committed_offsets(
         list_stored_groups(&namespace, |key| key.namespace == namespace, read_page).await?;
     let groups =
         groups.into_iter().filter(|(key, _)| matches_any_pattern(&patterns, &key.group_id));
+    let includes_metadata = service.cluster.supports(Feature::CompleteCopiedOffsets);
     let selected = groups.map(|(key, group)| {
-        let offsets =
-            group.iter_offsets().filter(|(partition, _)| topic_ids.contains(&partition.topic_id));
-        (key.group_id, Vec::from_iter(offsets))
+        let is_selected = |topic_id: &_| topic_ids.contains(topic_id);
+        (key.group_id, CopiedOffset::list_in_group(&group, is_selected, includes_metadata))
     });
     Ok(selected.filter(|(_, offsets)| !offsets.is_empty()).collect())
 }

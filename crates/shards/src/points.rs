@@ -9,14 +9,34 @@ use forklog_cluster::protocol::{PartitionAddress, PartitionQuery, PointRequest, 
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::fork::Prefix;
-use forklog_core::shard::{LogSource, Shard};
-use forklog_logs::PartitionReader;
+use forklog_core::shard::{Log, LogSource, Shard};
+use forklog_logs::{PartitionReader, ShardAccess};
 use futures::future::try_join_all;
 
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
 use crate::time_search::TimeSearch;
 use crate::transaction_cuts::find_cuts;
+
+/// Whether the topic `source` can have deleted a record from `time_ms` or later. `contents` are its
+/// records. The start of a fork never moves.
+fn may_have_trimmed_time(
+    shard: &Shard,
+    source: &LogSource,
+    contents: &Prefix,
+    time_ms: i64,
+) -> bool {
+    !source.is_fork()
+        && contents.start > source.first_offset
+        && shard.get_log(source.log_id).is_some_and(|log| {
+            let logs = [log].into_iter().chain(shard.get_base_log(source.log_id));
+            match logs.filter_map(Log::get_max_trimmed_time_ms).max() {
+                Some(trimmed_time_ms) => trimmed_time_ms >= time_ms,
+                // An idle partition would otherwise refuse all times for good.
+                None => contents.start < contents.end,
+            }
+        })
+}
 
 /// The part of a partition that a request selects.
 #[derive(Clone, Copy)]
@@ -56,12 +76,14 @@ impl Cut {
         };
         let mut prefix = contents.clone();
         if let Some(time_ms) = end_time_ms {
-            if contents.base.id != 0
-                && shard
-                    .find_timestamp_candidate(source, contents, contents.start, time_ms)?
-                    .is_some_and(|(offsets, _)| offsets.start < contents.base.horizon)
-            {
-                return Ok(None);
+            let is_trimmed = may_have_trimmed_time(shard, source, contents, time_ms);
+            if contents.base.id != 0 || is_trimmed {
+                let candidate =
+                    shard.find_timestamp_candidate(source, contents, contents.start, time_ms)?;
+                let offset = candidate.map_or(contents.end, |(offsets, _)| offsets.start);
+                if offset < contents.base.horizon || (is_trimmed && offset <= contents.start) {
+                    return Ok(None);
+                }
             }
             prefix.end_at_timestamp(time_ms);
         }
@@ -87,7 +109,16 @@ impl Cut {
         let mut search = TimeSearch::new(reader, &prefix);
         let (end_offset, point_time_ms) = match self.point {
             PointRequest::Timestamp(time_ms) | PointRequest::ResolvedTimestamp(time_ms) => {
-                (search.find_offset(time_ms).await?, Some(time_ms))
+                let (offset, contents) = (search.find_offset(time_ms).await?, prefix.clone());
+                let is_trimmed = move |access: ShardAccess, log: &PartitionAddress| {
+                    Ok(may_have_trimmed_time(access.shard, &log.source, &contents, time_ms))
+                };
+                if offset == start && reader.logs.query_shard(&reader.address, is_trimmed).await? {
+                    return Err(RequestError::invalid_config(format!(
+                        "the fork point of partition {partition} can be below {start}, up to which the parent has deleted its records; choose a later time"
+                    )));
+                }
+                (offset, Some(time_ms))
             }
             PointRequest::Offset(offset) if !(start..=end).contains(&offset) => {
                 return Err(RequestError::invalid_config(format!(

@@ -8,7 +8,7 @@
 
 **Fix.** Each replica keeps, by its monotonic clock, when it last applied a record of each topic or fork. The coordinator sends the request's highest possible
 age, which is that of the last response on its connection, or of the connection and its stay in a stalled listener's backlog. If a record is younger, the report is
-`incomplete` and has `record_limits`. A long check's report has them too. This needs protocol version 7.
+`incomplete` and has `record_limits`. A long check's report has them too. This needs protocol version 7. `forklog mcp` sends limits, as the command does.
 
 The leader compares the age at the query's arrival, so a record passes if it followed the request by less than that query's transit time.
 Counting the transit against the request would refuse a client that appends and promotes at once.

@@ -13,6 +13,7 @@ use forklog_api::{
 use forklog_client::Client;
 use serde_json::json;
 
+pub(crate) use self::promotion::fetch_record_limits;
 use self::promotion::{PromoteArguments, promote_fork};
 use self::tree::{build_tree, format_tree};
 use crate::deletion::{TopicKind, drop_fork_trees, drop_topics};

@@ -49,7 +49,7 @@ pub struct PromoteArguments {
     expected_fork_id: Option<u64>,
 }
 
-async fn fetch_record_limits(
+pub(crate) async fn fetch_record_limits(
     client: &Client,
     name: &str,
 ) -> forklog_client::Result<Option<BTreeMap<u32, u64>>> {

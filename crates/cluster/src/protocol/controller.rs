@@ -83,8 +83,13 @@ define_requests! {
         FindDroppedBranches { branch_ids: Vec<TopicId> } -> Vec<TopicId> = 1;
         DescribeBranch { scope: ForkScope, name: String } -> Option<BranchSummary> = 2;
         ListBranches { scope: ForkScope, after_name: String, limit: u32 } -> BranchPage = 3;
-        /// Reads one group or all, for the branch's forks. The offsets are not capped.
-        GetCopiedOffsets { branch_id: TopicId, group_id: Option<String> } -> GroupOffsets = 4;
+        /// Reads one group or all, for the branch's forks. The offsets are not capped. With
+        /// `includes_missing`, a rerun's copied group has the offset 0 in each other partition.
+        GetCopiedOffsets {
+            branch_id: TopicId,
+            group_id: Option<String>,
+            #[tag(226)] includes_missing: bool,
+        } -> GroupOffsets = 4;
         /// The latest one at or before `time_ms`, without other topics than `topic_ids`.
         FindBranchPoint { time_ms: i64, topic_ids: BTreeSet<TopicId> } -> Option<BranchPoint> = 80;
         GetMapVersion -> u64 = 5;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use forklog_api::CopyState;
 use forklog_core::catalog::{PrefixClaim, ShardHoldings};
-use forklog_core::fork::{Extent, Prefix};
+use forklog_core::fork::{CopiedOffset, Extent, Prefix};
 use forklog_core::shard::{
     AppendAttempt, AppendCondition, AppendResult, Chunk, CoordinatorCommand, CoordinatorState,
     EarlierBatch, LinkEntry, LogParticipant, LogSource, ObjectId, ObjectRange, ProducerDescription,
@@ -82,6 +82,7 @@ define_requests! {
             owner_ids: BTreeSet<TopicId>,
             includes_groups: bool,
             requires_quorum: bool,
+            #[tag(223)] partitions: Option<BTreeSet<u32>>,
         } -> Vec<TransactionWrite> = 109;
         GetGroupOffsets { shard_id: ShardId, key: GroupKey } -> CommittedOffsets = 4;
         /// Reads the offsets of `topic_ids` in the groups of `namespace` that match `patterns`.
@@ -234,7 +235,7 @@ pub struct ObjectUses {
 pub type CommittedOffsets = Vec<(PartitionId, i64)>;
 
 /// By group ID.
-pub type GroupOffsets = BTreeMap<String, CommittedOffsets>;
+pub type GroupOffsets = BTreeMap<String, Vec<CopiedOffset>>;
 
 #[wire_format]
 #[derive(Clone, Copy)]

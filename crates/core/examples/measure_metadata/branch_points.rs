@@ -32,7 +32,11 @@ fn generate_offsets(random: &mut StdRng, rates: &[f64], time_ms: i64) -> TopicOf
         (format!("shipment-service-{index}"), offsets.collect())
     });
     let end_offsets = (0..PARTITION_COUNT).map(|partition| get_offset(partition, time_ms));
-    TopicOffsets { groups: groups.collect(), end_offsets: end_offsets.collect(), cuts: Vec::new() }
+    TopicOffsets {
+        groups: groups.collect(),
+        end_offsets: end_offsets.collect(),
+        ..TopicOffsets::default()
+    }
 }
 
 pub async fn measure(directory: &Path, day_count: i64, budget_mib: u64) -> Result<()> {

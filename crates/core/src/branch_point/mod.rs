@@ -40,14 +40,18 @@ pub struct TopicOffsets {
     pub groups: BTreeMap<String, Vec<(u32, i64)>>,
     /// Ascending by partition: the transactions below the end offsets that the point lacks.
     pub cuts: Vec<(u32, TransactionCut)>,
+    /// By group ID and partition: each offset's metadata, unless that is empty.
+    pub metadata: OffsetMetadata,
 }
+
+type OffsetMetadata = BTreeMap<String, BTreeMap<u32, String>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodedOffsets {
     /// Each group's ID and partitions. Consecutive points usually share it.
     layout: Bytes,
     /// The end offsets, and then each committed offset of `layout` as its distance from the end.
-    /// The cuts follow if there are any.
+    /// The cuts and the metadata follow, up to the last of them that is not empty.
     values: Bytes,
 }
 
@@ -70,8 +74,11 @@ impl TopicOffsets {
         });
         let end_offsets = self.end_offsets.iter().map(|&offset| offset as u64);
         let values = (Vec::from_iter(end_offsets), Vec::from_iter(lags));
-        let values =
-            if self.cuts.is_empty() { encode(&values) } else { encode(&(values, &self.cuts)) };
+        let values = match (self.cuts.is_empty(), self.metadata.is_empty()) {
+            (true, true) => encode(&values),
+            (false, true) => encode(&(values, &self.cuts)),
+            (_, false) => encode(&(values, &self.cuts, &self.metadata)),
+        };
         EncodedOffsets { layout: encode(&layout), values }
     }
 }
@@ -82,12 +89,14 @@ struct StoredValues {
     lags: Vec<u64>,
     #[serde(deserialize_with = "forklog_encoding::deserialize_trailing")]
     cuts: Option<Vec<(u32, TransactionCut)>>,
+    #[serde(deserialize_with = "forklog_encoding::deserialize_trailing")]
+    metadata: Option<OffsetMetadata>,
 }
 
 impl EncodedOffsets {
     pub fn decode(&self) -> io::Result<TopicOffsets> {
         let layout: Vec<(String, Vec<u32>)> = decode(&self.layout)?;
-        let StoredValues { end_offsets, lags, cuts } = decode(&self.values)?;
+        let StoredValues { end_offsets, lags, cuts, metadata } = decode(&self.values)?;
         let mut lags = lags.into_iter();
         let mut read_offset = |partition: u32| {
             let end_offset = end_offsets.get(partition as usize)?;
@@ -100,7 +109,12 @@ impl EncodedOffsets {
             io::Error::other("the layout of a branch point names an offset that its values lack")
         })?;
         let end_offsets = end_offsets.into_iter().map(|offset| offset as i64).collect();
-        Ok(TopicOffsets { end_offsets, groups, cuts: cuts.unwrap_or_default() })
+        Ok(TopicOffsets {
+            end_offsets,
+            groups,
+            cuts: cuts.unwrap_or_default(),
+            metadata: metadata.unwrap_or_default(),
+        })
     }
 }
 

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{Catalog, CatalogError, Key};
-use crate::fork::{Base, PrefixTable};
-use crate::{LogId, TopicId};
+use super::{Catalog, CatalogError, Key, NewFork};
+use crate::fork::Base;
+use crate::{Feature, LogId, TopicId};
 
 /// By topic, then by partition. A missing entry is the default.
 #[derive(Clone, Default)]
@@ -43,19 +43,21 @@ impl Catalog {
         }
     }
 
-    /// Fails if `prefixes`, of a new fork of `topic_id`, were queried before a fence's pass.
-    pub(super) fn check_base_fences(
-        &self,
-        topic_id: TopicId,
-        prefixes: &PrefixTable,
-    ) -> Result<(), CatalogError> {
+    /// Fails if the prefixes of a topic's new `fork` were queried before a fence's pass.
+    pub(super) fn check_base_fences(&self, fork: &NewFork) -> Result<(), CatalogError> {
+        let (topic_id, prefixes) = (fork.parent_id, &fork.prefixes);
+        let layer =
+            fork.edit_layer.iter().filter(|_| self.map.supports(Feature::UnfencedInsertions));
+        let edited = layer.flat_map(|layer| &layer.partitions);
+        let inserted_counts = BTreeMap::from_iter(edited.map(|p| (p.partition, p.inserted_count)));
         let mut result = Ok(());
         if self.base_fences.0.contains_key(&topic_id) {
             prefixes.visit_rows(|partition, prefix| {
                 let fence = self.base_fences.get_fence(LogId { owner_id: topic_id, partition });
+                let inserted_count = inserted_counts.get(&partition).map_or(0, |n| i64::from(*n));
                 if prefix.base.id < fence.id
                     && prefix.start < fence.horizon
-                    && (prefix.is_continuous || prefix.start < prefix.end)
+                    && (prefix.is_continuous || prefix.start < prefix.end - inserted_count)
                 {
                     let (offset, start_offset) = (prefix.start, fence.horizon);
                     result = Err(CatalogError::BelowStart { partition, offset, start_offset });

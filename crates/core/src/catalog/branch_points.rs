@@ -6,6 +6,7 @@ use forklog_groups::PartitionId;
 
 use super::{Catalog, CatalogError, CopiedOffsets};
 use crate::branch_point::{BranchPointChange, BranchPointTable};
+use crate::fork::CopiedOffset;
 use crate::{LogId, ShardId, TopicId, decode};
 
 /// Whether the topic was deleted, or one of its partitions starts above its entry of `end_offsets`.
@@ -69,9 +70,12 @@ impl Catalog {
         copied_offsets: &CopiedOffsets,
     ) -> Result<(), CatalogError> {
         let offsets = copied_offsets.values().flat_map(|offsets| {
-            decode::<Vec<(PartitionId, i64)>>(offsets).expect("copied offsets are valid")
+            decode::<Vec<CopiedOffset>>(offsets).expect("copied offsets are valid")
         });
-        for (PartitionId { topic_id, index: partition }, offset) in offsets {
+        for CopiedOffset {
+            partition: PartitionId { topic_id, index: partition }, offset, ..
+        } in offsets
+        {
             let start_offset = self.get_start_offsets(topic_id).get(partition as usize);
             // A lower offset is from an earlier topic of the name, and continues at the first record.
             let first_offset =

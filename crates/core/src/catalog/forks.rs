@@ -197,7 +197,7 @@ impl Catalog {
                 }
                 fork.prefixes =
                     apply_start_offsets(fork.prefixes, &self.start_offsets[&fork.parent_id])?;
-                self.check_base_fences(fork.parent_id, &fork.prefixes)?;
+                self.check_base_fences(&fork)?;
                 Parent {
                     name: topic.name.clone(),
                     root_name: topic.name.clone(),

@@ -35,6 +35,7 @@ mod retired_names;
 mod rewind;
 mod splits;
 mod stops;
+mod tail_readers;
 mod timestamp_limits;
 mod tombstones;
 mod topic_config;
@@ -117,8 +118,7 @@ pub struct Catalog {
     followers: BTreeSet<(TopicId, TopicId)>,
     /// By [`ClusterMap::get_quota_account`].
     quota_usages: BTreeMap<String, forklog_api::QuotaUsage>,
-    /// (an ancestor whose tails it reads, fork)
-    tail_readers: BTreeSet<(TopicId, TopicId)>,
+    tail_readers: tail_readers::TailReaders,
     /// Of the dropped forks that are among `tail_readers`' ancestors.
     dropped_tail_usages: BTreeMap<TopicId, TailUsage>,
     branches: BTreeMap<TopicId, BranchEntry>,

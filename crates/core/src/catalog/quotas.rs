@@ -91,12 +91,6 @@ impl Catalog {
         usage.tail_bytes += added.byte_count;
     }
 
-    /// The oldest live fork that reads a tail of `fork_id`.
-    fn find_tail_reader(&self, fork_id: TopicId) -> Option<TopicId> {
-        let mut readers = self.tail_readers.range((fork_id, 0)..=(fork_id, TopicId::MAX));
-        readers.next().map(|(_, reader_id)| *reader_id)
-    }
-
     /// The tails of a dropped fork count against the owner of the oldest fork that reads them.
     pub(super) fn charge_tails(&mut self, fork_id: TopicId, added: TailUsage) {
         if let Some(fork) = self.forks.get_mut(&fork_id) {
@@ -105,7 +99,7 @@ impl Catalog {
             self.dirty_keys.insert(Key::TailUsage(fork_id));
         } else if self.map.supports(Feature::QuotaAccounts)
             && added != TailUsage::default()
-            && let Some(reader_id) = self.find_tail_reader(fork_id)
+            && let Some(reader_id) = self.tail_readers.find_oldest(fork_id)
         {
             self.dropped_tail_usages.entry(fork_id).or_default().add_usage(added);
             self.charge_owner(reader_id, added);
@@ -119,21 +113,17 @@ impl Catalog {
     }
 
     pub(super) fn add_tail_reader(&mut self, fork: &ForkDescriptor) {
-        self.tail_readers
-            .extend(fork.prefixes.list_read_forks().into_iter().map(|id| (id, fork.id)));
+        self.tail_readers.insert_reader(fork.id, fork.prefixes.list_read_forks());
     }
 
     /// Passes on the charges of `dropped`, whose own tails are `own_usage`.
     pub(super) fn release_dropped_fork(&mut self, dropped: &ForkDescriptor, own_usage: TailUsage) {
         let mut usages = vec![(dropped.id, own_usage)];
-        for ancestor_id in dropped.prefixes.list_read_forks() {
-            if self.find_tail_reader(ancestor_id) == Some(dropped.id)
-                && let Some(usage) = self.dropped_tail_usages.remove(&ancestor_id)
-            {
+        for ancestor_id in self.tail_readers.remove_reader(dropped.id) {
+            if let Some(usage) = self.dropped_tail_usages.remove(&ancestor_id) {
                 self.dirty_keys.insert(Key::TailUsage(ancestor_id));
                 usages.push((ancestor_id, usage));
             }
-            self.tail_readers.remove(&(ancestor_id, dropped.id));
         }
         let mut total = TailUsage::default();
         usages.iter().for_each(|(_, usage)| total.add_usage(*usage));
@@ -167,7 +157,10 @@ impl Catalog {
             self.charge_owner(fork.id, usage);
         }
         for (fork_id, usage) in self.dropped_tail_usages.clone() {
-            self.charge_owner(self.find_tail_reader(fork_id).expect("it has a reader"), usage);
+            self.charge_owner(
+                self.tail_readers.find_oldest(fork_id).expect("it has a reader"),
+                usage,
+            );
         }
     }
 }

@@ -1,5 +1,8 @@
 //! The part of a prefix that transactions contribute. See `docs/internals/committed-reads.md`.
 
+use std::collections::BTreeSet;
+
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 use super::{Column, Prefix};
@@ -40,13 +43,18 @@ impl Prefix {
 }
 
 /// The columns of a table in which a row has a cut. Other tables lack them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug)]
 pub(super) struct CutColumns {
     /// Where each row's cuts end in the other columns.
     row_ends: Column,
     owner_ids: Column,
     producer_ids: Column,
     first_offsets: Column,
+    /// Ascending. If it has any, `producer_ids` has indexes into it, and `first_offsets` has distances
+    /// from the row's end.
+    #[tag(222)]
+    distinct_producer_ids: Vec<i64>,
 }
 
 impl CutColumns {
@@ -62,28 +70,42 @@ impl CutColumns {
                 owner_ids: Column::new(cuts.clone().map(|cut| cut.owner_id as i64)),
                 producer_ids: Column::new(cuts.clone().map(|cut| cut.producer_id)),
                 first_offsets: Column::new(cuts.map(|cut| cut.first_offset)),
+                distinct_producer_ids: Vec::new(),
             })
         })
     }
 
-    pub fn get_heap_size(&self) -> usize {
-        let columns = [&self.row_ends, &self.owner_ids, &self.producer_ids, &self.first_offsets];
-        columns.into_iter().map(Column::get_heap_size).sum()
+    /// Wide transactions have a cut in every partition. `prefixes` are the table's rows.
+    pub fn compact(&mut self, prefixes: &[Prefix]) {
+        let cuts =
+            prefixes.iter().flat_map(|prefix| prefix.cuts.iter().map(|cut| (prefix.end, cut)));
+        let ids = Vec::from_iter(BTreeSet::from_iter(cuts.clone().map(|(_, cut)| cut.producer_id)));
+        let find_index = |cut: &TransactionCut| ids.partition_point(|id| *id < cut.producer_id);
+        self.producer_ids = Column::new(cuts.clone().map(|(_, cut)| find_index(cut) as i64));
+        self.first_offsets = Column::new(cuts.map(|(end, cut)| end - cut.first_offset));
+        self.distinct_producer_ids = ids;
     }
 
-    fn get_cut(&self, index: usize) -> TransactionCut {
-        TransactionCut {
-            owner_id: self.owner_ids.get(index) as TopicId,
-            producer_id: self.producer_ids.get(index),
-            first_offset: self.first_offsets.get(index),
-        }
+    pub fn get_heap_size(&self) -> usize {
+        let columns = [&self.row_ends, &self.owner_ids, &self.producer_ids, &self.first_offsets];
+        columns.into_iter().map(Column::get_heap_size).sum::<usize>()
+            + size_of_val(&self.distinct_producer_ids[..])
+    }
+
+    fn get_cut(&self, index: usize, row_end: i64) -> TransactionCut {
+        let (producer, offset) = (self.producer_ids.get(index), self.first_offsets.get(index));
+        let (producer_id, first_offset) = match &self.distinct_producer_ids[..] {
+            [] => (producer, offset),
+            ids => (ids[producer as usize], row_end - offset),
+        };
+        TransactionCut { owner_id: self.owner_ids.get(index) as TopicId, producer_id, first_offset }
     }
 
     pub fn read_row(&self, row: usize, prefix: &mut Prefix) {
         let first_index = row.checked_sub(1).map_or(0, |previous| self.row_ends.get(previous));
         let indexes = first_index as usize..self.row_ends.get(row) as usize;
         prefix.cuts.clear();
-        prefix.cuts.extend(indexes.map(|index| self.get_cut(index)));
+        prefix.cuts.extend(indexes.map(|index| self.get_cut(index, prefix.end)));
     }
 }
 

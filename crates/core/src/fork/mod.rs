@@ -3,6 +3,7 @@
 
 mod base;
 mod column;
+mod copied_offset;
 mod cuts;
 mod edits;
 mod merges;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::base::{Base, is_base_id};
 pub(crate) use self::column::{Baseline, Column};
+pub use self::copied_offset::CopiedOffset;
 pub use self::cuts::{TransactionActivity, TransactionCut};
 pub use self::edits::{EditedPartition, ForkEdits};
 pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};

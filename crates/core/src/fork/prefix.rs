@@ -173,6 +173,20 @@ impl PrefixTable {
         }
     }
 
+    /// Needs `Feature::WideTransactionForks`.
+    pub fn compact_cuts(&mut self) {
+        let mut prefixes = Vec::new();
+        if self.cuts.is_some() {
+            self.visit_rows(|_, prefix| prefixes.push(prefix.clone()));
+        }
+        self.cuts.iter_mut().for_each(|cuts| cuts.compact(&prefixes));
+    }
+
+    /// The part of [`Self::get_heap_size`] that cuts take.
+    pub fn get_cut_size(&self) -> usize {
+        self.cuts.as_ref().map_or(0, |cuts| cuts.get_heap_size())
+    }
+
     /// The number of partitions that do not start empty at offset 0.
     pub fn get_row_count(&self) -> u32 {
         self.row_count
@@ -235,7 +249,7 @@ impl PrefixTable {
             tail_owners,
             merges,
             bases,
-            cuts,
+            cuts: _,
         } = self;
         [
             partition_gaps,
@@ -252,7 +266,7 @@ impl PrefixTable {
         .sum::<usize>()
             + merges.as_ref().map_or(0, |merges| merges.get_heap_size())
             + bases.as_ref().map_or(0, |bases| bases.get_heap_size())
-            + cuts.as_ref().map_or(0, |cuts| cuts.get_heap_size())
+            + self.get_cut_size()
     }
 
     /// The baselines, which only the catalog shares among forks.

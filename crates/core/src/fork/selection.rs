@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_groups::{GroupKey, PartitionId};
 
-use super::TransactionCut;
+use super::{CopiedOffset, TransactionCut};
 use crate::LogId;
 use crate::shard::{TransactionId, TransactionWrite, WriteTarget};
 
-/// The transactions that were decided before any offset was read.
+/// The transactions that were decided after the group offsets were read, and before any end offset was.
 #[derive(Debug, Default)]
 pub struct DecidedTransactions {
     /// By producer ID: the highest number, and whether that one is known to be committed.
@@ -35,8 +35,8 @@ impl DecidedTransactions {
 #[derive(Debug, Default)]
 pub struct TransactionSelection {
     cuts: BTreeMap<LogId, Vec<TransactionCut>>,
-    /// `None` means that the group has no offset.
-    offsets: BTreeMap<(GroupKey, PartitionId), Option<i64>>,
+    /// Those of included transactions. An excluded one has committed after the offsets were read.
+    offsets: BTreeMap<(GroupKey, PartitionId), CopiedOffset>,
 }
 
 impl TransactionSelection {
@@ -69,9 +69,10 @@ impl TransactionSelection {
                     {
                         return None;
                     }
-                    selection.offsets.insert(key, Some(change.offset));
-                } else if write.open_key.is_none() && excluded_keys.insert(key.clone()) {
-                    selection.offsets.insert(key, change.previous_offset);
+                    let (offset, metadata) = (change.offset, change.metadata.clone());
+                    selection.offsets.insert(key, CopiedOffset { partition, offset, metadata });
+                } else if write.open_key.is_none() {
+                    excluded_keys.insert(key);
                 }
             }
         }
@@ -93,18 +94,20 @@ impl TransactionSelection {
     pub fn correct_offsets(
         &self,
         namespace: &str,
-        groups: &mut BTreeMap<String, Vec<(PartitionId, i64)>>,
+        groups: &mut BTreeMap<String, Vec<CopiedOffset>>,
     ) {
         let mut corrected = BTreeMap::<&String, BTreeMap<_, _>>::new();
         for ((key, partition), offset) in &self.offsets {
             if key.namespace == namespace {
-                let read_offsets = || groups.remove(&key.group_id).into_iter().flatten().collect();
+                let read_offsets = || {
+                    let offsets = groups.remove(&key.group_id).into_iter().flatten();
+                    offsets.map(|copied| (copied.partition, copied)).collect()
+                };
                 let offsets = corrected.entry(&key.group_id).or_insert_with(read_offsets);
-                offsets.remove(partition);
-                offsets.extend(offset.map(|offset| (*partition, offset)));
+                offsets.insert(*partition, offset.clone());
             }
         }
-        let corrected = corrected.into_iter().filter(|(_, offsets)| !offsets.is_empty());
-        groups.extend(corrected.map(|(id, offsets)| (id.clone(), Vec::from_iter(offsets))));
+        let corrected = corrected.into_iter();
+        groups.extend(corrected.map(|(id, offsets)| (id.clone(), offsets.into_values().collect())));
     }
 }

@@ -158,6 +158,11 @@ impl Log {
         state.max_trimmed_time_ms = open_time_ms.or_else(sealed_time_ms).unwrap_or(0);
     }
 
+    /// No record below the log's start was appended later. Returns `None` if that is unknown.
+    pub fn get_max_trimmed_time_ms(&self) -> Option<i64> {
+        Some(self.get_state().max_trimmed_time_ms).filter(|time_ms| *time_ms > 0)
+    }
+
     /// Whether all records below `offset` are trimmed, and were appended before `time_ms`.
     pub fn has_trimmed_only_before(&self, offset: i64, time_ms: i64) -> bool {
         offset <= self.start_offset && (1..time_ms).contains(&self.get_state().max_trimmed_time_ms)

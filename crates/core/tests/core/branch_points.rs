@@ -15,7 +15,7 @@ const HOUR_MS: i64 = 60 * MINUTE_MS;
 
 fn create_offsets(group_id: &str, end_offset: i64) -> TopicOffsets {
     let groups = [(group_id.to_owned(), vec![(0, end_offset - 1)])].into();
-    TopicOffsets { end_offsets: vec![end_offset], groups, cuts: Vec::new() }
+    TopicOffsets { end_offsets: vec![end_offset], groups, ..TopicOffsets::default() }
 }
 
 fn commit_change(cluster: &mut Cluster, change: BranchPointChange) {
@@ -70,6 +70,7 @@ fn encoding_keeps_offsets_on_both_sides_of_the_end() {
     let offsets = TopicOffsets {
         end_offsets: vec![0, i64::MAX, 7],
         groups: groups.into(),
+        metadata: [("behind".to_owned(), [(1, "stream-time=5".to_owned())].into())].into(),
         cuts: vec![(
             2,
             forklog_core::fork::TransactionCut { owner_id: 1, producer_id: 9, first_offset: 5 },

@@ -1,6 +1,8 @@
 //! The encoding of prefixes.
 
-use forklog_core::fork::{Merge, Prefix, PrefixTable};
+use std::collections::BTreeSet;
+
+use forklog_core::fork::{Merge, Prefix, PrefixTable, TransactionCut};
 use forklog_core::{decode, encode};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -109,4 +111,26 @@ fn catalog_shares_offsets_among_forks_through_drops_and_restarts() {
     cluster.restart_catalog();
     // A baseline has at least 40 rows of 5 bytes.
     assert!(cluster.catalog_entries.values().all(|value| value.len() < 200));
+}
+
+#[test]
+fn compact_cuts_of_wide_transactions_fit_a_descriptor() {
+    let mut random = StdRng::seed_from_u64(1);
+    let producer_ids = BTreeSet::from_iter((0..120).map(|_| random.random_range(0..1 << 45)));
+    let create_row = |partition| {
+        let end = random.random_range(1000..1 << 32);
+        let create_cut = |&producer_id| {
+            let first_offset = end - random.random_range(1..1000);
+            TransactionCut { owner_id: 1, producer_id, first_offset }
+        };
+        let cuts = producer_ids.iter().map(create_cut).collect();
+        (partition, Prefix { end, cuts, ..Prefix::default() })
+    };
+    let rows = Vec::from_iter((0..2000).map(create_row));
+    let mut table = PrefixTable::new(&rows);
+    assert!(table.get_heap_size() > 2 << 20);
+    table.compact_cuts();
+    assert!(table.get_heap_size() < 1 << 20);
+    let table: PrefixTable = decode(&encode(&table)).unwrap();
+    assert!(rows.iter().all(|(partition, prefix)| table.get(*partition) == *prefix));
 }

@@ -276,3 +276,16 @@ fn lists_many_aborts_in_parts_and_deletes_them_with_their_chunks() {
     model.delete_chunks(end_offset + 1, Vec::new());
     assert!(count_bytes(&mut model) < 1000);
 }
+
+#[test]
+fn observation_lists_only_the_writes_to_its_partitions() {
+    let mut model = Model::new();
+    (0..2).for_each(|producer_id| model.write_record(producer_id));
+    model.end_transaction(0, Outcome::Committed);
+    let owner_ids = [model.source.root_id].into();
+    for (partitions, expected_count) in [(None, 2), (Some([0].into()), 2), (Some([1].into()), 0)] {
+        let logs = (&owner_ids, partitions.as_ref());
+        let writes = model.get_shard().list_transaction_writes(0, logs, false, false);
+        assert_eq!(writes.unwrap().len(), expected_count);
+    }
+}

@@ -275,7 +275,7 @@ impl<B: GroupBackend> Coordinator<B> {
                 .is_some_and(|indexes| indexes.contains(&partition.index.cast_signed()))
         };
         let initial_offsets =
-            self.get_initial_offsets(context, group_id, group, is_requested).await?;
+            self.get_initial_offsets(context, group_id, group, is_requested, true).await?;
         let offsets = topics.zip(grants).map(|(((name, indexes), log), grant)| {
             // sarama commits the epoch that it gets here, not that of its batches.
             let leader_epoch = log.and_then(|log| log.epoch).map_or(-1, LogEpoch::get_value);
@@ -306,6 +306,7 @@ impl<B: GroupBackend> Coordinator<B> {
         group_id: &str,
         group: Option<&StoredGroup>,
         is_requested: impl Fn(PartitionId) -> bool + Sync,
+        names_partitions: bool,
     ) -> KafkaResult<BTreeMap<PartitionId, CommittedOffset>> {
         let is_selected = |partition| {
             is_requested(partition)
@@ -315,13 +316,14 @@ impl<B: GroupBackend> Coordinator<B> {
             &context.principal,
             group_id,
             &is_selected,
+            names_partitions,
         );
         let Ok(Ok(offsets)) = timeout(CATALOG_TIMEOUT, offsets).await else {
             return Err(CATALOG_ERROR);
         };
         Ok(offsets
             .into_iter()
-            .map(|(partition, offset)| (partition, CommittedOffset { offset, ..NO_OFFSET }))
+            .map(|(id, offset, metadata)| (id, CommittedOffset { offset, metadata, ..NO_OFFSET }))
             .collect())
     }
 
@@ -333,8 +335,9 @@ impl<B: GroupBackend> Coordinator<B> {
     ) -> KafkaResult<FetchedOffsets> {
         let group_id = key.group_id.clone();
         let GroupSnapshot { group: committed, unstable_partitions } = shard.read_group(key).await?;
-        let mut offsets =
-            self.get_initial_offsets(context, &group_id, committed.as_deref(), |_| true).await?;
+        let mut offsets = self
+            .get_initial_offsets(context, &group_id, committed.as_deref(), |_| true, false)
+            .await?;
         let committed = &committed.unwrap_or_default().offsets;
         offsets.extend(
             committed.iter_offsets().filter_map(|(id, _)| Some((id, committed.get_offset(id)?))),

@@ -263,12 +263,13 @@ impl GroupBackend for FakeBackend {
         (): &(),
         _group_id: &str,
         is_selected: &(dyn Fn(PartitionId) -> bool + Sync),
-    ) -> Result<Vec<(PartitionId, i64)>, BackendError> {
+        _names_partitions: bool,
+    ) -> Result<Vec<(PartitionId, i64, String)>, BackendError> {
         let mut state = self.state.lock();
         let mut offsets = state.copied_offsets.clone();
         offsets.retain(|(partition, _)| is_selected(*partition));
         state.computed_partitions.extend(offsets.iter().map(|(partition, _)| partition));
-        Ok(offsets)
+        Ok(offsets.into_iter().map(|(id, offset)| (id, offset, String::new())).collect())
     }
 
     fn encode_topic_id(&self, topic_id: u64) -> Uuid {

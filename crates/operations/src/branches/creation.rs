@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep};
 use super::group_offsets::{encode_copied_offsets, query_current_offsets};
 use super::management::describe_branch;
 use super::rerun::{
-    add_missing_offsets, check_edits_follow_offsets, check_inputs_uncompacted, check_rerun_options,
+    add_missing_offsets, check_edits_follow_offsets, check_rerun_options,
     count_uncommitted_records, is_rerun_topic,
 };
 use super::start::BranchStart;
@@ -178,7 +178,7 @@ async fn prepare_forks(
         )
         .await
         .and_then(|mut prepared| {
-            start.apply_cuts(options, topic, &mut prepared.fork).map(|()| prepared)
+            start.apply_cuts(&access.cluster, options, topic, &mut prepared.fork).map(|()| prepared)
         });
         result.map_err(|error| RequestError {
             message: format!("{topic}: {}", error.message),
@@ -301,7 +301,6 @@ async fn commit_branch(
         let inputs = topics.iter().zip(&forks).filter(|(topic, _)| is_rerun_topic(options, topic));
         let (rerun_topics, inputs): (Vec<_>, Vec<_>) =
             inputs.map(|(topic, fork)| (topic.to_string(), fork)).unzip();
-        check_inputs_uncompacted(&start, &rerun_topics, &inputs)?;
         add_missing_offsets(&mut groups, &inputs);
         let uncommitted_record_count =
             (!inputs.is_empty()).then(|| count_uncommitted_records(&start, &groups, &inputs));

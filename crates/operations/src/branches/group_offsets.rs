@@ -10,7 +10,7 @@ use forklog_api::{BranchSummary, matches_any_pattern};
 use forklog_cluster::protocol::{GetCopiedOffsets, GroupOffsets, ListGroupOffsets};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::catalog::CopiedOffsets;
-use forklog_core::fork::TransactionSelection;
+use forklog_core::fork::{CopiedOffset, TransactionSelection};
 use forklog_core::{TopicId, encode};
 use forklog_groups::PartitionId;
 use forklog_logs::Target;
@@ -54,15 +54,15 @@ impl CurrentOffsets {
                     && (self.is_in_branch || principal.can_use_group(group_id))
                 {
                     let selected =
-                        offsets.iter().filter(|(id, _)| topic_ids.contains(&id.topic_id));
-                    groups.entry(group_id).or_default().extend(selected.copied());
+                        offsets.iter().filter(|c| topic_ids.contains(&c.partition.topic_id));
+                    groups.entry(group_id).or_default().extend(selected.map(|c| (c.partition, c)));
                 }
             }
         }
         let groups = groups.into_iter().map(|(group_id, mut offsets)| {
             // A negative offset, such as -1, means that the group has none.
-            offsets.retain(|_, offset| *offset >= 0);
-            (group_id.clone(), Vec::from_iter(offsets))
+            offsets.retain(|_, copied| copied.offset >= 0);
+            (group_id.clone(), Vec::from_iter(offsets.into_values().cloned()))
         });
         groups.filter(|(_, offsets)| !offsets.is_empty()).collect()
     }
@@ -129,7 +129,7 @@ pub(crate) fn encode_copied_offsets(groups: &GroupOffsets) -> Result<CopiedOffse
         > MAX_COPIED_BYTES
     {
         let message = format!(
-            "the offsets of {} groups exceed {MAX_COPIED_BYTES} bytes; select fewer with copy_groups",
+            "the offsets of {} groups and their metadata exceed {MAX_COPIED_BYTES} bytes; select fewer with copy_groups",
             copied.len()
         );
         return Err(RequestError::refused(message));
@@ -145,8 +145,10 @@ pub async fn get_initial_offsets(
     branch_id: TopicId,
     group_id: Option<String>,
 ) -> Result<GroupOffsets> {
-    let mut groups: GroupOffsets =
-        access.cluster.query_catalog(GetCopiedOffsets { branch_id, group_id }).await?;
+    let mut groups: GroupOffsets = access
+        .cluster
+        .query_catalog(GetCopiedOffsets { branch_id, group_id, includes_missing: false })
+        .await?;
     clamp_copied_offsets(access, principal, &mut groups).await?;
     Ok(groups)
 }
@@ -159,9 +161,10 @@ pub async fn clamp_copied_offsets(
     groups: &mut GroupOffsets,
 ) -> Result<()> {
     // A negative offset, such as -1, means that the group has none.
-    groups.values_mut().for_each(|offsets| offsets.retain(|(_, offset)| *offset >= 0));
+    groups.values_mut().for_each(|offsets| offsets.retain(|copied| copied.offset >= 0));
     let mut partitions_by_fork = BTreeMap::<_, Vec<_>>::new();
-    for (PartitionId { topic_id, index }, _) in groups.values().flatten() {
+    for CopiedOffset { partition: PartitionId { topic_id, index }, .. } in groups.values().flatten()
+    {
         partitions_by_fork.entry(*topic_id).or_default().push(*index);
     }
     let query_fork = |(fork_id, partitions): (TopicId, Vec<u32>)| async move {
@@ -175,7 +178,7 @@ pub async fn clamp_copied_offsets(
         .buffered(CONCURRENT_SHARD_QUERIES)
         .try_collect()
         .await?;
-    for (partition, offset) in groups.values_mut().flatten() {
+    for CopiedOffset { partition, offset, .. } in groups.values_mut().flatten() {
         let inherited = &ranges[&partition.topic_id][&partition.index];
         *offset = (*offset).clamp(inherited.start, inherited.end);
     }

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forklog_api::{BranchOptions, MIN_COMPACTION_LAG_MS};
+use forklog_api::{BranchOptions, matches_any_pattern};
 use forklog_cluster::protocol::GroupOffsets;
 use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_core::catalog::NewFork;
+use forklog_core::fork::CopiedOffset;
 use forklog_core::{Feature, TopicId};
 use forklog_groups::PartitionId;
 
@@ -29,38 +30,33 @@ pub(super) fn check_rerun_options(cluster: &Cluster, options: &BranchOptions) ->
 }
 
 /// Gives each group that reads one of `inputs` the start of the partitions in which it had committed
-/// nothing. With `auto.offset.reset=latest`, it would otherwise skip all records to rerun there.
+/// nothing, so that its lag counts them. It gets the start of any other partition once it asks for it.
 pub(super) fn add_missing_offsets(groups: &mut GroupOffsets, inputs: &[&NewFork]) {
     for offsets in groups.values_mut() {
         for fork in inputs {
-            let (topic_id, partitions) = (fork.parent_id, offsets.iter().map(|(id, _)| id));
+            let (topic_id, partitions) =
+                (fork.parent_id, offsets.iter().map(|copied| copied.partition));
             let committed = partitions.filter(|id| id.topic_id == topic_id).map(|id| id.index);
             let committed = BTreeSet::from_iter(committed);
             let partition_count = fork.expected_partition_count.filter(|_| !committed.is_empty());
             for index in (0..partition_count.unwrap_or(0)).filter(|i| !committed.contains(i)) {
-                offsets.push((PartitionId { topic_id, index }, fork.prefixes.get(index).start));
+                let start_offset = fork.prefixes.get(index).start;
+                offsets.push(CopiedOffset::new(PartitionId { topic_id, index }, start_offset));
             }
         }
     }
 }
 
-/// Fails if compaction can have removed records that one of `inputs` has received since the branch point.
-pub(super) fn check_inputs_uncompacted(
-    start: &BranchStart,
-    topics: &[String],
-    inputs: &[&NewFork],
-) -> Result<()> {
-    for (topic, fork) in topics.iter().zip(inputs) {
-        for (partition, &end_offset) in (0..).zip(&start.end_offsets[&fork.parent_id]) {
-            let horizon = fork.prefixes.get(partition).base.horizon;
-            if end_offset < horizon {
-                return Err(RequestError::invalid_config(format!(
-                    "partition {partition} of {topic} ended at {end_offset} at the branch point, and is compacted up to {horizon}, so the rerun would skip input; choose a later time, or raise {MIN_COMPACTION_LAG_MS} for later reruns"
-                )));
-            }
-        }
+/// A group that a rerun does not copy follows `auto.offset.reset`, so it can skip all input.
+pub(super) fn check_groups_exist(options: &BranchOptions, groups: &GroupOffsets) -> Result<()> {
+    let mut patterns = options.copy_groups.chunks(1).filter(|_| !options.rerun_topics.is_empty());
+    match patterns.find(|pattern| !groups.keys().any(|id| matches_any_pattern(pattern, id))) {
+        Some(pattern) => Err(RequestError::invalid_config(format!(
+            "no group that matches {:.249} had an offset in the branch's topics at the branch point, so the rerun could skip input; choose a later time, or omit it from copy_groups",
+            pattern[0]
+        ))),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// The lag of `groups` in `inputs` at the branch point.
@@ -71,7 +67,7 @@ pub(super) fn count_uncommitted_records(
 ) -> i64 {
     let ends = inputs.iter().map(|fork| (fork.parent_id, &start.end_offsets[&fork.parent_id]));
     let ends = BTreeMap::from_iter(ends);
-    let get_lag = |(partition, offset): &(PartitionId, i64)| {
+    let get_lag = |CopiedOffset { partition, offset, .. }: &_| {
         Some((ends.get(&partition.topic_id)?.get(partition.index as usize)? - offset).max(0))
     };
     groups.values().flatten().filter_map(get_lag).sum()
@@ -85,7 +81,8 @@ pub(super) fn check_edits_follow_offsets(
     edits: &[IndexedEdit],
 ) -> Result<()> {
     for (group_id, offsets) in groups {
-        for (partition, offset) in offsets.iter().filter(|(id, _)| id.topic_id == topic_id) {
+        let offsets = offsets.iter().filter(|copied| copied.partition.topic_id == topic_id);
+        for CopiedOffset { partition, offset, .. } in offsets {
             let first_index = edits.partition_point(|(_, edit)| edit.partition < partition.index);
             if let Some((index, edit)) = edits.get(first_index)
                 && edit.partition == partition.index

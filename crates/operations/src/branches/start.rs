@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 
 use forklog_access::{LogAccess, Principal};
-use forklog_api::{BranchOptions, format_time_ms, matches_any_pattern};
+use forklog_api::{BranchOptions, MIN_COMPACTION_LAG_MS, format_time_ms, matches_any_pattern};
 use forklog_cluster::protocol::{FindBranchPoint, GroupOffsets, PointRequest};
-use forklog_cluster::{RequestError, Result};
+use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_core::catalog::NewFork;
-use forklog_core::fork::TransactionCut;
+use forklog_core::fork::{CopiedOffset, Prefix, TransactionCut};
 use forklog_core::{Feature, TopicId};
 use forklog_groups::PartitionId;
 use forklog_logs::Target;
 
-use super::rerun::is_rerun_topic;
+use super::rerun::{check_groups_exist, is_rerun_topic};
 use crate::forks::{PreparedFork, find_compacted_cut, replace_cuts};
 
 pub(super) struct BranchStart {
@@ -67,24 +67,30 @@ impl BranchStart {
                     format_time_ms(time_ms)
                 )));
             };
-            let offsets = offsets.decode().expect("a committed branch point is valid");
+            let mut offsets = offsets.decode().expect("a committed branch point is valid");
             start.end_offsets.insert(topic_id, offsets.end_offsets);
             for (partition, cut) in offsets.cuts {
                 start.cuts.entry((topic_id, partition)).or_default().push(cut);
             }
-            for (group_id, offsets) in offsets.groups {
+            for (group_id, committed) in offsets.groups {
                 if matches_any_pattern(&options.copy_groups, &group_id)
                     && principal.can_use_group(&group_id)
                 {
-                    let convert = |(index, offset)| (PartitionId { topic_id, index }, offset);
+                    let mut metadata = offsets.metadata.remove(&group_id).unwrap_or_default();
+                    let convert = |(index, offset)| CopiedOffset {
+                        partition: PartitionId { topic_id, index },
+                        offset,
+                        metadata: metadata.remove(&index).unwrap_or_default(),
+                    };
                     start
                         .groups
                         .entry(group_id)
                         .or_default()
-                        .extend(offsets.into_iter().map(convert));
+                        .extend(committed.into_iter().map(convert));
                 }
             }
         }
+        check_groups_exist(options, &start.groups)?;
         Ok(start)
     }
 
@@ -120,6 +126,7 @@ impl BranchStart {
     /// Gives `fork` the cuts of the branch point, if it ends there.
     pub fn apply_cuts(
         &self,
+        cluster: &Cluster,
         options: &BranchOptions,
         topic: &str,
         fork: &mut NewFork,
@@ -128,10 +135,10 @@ impl BranchStart {
             return Ok(());
         }
         let topic_id = fork.parent_id;
-        replace_cuts(fork, |partition, prefix| {
+        replace_cuts(cluster, fork, |partition, prefix| {
             prefix.cuts.clear();
             prefix.add_cuts(self.cuts.get(&(topic_id, partition)).into_iter().flatten().copied());
-        });
+        })?;
         find_compacted_cut(fork).map_or(Ok(()), |partition| {
             Err(RequestError::invalid_config(format!(
                 "the branch point lies within a transaction of which partition {partition} has compacted a part; choose a later time"
@@ -146,13 +153,41 @@ impl BranchStart {
     ) -> Option<GroupOffsets> {
         let forks = BTreeMap::from_iter(forks.into_iter().map(|fork| (fork.parent_id, fork)));
         let mut groups = self.groups.clone();
-        for (PartitionId { topic_id, index }, offset) in groups.values_mut().flatten() {
+        for CopiedOffset { partition: PartitionId { topic_id, index }, offset, .. } in
+            groups.values_mut().flatten()
+        {
             *offset = forks[topic_id].prefixes.get(*index).start.max(*offset);
         }
         (groups != self.groups).then_some(groups)
     }
 
-    /// Refuses `forks`, one for each of `parents`, if the options have cut off a copied offset.
+    /// Returns why a fork with `prefix` lacks input of a reader that starts at `offset`, and a remedy.
+    fn find_missing_input(
+        &self,
+        options: &BranchOptions,
+        prefix: &Prefix,
+        offset: i64,
+    ) -> Option<String> {
+        let (start, end, horizon) = (prefix.start, prefix.end, prefix.base.horizon);
+        let remedy = match (options.history_ms, self.point_time_ms) {
+            (Some(_), _) if offset < start => "inherit more history",
+            (_, Some(_)) => "choose a later time",
+            (_, None) => "give a timestamp instead of offsets",
+        };
+        if !(start..=end).contains(&offset) {
+            return Some(format!(
+                "the branch can inherit only the offsets {start} to {end}; {remedy}"
+            ));
+        }
+        let kind = if options.rerun_topics.is_empty() { "branch" } else { "rerun" };
+        // A pass keeps its last record. Without a branch point, production's reader gets the same.
+        (offset < horizon - 1 && self.point_time_ms.is_some()).then(|| format!(
+            "the partition is compacted up to {horizon}, so the {kind} would skip input; {remedy}, or raise {MIN_COMPACTION_LAG_MS} for later branches"
+        ))
+    }
+
+    /// Refuses `forks`, one for each of `parents`, if one lacks the input from a copied offset, or a
+    /// rerun topic lacks that from the branch point.
     pub fn check_offsets_are_inherited(
         &self,
         options: &BranchOptions,
@@ -166,21 +201,34 @@ impl BranchStart {
         let forks = BTreeMap::from_iter(
             forks.filter(|(_, (topic, ..))| self.can_exclude_offsets(options, topic)),
         );
+        let find_problem = |PartitionId { topic_id, index }, offset| {
+            let (topic, parent, fork) = forks.get(&topic_id)?;
+            let prefix = fork.prefixes.get(index);
+            let offset = parent.get_source(index).find_read_offset(offset, prefix.start);
+            Some((topic, offset, self.find_missing_input(options, &prefix, offset)?))
+        };
         for (group_id, offsets) in &self.groups {
-            for &(PartitionId { topic_id, index }, offset) in offsets {
-                let Some((topic, parent, fork)) = forks.get(&topic_id) else { continue };
-                let prefix = fork.prefixes.get(index);
-                let offset = parent.get_source(index).find_read_offset(offset, prefix.start);
-                let remedy = match (options.history_ms, self.point_time_ms) {
-                    _ if (prefix.start..=prefix.end).contains(&offset) => continue,
-                    (Some(_), _) if offset < prefix.start => "inherit more history",
-                    (_, Some(_)) => "choose a later time",
-                    (_, None) => "give a timestamp instead of offsets",
-                };
-                return Err(RequestError::invalid_config(format!(
-                    "{topic}: the group {group_id:.249} would start at offset {offset} of partition {index}, but the branch can inherit only the offsets {} to {}; {remedy}, or omit the group from copy_groups",
-                    prefix.start, prefix.end
-                )));
+            for &CopiedOffset { partition, offset, .. } in offsets {
+                if let Some((topic, offset, problem)) = find_problem(partition, offset) {
+                    return Err(RequestError::invalid_config(format!(
+                        "{topic}: the group {group_id:.249} would start at offset {offset} of partition {}, but {problem}, or omit the group from copy_groups",
+                        partition.index
+                    )));
+                }
+            }
+        }
+        for (_, parent) in parents.iter().filter(|(topic, _)| is_rerun_topic(options, topic)) {
+            let topic_id = parent.get_id();
+            for index in 0..parent.get_placement().partition_count {
+                // A partition that was added after the point was empty.
+                let end_offset = self.end_offsets[&topic_id].get(index as usize).copied();
+                if let Some((topic, offset, problem)) =
+                    find_problem(PartitionId { topic_id, index }, end_offset.unwrap_or(0))
+                {
+                    return Err(RequestError::invalid_config(format!(
+                        "{topic}: partition {index} ended at offset {offset} at the branch point, but {problem}"
+                    )));
+                }
             }
         }
         Ok(())

@@ -10,7 +10,7 @@ use forklog_logs::Target;
 
 use super::group_offsets::CurrentOffsets;
 use super::start::BranchStart;
-use crate::forks::{PreparedFork, observe_transactions, retry_observation};
+use crate::forks::{Observation, PreparedFork, retry_observation};
 
 pub(super) struct WholeBranch<'a> {
     pub access: &'a LogAccess,
@@ -35,15 +35,17 @@ impl WholeBranch<'_> {
         Forks: Future<Output = Result<Vec<PreparedFork>>>,
     {
         let Self { access, principal, parents, patterns } = self;
+        let observation = Observation::new((access, principal), parents, &first_forks);
         let earlier_forks = Mutex::new(Vec::from_iter(first_forks.into_iter().map(|p| p.fork)));
         let attempt = || async {
             let copies_groups = !patterns.is_empty();
-            let observer = observe_transactions(&access.cluster, parents, copies_groups).await?;
-            let mut offsets =
-                if copies_groups { query_offsets().await? } else { CurrentOffsets::default() };
-            let prepared = query_forks().await?;
-            let selection = observer.finish().await?;
-            let forks = prepared.into_iter().map(|prepared| prepared.apply_selection(&selection));
+            let read_groups = async {
+                if copies_groups { query_offsets().await } else { Ok(CurrentOffsets::default()) }
+            };
+            let (mut offsets, prepared, selection) =
+                observation.select_transactions(copies_groups, read_groups, query_forks()).await?;
+            let forks = prepared.into_iter();
+            let forks = forks.map(|fork| fork.apply_selection(&access.cluster, &selection));
             let forks = forks.collect::<Result<Vec<_>>>()?;
             offsets.apply_selection(&selection);
             let mut start =

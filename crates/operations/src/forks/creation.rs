@@ -13,7 +13,7 @@ use forklog_cluster::protocol::PointRequest;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, ForkPointBounds, NameReuse, NewFork};
 use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
-use forklog_core::{LogId, TopicId, compute_digest};
+use forklog_core::{Feature, LogId, TopicId, compute_digest};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use futures::future::try_join_all;
@@ -81,6 +81,29 @@ pub(crate) fn check_continuous_depth(rows: &[(u32, Prefix)]) -> Result<()> {
         return Err(RequestError::new(ResponseError::PolicyViolation, message));
     }
     Ok(())
+}
+
+/// Fails if the descriptor would exceed its limit.
+pub(super) fn build_prefix_table(cluster: &Cluster, rows: &[(u32, Prefix)]) -> Result<PrefixTable> {
+    let mut prefixes = PrefixTable::new(rows);
+    if cluster.supports(Feature::WideTransactionForks) {
+        prefixes.compact_cuts();
+    }
+    let count_items = |count: fn(&Prefix) -> usize| rows.iter().map(|row| count(&row.1)).sum();
+    let (item_count, items, remedy): (usize, _, _) = match prefixes.get_heap_size() {
+        ..=MAX_DESCRIPTOR_BYTES => return Ok(prefixes),
+        size if size - prefixes.get_cut_size() > MAX_DESCRIPTOR_BYTES => {
+            (count_items(|p| p.tails.len() + p.merges.len()), "tails of its ancestors", "")
+        }
+        _ => (
+            count_items(|prefix| prefix.cuts.len()),
+            "parts of open transactions",
+            ", or repeat the request once fewer transactions are open",
+        ),
+    };
+    Err(RequestError::refused(format!(
+        "the fork would inherit {item_count} {items}, above the limit of {MAX_DESCRIPTOR_BYTES} bytes of metadata; select fewer partitions{remedy}"
+    )))
 }
 
 /// Returns the fork's ID, which is 0 with `is_dry_run`, and its partition count.
@@ -165,7 +188,7 @@ async fn attempt_creation(
         let select_point = |partition, point| select_exact_point(sorted_edits, partition, point);
         let prepare =
             || prepare_fork(access, principal, name.clone(), &parent, configs, select_point);
-        let mut fork = prepare_whole_fork(&access.cluster, &parent, prepare).await?;
+        let mut fork = prepare_whole_fork(access, principal, &parent, prepare).await?;
         if !edits.is_empty() {
             let reader = TargetReader {
                 access,
@@ -271,15 +294,7 @@ pub(crate) async fn prepare_fork(
         .collect();
     let rows = query_points(access, principal, parent, &points, (options.history_ms, true)).await?;
     check_continuous_depth(&rows)?;
-    let prefixes = PrefixTable::new(&rows);
-    if prefixes.get_heap_size() > MAX_DESCRIPTOR_BYTES {
-        let tail_count: usize =
-            rows.iter().map(|(_, prefix)| prefix.tails.len() + prefix.merges.len()).sum();
-        let message = format!(
-            "the fork would inherit {tail_count} tails of its ancestors, above the limit of {MAX_DESCRIPTOR_BYTES} bytes of metadata; select fewer partitions"
-        );
-        return Err(RequestError::new(ResponseError::PolicyViolation, message));
-    }
+    let prefixes = build_prefix_table(&access.cluster, &rows)?;
     let inherited = parent.get_key_placement(&access.cluster.map.load()).partitioner;
     let partitioner =
         options.partitioner.or(inherited).map(|value| (PARTITIONER.into(), value.to_string()));

@@ -22,5 +22,5 @@ pub(crate) use self::points::{
     query_offsets, query_prefixes, resolve_inherited_offsets, retry_on_target,
 };
 pub(crate) use self::whole_transactions::{
-    PreparedFork, find_compacted_cut, observe_transactions, replace_cuts, retry_observation,
+    Observation, PreparedFork, find_compacted_cut, replace_cuts, retry_observation,
 };

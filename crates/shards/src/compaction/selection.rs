@@ -35,6 +35,8 @@ pub(super) struct Survivors {
     pub offsets: RoaringTreemap,
     pub has_new_tombstones: bool,
     pub input_record_count: u64,
+    /// That of the last record. A marker, aborted records or a hole can follow it.
+    last_offset: Option<i64>,
 }
 
 impl Survivors {
@@ -87,6 +89,9 @@ impl<S: BatchSource> Selector<'_, S> {
                 let record = record.map_err(convert_batch_error)?;
                 let (offset, is_tombstone) = (record.offset, record.value.is_none());
                 survivors.input_record_count += 1;
+                if offsets.contains(&offset) {
+                    survivors.last_offset = survivors.last_offset.max(Some(offset));
+                }
                 match record.key.map(|key| xxh3_128_with_seed(key, self.hash_seed)) {
                     _ if !offsets.contains(&offset) => {}
                     None => _ = survivors.offsets.insert(offset as u64),
@@ -125,8 +130,6 @@ impl<S: BatchSource> Selector<'_, S> {
             }
         }
         let mut unread = start_offset..dirty_offset;
-        // The last record stays, so that a lookup by time finds the base for each time that it covers.
-        let purged_offset = purged_offset.min(horizon - 1);
         while !unread.is_empty() {
             let mut records = self.read_keys(&mut unread, hashes, survivors).await?;
             records.retain(|record| {
@@ -175,6 +178,8 @@ impl<S: BatchSource> Selector<'_, S> {
                 return Err(self.create_limit_error(excess));
             }
         }
+        // The last record stays, so that a lookup by time finds the base for each time that it covers.
+        survivors.offsets.extend(survivors.last_offset.map(|offset| offset as u64));
         Ok(survivors)
     }
 }

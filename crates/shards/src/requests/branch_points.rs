@@ -2,7 +2,8 @@
 
 use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{GetEndOffsets, ListProductionOffsets, ResponseTo};
-use forklog_core::LogId;
+use forklog_core::fork::CopiedOffset;
+use forklog_core::{Feature, LogId};
 use forklog_groups::list_stored_groups;
 use forklog_replication::Priority;
 use futures::future::try_join_all;
@@ -34,12 +35,13 @@ pub(crate) async fn list_production_offsets(
         list_stored_groups("", |key| key.namespace.is_empty(), read_page)
     };
     let groups = try_join_all(split_counts.into_iter().map(list_groups)).await?;
+    let includes_metadata = service.cluster.supports(Feature::CompleteCopiedOffsets);
     let groups = groups.into_iter().flatten().map(|(key, group)| {
+        let is_selected = |topic_id: &_| topic_ids.contains(topic_id);
+        let mut offsets = CopiedOffset::list_in_group(&group, is_selected, includes_metadata);
         // A negative offset, such as -1, means that the group has none.
-        let offsets = group
-            .iter_offsets()
-            .filter(|(partition, offset)| *offset >= 0 && topic_ids.contains(&partition.topic_id));
-        (key.group_id, Vec::from_iter(offsets))
+        offsets.retain(|copied| copied.offset >= 0);
+        (key.group_id, offsets)
     });
     Ok(groups.filter(|(_, offsets)| !offsets.is_empty()).collect())
 }

@@ -6,6 +6,7 @@ use forklog_cluster::protocol::{
     GetHistoryPositions, HistoryPosition, ListTransactionWrites, ResponseTo,
 };
 use forklog_cluster::{RequestError, Result};
+use forklog_core::Feature;
 use forklog_replication::Priority;
 use futures::future::try_join_all;
 
@@ -30,14 +31,22 @@ pub(crate) async fn list_writes(
     service: &ShardService,
     request: ListTransactionWrites,
 ) -> ResponseTo<ListTransactionWrites> {
-    let ListTransactionWrites { positions, owner_ids, includes_groups, requires_quorum } = request;
-    let owner_ids = Arc::new(owner_ids);
+    let ListTransactionWrites {
+        positions,
+        owner_ids,
+        includes_groups,
+        requires_quorum,
+        partitions,
+    } = request;
+    let logs = Arc::new((owner_ids, partitions));
+    let includes_metadata = service.cluster.supports(Feature::CompleteCopiedOffsets);
     let reads = positions.into_iter().map(|(shard_id, position)| {
-        let owner_ids = owner_ids.clone();
+        let logs = logs.clone();
         let read = move |ShardMachine { shard, .. }: &mut ShardMachine, term, is_confirmed: bool| {
             (is_confirmed || !requires_quorum).then(|| {
                 shard.check_split_count(position.split_count)?;
-                let writes = shard.list_transaction_writes(position.index, &owner_ids, includes_groups);
+                let logs = (&logs.0, logs.1.as_ref());
+                let writes = shard.list_transaction_writes(position.index, logs, includes_groups, includes_metadata);
                 writes.filter(|_| term == position.term).ok_or_else(|| {
                     RequestError::not_leader(format!(
                         "shard {shard_id} has had an election or too many transactions meanwhile; retry"

@@ -15,12 +15,14 @@ const HISTORY_DURATION_MS: i64 = 15_000;
 const MAX_HISTORY_ITEM_COUNT: usize = 16_384;
 
 #[wire_format]
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct OffsetChange {
     pub partition: PartitionId,
-    /// The group's committed offset before the transaction.
+    /// The group's committed offset before the transaction. Only release 0.4 uses it.
     pub previous_offset: Option<i64>,
     pub offset: i64,
+    #[tag(224)]
+    pub metadata: String,
 }
 
 #[wire_format]
@@ -49,7 +51,9 @@ impl TransactionWrite {
     fn count_items(&self) -> usize {
         match &self.target {
             WriteTarget::Log { .. } => 1,
-            WriteTarget::Group(group) => 2 + group.1.len(),
+            WriteTarget::Group(group) => {
+                2 + group.1.iter().map(|c| 1 + c.metadata.len() / size_of::<Self>()).sum::<usize>()
+            }
         }
     }
 }
@@ -91,6 +95,7 @@ impl Shard {
             partition,
             previous_offset: group.and_then(|group| group.find_offset(partition)),
             offset: staged.offset,
+            metadata: staged.metadata.clone(),
         });
         WriteTarget::Group(Box::new((key.clone(), changes.collect())))
     }
@@ -121,15 +126,19 @@ impl Shard {
     pub fn list_transaction_writes(
         &self,
         position: u64,
-        owner_ids: &BTreeSet<TopicId>,
+        (owner_ids, partitions): (&BTreeSet<TopicId>, Option<&BTreeSet<u32>>),
         includes_groups: bool,
+        includes_metadata: bool,
     ) -> Option<Vec<TransactionWrite>> {
+        let is_observed = |log_id: &LogId| {
+            owner_ids.contains(&log_id.owner_id)
+                && partitions.is_none_or(|partitions| partitions.contains(&log_id.partition))
+        };
         let history = &self.transactions.history;
         let skipped_count = position.checked_sub(history.first_position)? as usize;
         let committed = history.writes.iter().skip(skipped_count).map(|(write, _)| write.clone());
         let in_logs = self.transactions.open.iter().filter_map(|(&(log_id, _), open)| {
-            let first_offset =
-                open.first_offset.filter(|_| owner_ids.contains(&log_id.owner_id))?;
+            let first_offset = open.first_offset.filter(|_| is_observed(&log_id))?;
             Some((&open.transaction, self.describe_log_write(log_id, first_offset)))
         });
         let in_groups = self.transactions.staged.iter().filter(|_| includes_groups);
@@ -143,9 +152,12 @@ impl Shard {
         });
         let mut writes = Vec::from_iter(committed.chain(open));
         writes.retain_mut(|write| match &mut write.target {
-            WriteTarget::Log { log_id, .. } => owner_ids.contains(&log_id.owner_id),
+            WriteTarget::Log { log_id, .. } => is_observed(log_id),
             WriteTarget::Group(group) => {
                 group.1.retain(|change| owner_ids.contains(&change.partition.topic_id));
+                if !includes_metadata {
+                    group.1.iter_mut().for_each(|change| change.metadata.clear());
+                }
                 includes_groups && !group.1.is_empty()
             }
         });

@@ -1,0 +1,36 @@
+//! A consumer group's offset, as a branch or a branch point copies it.
+
+use forklog_encoding::wire_format;
+use forklog_groups::{PartitionId, StoredGroup};
+
+/// Without metadata, it has the encoding of the pair of its other fields.
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopiedOffset {
+    pub partition: PartitionId,
+    pub offset: i64,
+    /// Empty without `Feature::CompleteCopiedOffsets`.
+    #[tag(225)]
+    pub metadata: String,
+}
+
+impl CopiedOffset {
+    pub fn new(partition: PartitionId, offset: i64) -> Self {
+        Self { partition, offset, metadata: String::new() }
+    }
+
+    /// The offsets of `group` in the topics that pass `is_selected`.
+    pub fn list_in_group(
+        group: &StoredGroup,
+        is_selected: impl Fn(&u64) -> bool,
+        includes_metadata: bool,
+    ) -> Vec<Self> {
+        let offsets =
+            group.iter_offsets().filter(|(partition, _)| is_selected(&partition.topic_id));
+        let copy = |(partition, offset)| {
+            let metadata = includes_metadata.then(|| group.find_metadata(partition)).flatten();
+            Self { partition, offset, metadata: metadata.unwrap_or_default() }
+        };
+        offsets.map(copy).collect()
+    }
+}
