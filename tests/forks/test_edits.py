@@ -13,6 +13,7 @@ from support.cluster import Cluster
 from support.commands import run_command_with_input
 from support.http import HttpClient, get_records_path
 from support.transactions import start_producer, write_value
+from support.usage import sum_metric
 from support.waiting import TIMEOUT_S
 
 
@@ -142,3 +143,21 @@ def test_edit_that_needs_a_record_behind_an_open_transaction_is_refused(
     assert "which an open transaction hides" in str(response.parse_json())
     producer.commit_transaction(TIMEOUT_S)
     api.fetch_json("POST", "/v1/forks", body)
+
+
+def test_close_edits_share_their_reads(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str, name: str
+) -> None:
+    """Each read examines the whole batch of 0.5 MB, so one for each edit would exceed the quota."""
+    values = [f"{index:1000}" for index in range(500)]
+    api.append_values(topic, values)
+    options = ["--role=agent", "--read=*", "--quota=replay_mb_per_second=5"]
+    token = cluster.run_command("user", "create", name, *options)["token"]
+    agent = HttpClient(api.address, {"Authorization": f"Bearer {token}"})
+    nodes = cluster.nodes
+    delay_count = sum_metric(nodes, "replay_quota_delays_total")
+    edits = [create_edit(offset, "replace", key="k") for offset in range(0, 500, 4)]
+    edits += [create_edit(offset, "replace", value="v") for offset in range(1, 500, 4)]
+    agent.create_fork(fork, topic, edits=edits)
+    assert sum_metric(nodes, "replay_quota_delays_total") == delay_count
+    assert api.read_values(fork) == ["v" if i % 4 == 1 else value for i, value in enumerate(values)]

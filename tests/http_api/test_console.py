@@ -689,3 +689,22 @@ def test_records_and_forks_name_a_paused_node_and_recover(
             os.kill(cluster.nodes[1].pid, signal.SIGCONT)
         expect(page.locator(selector).first).to_be_visible()
         expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_promotion_counts_no_aborted_record(
+    page: Page, cluster: Cluster, api: HttpClient, name: str, fork: str
+) -> None:
+    cluster.create_topic(name, 1, "fork.promote.enable=true")
+    api.create_fork(fork, name)
+    producer = start_producer(cluster, name)
+    write_value(producer, fork, b"aborted")
+    producer.abort_transaction(TIMEOUT_S)
+    for message in ["0 own records", "1 own records"]:
+        page.goto("/")
+        page.goto(f"/#/forks?name={fork}")
+        page.get_by_role("button", name="Promote").click()
+        dialog = page.get_by_role("dialog")
+        expect(dialog).to_contain_text(re.compile("Appends (the committed records|1 record) to"))
+        dialog.get_by_role("button", name="Promote").click()
+        expect(page.locator(".notice.good")).to_contain_text(message)
+        api.append_values(fork, ["plain"])

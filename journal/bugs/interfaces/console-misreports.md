@@ -13,8 +13,9 @@
 | Follow stayed green after a drop | Only retriable errors changed the dot | It says that it has ended. |
 | Dropping a branch's fork did not name the branch | | The confirmation does. |
 | "Since" refused the Time column's text | It has no zone | The console adds UTC. |
+| A promotion of aborted records promised to append them | It counted offsets | It names only the committed records. |
 | A refused promotion advised dropping forks | All refusals share one hint | The hint refers to the message, which names the config. |
 
-**Tests.** The last six tests of `tests/http_api/test_console.py`. None covers the tile's text.
+**Tests.** The last seven tests of `tests/http_api/test_console.py`. None covers the tile's text.
 
 **Cost.** Not measured.

@@ -16,7 +16,7 @@ use forklog_logs::{MAX_FORK_ENTRY_SIZE, Target};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 
-use super::records::build_edit_batch;
+use super::records::{OriginalReader, READ_AHEAD_LENGTH, build_edit_batch};
 use super::{IndexedEdit, create_edit_error};
 use crate::forks::{check_continuous_depth, retry_on_target};
 use crate::records::TargetReader;
@@ -56,30 +56,48 @@ fn check_offsets(parent: &Target, fork: &NewFork, edits: &[IndexedEdit]) -> Resu
     Ok(())
 }
 
+/// `edits` are in one partition. The result ends early once it exceeds [`MAX_EDIT_BYTES`].
+async fn build_group(
+    parent: TargetReader<'_>,
+    fork: &NewFork,
+    edits: &[IndexedEdit<'_>],
+) -> Result<Vec<Bytes>> {
+    let (_, last) = edits[edits.len() - 1];
+    let prefix = fork.prefixes.get(last.partition);
+    let reader = &mut OriginalReader::new(parent, prefix.end.min(last.offset + 1));
+    let (mut batches, mut byte_count) = (Vec::new(), 0);
+    for &edit in edits {
+        let batch =
+            build_edit_batch(reader, edit, prefix.start..prefix.end, fork.created_at_ms).await?;
+        byte_count += batch.len();
+        batches.push(batch);
+        if byte_count > MAX_EDIT_BYTES {
+            break;
+        }
+    }
+    Ok(batches)
+}
+
 async fn build_batches(
     parent: TargetReader<'_>,
     fork: &NewFork,
     edits: &[IndexedEdit<'_>],
     byte_count: &mut usize,
 ) -> Result<Vec<Bytes>> {
-    let builds = Vec::from_iter(edits.iter().map(|&(index, edit)| {
-        let prefix = fork.prefixes.get(edit.partition);
-        Box::pin(build_edit_batch(
-            parent,
-            (index, edit),
-            prefix.start..prefix.end,
-            fork.created_at_ms,
-        ))
-    }));
+    let get_group = |(_, edit): &IndexedEdit| (edit.partition, edit.offset / READ_AHEAD_LENGTH);
+    let groups = edits.chunk_by(|a, b| get_group(a) == get_group(b));
+    let builds = Vec::from_iter(groups.map(|group| Box::pin(build_group(parent, fork, group))));
     let (mut builds, mut batches) =
         (futures::stream::iter(builds).buffered(CONCURRENT_READS), Vec::new());
-    while let Some(batch) = builds.try_next().await? {
-        *byte_count += batch.len();
-        if *byte_count > MAX_EDIT_BYTES {
-            let problem = format!("the edited records exceed {MAX_EDIT_BYTES} bytes in total");
-            return Err(create_edit_error(edits[batches.len()].0, problem));
+    while let Some(group) = builds.try_next().await? {
+        for batch in group {
+            *byte_count += batch.len();
+            if *byte_count > MAX_EDIT_BYTES {
+                let problem = format!("the edited records exceed {MAX_EDIT_BYTES} bytes in total");
+                return Err(create_edit_error(edits[batches.len()].0, problem));
+            }
+            batches.push(batch);
         }
-        batches.push(batch);
     }
     Ok(batches)
 }

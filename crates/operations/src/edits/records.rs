@@ -12,35 +12,59 @@ use forklog_kafka::records::create_gap_batches;
 use super::{IndexedEdit, create_edit_error};
 use crate::records::{MAX_SCAN_BYTES, TargetReader, build_batch};
 
+/// Edits within this many offsets share their reads, each of which can decompress a large batch.
+pub(super) const READ_AHEAD_LENGTH: i64 = 256;
+
+/// Reads the parent's records for consecutive edits of one partition.
+pub(super) struct OriginalReader<'a> {
+    parent: TargetReader<'a>,
+    /// Above the last edit's offset.
+    read_ahead_end: i64,
+    /// The offsets and the records of the last page without values, and of the last with them.
+    pages: [(Range<i64>, Vec<Record>); 2],
+}
+
+impl<'a> OriginalReader<'a> {
+    pub fn new(parent: TargetReader<'a>, read_ahead_end: i64) -> Self {
+        Self { parent, read_ahead_end, pages: Default::default() }
+    }
+}
+
 /// Returns the parent's first record in `offsets`, whose value is empty unless `needs_value`.
 async fn read_first_record(
-    parent: TargetReader<'_>,
+    OriginalReader { parent, read_ahead_end, pages }: &mut OriginalReader<'_>,
     (index, edit): IndexedEdit<'_>,
     mut offsets: Range<i64>,
     needs_value: bool,
 ) -> Result<Option<Record>> {
     let max_value_bytes = (!needs_value).then_some(0);
-    let limits = PageLimits { record_count: 1, byte_count: MAX_EDIT_BYTES as u32, max_value_bytes };
+    let (page_offsets, records) = &mut pages[usize::from(needs_value)];
     while !offsets.is_empty() {
+        if page_offsets.contains(&offsets.start) {
+            if let Some(record) = records.iter().find(|record| offsets.contains(&record.offset)) {
+                return Ok(Some(record.clone()));
+            }
+            offsets.start = page_offsets.end;
+            continue;
+        }
+        let record_count = (*read_ahead_end - offsets.start).clamp(1, READ_AHEAD_LENGTH) as u32;
         let scan = Scan {
             offset: Some(offsets.start),
-            end_offset: Some(offsets.end),
+            end_offset: Some(offsets.end.max(*read_ahead_end)),
             filter: Filter::ALL,
-            limits,
+            limits: PageLimits { record_count, byte_count: MAX_EDIT_BYTES as u32, max_value_bytes },
             max_scan_bytes: MAX_SCAN_BYTES,
             is_own_only: false,
         };
-        let mut page = parent.scan_partition(edit.partition, scan).await.map_err(|error| {
-            match error.is(ResponseError::OffsetOutOfRange) {
-                true => create_edit_error(index, error.message),
-                false => error,
-            }
-        })?;
-        if let Some(record) = page.records.pop() {
-            return Ok(Some(record));
-        }
-        offsets.start = page.next_offset;
-        if !offsets.is_empty() && offsets.start >= page.end_offset {
+        let page =
+            parent.scan_partition(edit.partition, scan).await.map_err(|error| {
+                match error.is(ResponseError::OffsetOutOfRange) {
+                    true => create_edit_error(index, error.message),
+                    false => error,
+                }
+            })?;
+        (*page_offsets, *records) = (offsets.start..page.next_offset, page.records);
+        if page_offsets.is_empty() && offsets.start >= page.end_offset {
             let problem = format!(
                 "it needs the record at offset {} of partition {}, which an open transaction hides; repeat the request after that transaction",
                 offsets.start, edit.partition
@@ -52,7 +76,7 @@ async fn read_first_record(
 }
 
 async fn complete_replacement(
-    parent: TargetReader<'_>,
+    parent: &mut OriginalReader<'_>,
     (index, edit): IndexedEdit<'_>,
     mut fields: EditRecord,
 ) -> Result<EditRecord> {
@@ -77,11 +101,12 @@ async fn complete_replacement(
 
 /// The timestamp of the record that follows an insertion, or else of the one that precedes it.
 async fn find_adjacent_timestamp(
-    parent: TargetReader<'_>,
+    parent: &mut OriginalReader<'_>,
     (index, edit): IndexedEdit<'_>,
     inherited: Range<i64>,
 ) -> Result<Option<i64>> {
-    let find_record = |offsets| read_first_record(parent, (index, edit), offsets, false);
+    let mut find_record =
+        async |offsets| read_first_record(parent, (index, edit), offsets, false).await;
     if let Some(record) = find_record(edit.offset..inherited.end).await? {
         return Ok(Some(record.timestamp_ms));
     }
@@ -102,7 +127,7 @@ async fn find_adjacent_timestamp(
 
 /// Returns a batch of one offset. The fork inherits the offsets `inherited` of the edit's partition.
 pub(super) async fn build_edit_batch(
-    parent: TargetReader<'_>,
+    parent: &mut OriginalReader<'_>,
     (index, edit): IndexedEdit<'_>,
     inherited: Range<i64>,
     now_ms: i64,
