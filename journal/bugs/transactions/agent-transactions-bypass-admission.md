@@ -10,6 +10,6 @@
 
 The refusal is `COORDINATOR_LOAD_IN_PROGRESS`, which clients already get during an election. Commits, aborts and epoch bumps always pass.
 
-**Tests.** `long_names_count_against_the_participants_of_agents`. No test asserts the speed of the index.
+**Tests.** `agent_ends_its_transaction_but_adds_nothing_while_forks_lack_disk_space`, `long_names_count_against_the_participants_of_agents`. No test asserts the speed of the index.
 
 **Cost.** An agent's addition of 2,000 partitions takes about 25 ms of the pacer's initial rate, by calculation. Not measured.

@@ -10,4 +10,6 @@
 
 **What remains.** A node that dies during the lookup still ends the producer, which is the client's defect.
 
+**Test.** `isolated_node_answers_the_coordinator_lookup_of_aiokafka`.
+
 **Cost.** None known; not measured.

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use forklog_core::LogId;
+use forklog_core::membership::TERM_AND_VERSION_STEP;
 use forklog_core::shard::{
     CoordinatorCommand, CoordinatorState, EndTarget, LogParticipant, MAX_KEY_COUNTS,
     MAX_PARTICIPANT_COUNT, Outcome, Participant, ProducerEpoch, ShardCommand, ShardOutput,
     Transaction, TransactionCommand, TransactionError, TransactionKey, TransactionStatus,
     is_foreign_producer_id,
 };
+use forklog_core::{LogId, encode};
 
 use crate::cluster::Cluster;
 
@@ -141,6 +142,29 @@ fn restored_cluster_replaces_the_producer_id_of_its_predecessor() {
         cluster.coordinate_in(2, key, command).unwrap().producer.producer_id,
         old.producer_id
     );
+}
+
+#[test]
+fn first_epoch_after_a_forced_recovery_takes_a_new_producer_id() {
+    let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
+    let old = cluster.initialize(key, None).unwrap();
+    let command = CoordinatorCommand::Initialize { timeout_ms: 1000, expected: None };
+    let command = TransactionCommand::Coordinate {
+        key: key.clone(),
+        cluster_uid: 1,
+        command,
+        has_guards: true,
+    };
+    let entry = encode(&ShardCommand::Transaction {
+        time_ms: 1_800_000_001_000,
+        command: Box::new(command),
+    });
+    let shard = &mut cluster.shards[0][0].shard;
+    let has_old_id = [2, 2 + TERM_AND_VERSION_STEP].map(|term| {
+        shard.apply(term, &entry, |_| ());
+        shard.get_coordinator_state(key).unwrap().producer.producer_id == old.producer_id
+    });
+    assert_eq!(has_old_id, [true, false]);
 }
 
 #[test]

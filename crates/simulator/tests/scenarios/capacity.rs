@@ -1,7 +1,7 @@
 //! The limits on a node's disk and memory use.
 
 mod disk_account;
-mod disk_pressure;
+pub mod disk_pressure;
 mod restarts;
 mod write_failures;
 

@@ -43,5 +43,6 @@ mod reused_names;
 mod revocation;
 mod scenario;
 mod security;
+mod timestamp_bounds;
 mod transactions;
 mod upgrades;

@@ -10,6 +10,7 @@ use forklog_encoding::wire_format;
 use forklog_groups::is_within_share;
 
 use super::{Outcome, Participant, Transaction, TransactionError, TransactionId, TransactionKey};
+use crate::membership::TERM_AND_VERSION_STEP;
 use crate::shard::producer_ids::{allocate_plain_id, can_tag_ids, has_tag};
 use crate::shard::{Shard, is_foreign_producer_id, tag_producer_id};
 
@@ -77,6 +78,7 @@ pub enum CoordinatorCommand {
 #[derive(Clone, Copy)]
 pub(super) struct CommandContext {
     pub cluster_uid: u64,
+    pub term: u64,
     pub time_ms: i64,
     pub has_guards: bool,
 }
@@ -129,6 +131,9 @@ pub struct CoordinatorState {
     /// producer can have missed the response.
     previous: Option<(ProducerEpoch, Option<Outcome>)>,
     update_time_ms: i64,
+    /// The shard's term when the epoch started. It is 0 before protocol 7.
+    #[tag(185)]
+    epoch_term: u64,
 }
 
 impl CoordinatorState {
@@ -300,18 +305,22 @@ impl Shard {
         Ok(state)
     }
 
-    /// Takes a new producer ID after the last epoch, and unless the ID has this cluster's tag.
+    /// Takes a new producer ID after the last epoch or a forced recovery, and unless the ID has this
+    /// cluster's tag.
     fn advance_epoch(
         &mut self,
         state: &mut CoordinatorState,
         previous: Option<(ProducerEpoch, Option<Outcome>)>,
-        CommandContext { cluster_uid, time_ms, has_guards }: CommandContext,
+        CommandContext { cluster_uid, term, time_ms, has_guards }: CommandContext,
     ) {
         let ProducerEpoch { producer_id, epoch } = state.producer;
         state.previous = previous;
         let needs_tag = is_foreign_producer_id(producer_id, cluster_uid)
             || (has_guards && !has_tag(producer_id) && can_tag_ids(self.shard_id, time_ms));
-        state.producer = if epoch < MAX_EPOCH && !needs_tag {
+        // The lost replicas can have started later epochs.
+        let may_be_recovered = has_guards && term >= state.epoch_term + TERM_AND_VERSION_STEP;
+        state.epoch_term = if has_guards { term } else { 0 };
+        state.producer = if epoch < MAX_EPOCH && !needs_tag && !may_be_recovered {
             ProducerEpoch { producer_id, epoch: epoch + 1 }
         } else {
             let next_sequence = &mut self.counters.next_producer_sequence;

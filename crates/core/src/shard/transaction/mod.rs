@@ -217,7 +217,8 @@ impl Shard {
                 let get_outcome = |state: &CoordinatorState| state.latest.as_ref()?.outcome;
                 let was_undecided =
                     self.get_coordinator_state(&key).and_then(get_outcome).is_none();
-                let context = coordinator::CommandContext { cluster_uid, time_ms, has_guards };
+                let context =
+                    coordinator::CommandContext { cluster_uid, term, time_ms, has_guards };
                 match self.apply_coordinator_command(key, command, context) {
                     Ok(state) => {
                         let decision = get_outcome(&state).filter(|_| was_undecided);

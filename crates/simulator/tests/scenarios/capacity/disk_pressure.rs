@@ -311,7 +311,7 @@ fn fork_in_use_outlives_an_exhausted_pin_budget() {
 }
 
 /// Adds a file of `byte_count` bytes to the data directory of a follower.
-async fn fill_follower_disk(scenario: &Scenario, byte_count: usize) -> Result<()> {
+pub async fn fill_follower_disk(scenario: &Scenario, byte_count: usize) -> Result<()> {
     let follower = scenario.cluster.list_other_nodes(scenario.get_roles().await?.0)[0];
     let (disk, path) = (follower.get_server()?.0.disk, follower.get_data_path("padding"));
     let file = disk.open(&path, OpenMode { create: true, direct: false }).await?;

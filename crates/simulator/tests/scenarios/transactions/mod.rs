@@ -1,5 +1,6 @@
 //! Transactions of both protocol generations, driven request by request.
 
+mod availability;
 mod evicted_aborts;
 mod faults;
 mod forks;
