@@ -13,7 +13,8 @@ from support.links import (
     open_link,
     produce_records,
 )
-from support.waiting import wait_until
+from support.transactions import start_producer, write_value
+from support.waiting import TIMEOUT_S, wait_until
 
 
 def wait_for_offset(link: Link, group_id: str, expected: int) -> None:
@@ -78,3 +79,27 @@ def test_consumer_below_the_first_offset_reaches_the_end_of_an_empty_partition(
         produce_records(second_cluster, name, 1)
         [record] = wait_until(lambda: consumer.consume(1, 0.2), "the first record")
         assert (record.error(), record.offset()) == (None, 50)
+
+
+def test_failover_starts_a_group_in_each_partition_without_a_copied_offset(link: Link) -> None:
+    create_topic(link.source, link.name, 2)
+    produce_records(link.source, link.name, 10, [0, 1])
+    commit_offsets(link.source, link.name, link.name, {0: 4})
+    link.create()
+    link.start_process()
+    wait_for_offset(link, link.name, 4)
+    link.run_command("cutover", "--accept-data-loss")
+    assert [fetch_offset(link.target, link.name, link.name, index) for index in (0, 1)] == [4, 0]
+
+
+def test_group_gets_the_start_while_its_offsets_wait_for_a_transaction(link: Link) -> None:
+    create_topic(link.source, link.name)
+    produce_records(link.source, link.name, 10)
+    producer = start_producer(link.source, link.name)
+    write_value(producer, link.name, b"open")
+    commit_offsets(link.source, link.name, link.name, {0: 4})
+    link.create()
+    link.start_process()
+    wait_for_offset(link, link.name, 0)
+    producer.commit_transaction(TIMEOUT_S)
+    wait_for_offset(link, link.name, 4)

@@ -1,6 +1,7 @@
 """What `forklog cluster recover` keeps, drops and revokes."""
 
 import json
+import ssl
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,6 +10,7 @@ import forklog
 import pytest
 
 from support.cluster import Cluster, get_binary, run_cluster, start_process
+from support.raw import Connection
 from support.waiting import wait_until
 
 
@@ -73,6 +75,19 @@ def test_snapshot_of_a_continuous_fork_survives(cluster: Cluster) -> None:
     assert [group["dropped_fork_count"] for group in recover_from_node_2(cluster)] == [0, 0, 0]
     with connect_client(cluster, token) as client, client.get_topic("snapshot") as snapshot:
         assert [record.value for record in snapshot.replay_records()] == [b"orders", b"shadow"]
+
+
+def test_recovery_closes_the_connections_of_a_branch(cluster: Cluster) -> None:
+    cluster.run_command("topic", "create", "orders", "--partitions=1")
+    config = cluster.run_command("branch", "create", "storm", "--topics=orders")["kafka_config"]
+    connection = Connection(cluster.nodes[2].kafka_address, ca_file=cluster.ca_file)
+    connection.authenticate(config["sasl.username"], config["sasl.password"])
+    # With this entry, node 2 stores that the branch's creation is committed.
+    cluster.run_command("topic", "create", "later", "--partitions=1")
+    cluster.kill_nodes([3])
+    recover_from_node_2(cluster)
+    with pytest.raises((AssertionError, ConnectionError, ssl.SSLError)):
+        wait_until(lambda: connection.fetch_partition("orders", 0) is None, "the disconnection")
 
 
 def test_revocations_that_the_survivor_missed_still_hold(cluster: Cluster) -> None:

@@ -28,7 +28,9 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
         }),
         CatalogQuery::FindDroppedBranches(request) => {
             respond_now(request, |FindDroppedBranches { mut branch_ids }| {
-                branch_ids.retain(|&id| catalog.get_branch_by_id(id).is_none());
+                // A forced recovery revokes a credential by clearing its hash.
+                let is_revoked = |entry: &BranchEntry| entry.branch.password_hash.0.is_empty();
+                branch_ids.retain(|&id| catalog.get_branch_by_id(id).is_none_or(is_revoked));
                 Ok(branch_ids)
             })
         }

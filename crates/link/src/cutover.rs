@@ -15,6 +15,7 @@ use crate::groups::{
 };
 use crate::process::run_process;
 use crate::source_topics::follow_topics;
+use crate::start_offsets::complete_group_offsets;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A link cannot fence the source's producers. This time only exposes one that was overlooked.
@@ -76,6 +77,7 @@ pub async fn force_cutover(target: &Client, name: &str) -> Result<LinkStatus> {
     let mut link = confirm_link(target, name).await?;
     if link.state != LinkState::CutOver {
         link = set_state(target, &link, LinkState::Closed).await?;
+        complete_group_offsets(target, &link).await?;
     }
     let status = get_status(target, name).await?;
     set_state(target, &link, LinkState::CutOver).await?;

@@ -18,15 +18,18 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
 
 use crate::Clients;
-use crate::administration::read_copies;
+use crate::administration::{find_link, read_copies};
 use crate::source_topics::{list_topic_names, read_source_metadata};
+use crate::start_offsets::add_start_offsets;
 
-const CONCURRENT_REQUEST_COUNT: usize = 16;
+pub(crate) const CONCURRENT_REQUEST_COUNT: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// While a round waits for records, it adds start offsets at every so many polls.
+const POLLS_PER_START_CHECK: usize = 4;
 const REQUIRE_STABLE_VERSION: i16 = 7;
 
 /// With `is_final`, it waits for the offsets of an open transaction.
-async fn fetch_offsets(
+pub(crate) async fn fetch_offsets(
     connection: Connection,
     topic_ids: &BTreeMap<&str, u64>,
     group_id: &str,
@@ -183,17 +186,26 @@ pub(crate) async fn follow_groups(clients: &Clients, link: &Link) -> Result<()> 
         }
     }
     let earlier = read_copies(target, link).await?;
-    loop {
+    for poll_count in 1.. {
         let copies = read_copies(target, link).await?;
         let has_reached_ends = copies.iter().zip(&ends).all(|(copy, end)| copy.end_offset >= *end);
         if has_reached_ends && is_read_since(&copies, &earlier) {
             return commit_offsets(clients, link, groups, &ends).await.map(drop);
         }
-        if copies.iter().any(|copy| copy.position.stop_reason.is_some()) {
-            return Ok(());
+        let is_stopped = copies.iter().any(|copy| copy.position.stop_reason.is_some());
+        if is_stopped || !has_reached_ends && poll_count % POLLS_PER_START_CHECK == 0 {
+            if find_link(target, &link.settings.name).await?.epoch != link.epoch {
+                break;
+            }
+            let current = read_source_offsets(clients, link, false).await?;
+            add_start_offsets(target, link, &current).await?;
+        }
+        if is_stopped {
+            break;
         }
         sleep(POLL_INTERVAL).await;
     }
+    Ok(())
 }
 
 /// Whether a link process has read each partition since the copies were `earlier`. Until then, an

@@ -27,6 +27,7 @@ mod fetch_session;
 mod groups;
 mod process;
 mod source_topics;
+mod start_offsets;
 
 pub use administration::{create_link, find_link, get_status, list_links, resume_partitions};
 pub use cutover::{CutoverOptions, cut_over, force_cutover};

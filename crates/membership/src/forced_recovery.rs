@@ -3,6 +3,7 @@
 //! It needs no controller, since the controller can be one of those groups.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use forklog_api::{RecoveredGroup, RecoveryRequest};
 use forklog_cluster::protocol::{
@@ -24,11 +25,15 @@ use forklog_replication::{
     GroupId, Host, Priority, ReplicaError, ReplicaSummary, StateMachine, SuffixReplacement,
 };
 use forklog_shards::{ShardMachine, ShardService};
+use tokio::time::{Instant, sleep};
 
 use crate::formation::explain_missing_map;
 use crate::membership::Membership;
 use crate::rewind::{create_overtaken_error, rewind_catalog};
 use crate::split_recovery::reopen_splits;
+
+const NEW_REPLICA_TIMEOUT: Duration = Duration::from_secs(10);
+const NEW_REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 type Survivors = Vec<(NodeId, ReplicaSummary)>;
 
@@ -296,6 +301,43 @@ pub async fn recover_groups(
     membership: &Membership,
     request: &RecoveryRequest,
 ) -> Result<Vec<RecoveredGroup>> {
+    let mut new_shards = Vec::new();
+    let mut groups = recover_existing_groups(membership, request, &mut new_shards).await?;
+    // The parent of such a shard can be frozen, and only the shard's leader ends that.
+    if request.accepts_data_loss && !new_shards.is_empty() {
+        wait_for_replicas(&membership.cluster, &request.lost_node_ids, &new_shards).await?;
+        groups.extend(recover_existing_groups(membership, request, &mut Vec::new()).await?);
+    }
+    Ok(groups)
+}
+
+async fn wait_for_replicas(
+    cluster: &Cluster,
+    lost_ids: &BTreeSet<NodeId>,
+    groups: &[Group],
+) -> Result<()> {
+    let deadline = Instant::now() + NEW_REPLICA_TIMEOUT;
+    loop {
+        let survivors = list_survivors(cluster, &cluster.map.load_full(), lost_ids).await?;
+        let Some(group) = groups.iter().find(|group| !survivors.contains_key(group)) else {
+            return Ok(());
+        };
+        if Instant::now() > deadline {
+            return Err(RequestError::refused(format!(
+                "the new {group} has no replica yet; run the command again to recover it, and see \
+                 the audit log for dropped forks"
+            )));
+        }
+        sleep(NEW_REPLICA_POLL_INTERVAL).await;
+    }
+}
+
+/// Adds to `new_shards` those that have lost their majority before the creation of any remaining replica.
+async fn recover_existing_groups(
+    membership: &Membership,
+    request: &RecoveryRequest,
+    new_shards: &mut Vec<Group>,
+) -> Result<Vec<RecoveredGroup>> {
     let cluster = &*membership.cluster;
     let (lost_ids, accepts_data_loss) = (&request.lost_node_ids, request.accepts_data_loss);
     adopt_latest_map(cluster, lost_ids).await?;
@@ -321,6 +363,8 @@ pub async fn recover_groups(
             // The replicas of a new shard are created once the controller has confirmed that it is new.
             let is_new_shard = group != Group::Controller && assignment.configuration.version == 0;
             if is_new_shard && !replicas.iter().copied().all(is_lost) {
+                let has_quorum = assignment.configuration.has_quorum(|id| !is_lost(id));
+                new_shards.extend((!has_quorum).then_some(group));
                 continue;
             }
             return Err(RequestError::refused(format!(

@@ -91,7 +91,7 @@ pub(crate) async fn watch_branches(
         let dropped =
             dropped_ids.iter().filter_map(|branch_id| connections.remove(branch_id)).flatten();
         for state in dropped.filter_map(|connection| connection.upgrade()) {
-            state.close_connection("the branch was dropped");
+            state.close_connection("the branch was dropped, or its credential revoked");
         }
     }
 }

@@ -153,6 +153,33 @@ fn survivor_of_any_step_of_a_split_keeps_its_records_and_serves_groups() {
     }
 }
 
+#[test]
+fn one_recovery_finishes_a_split_whose_child_has_no_surviving_replica_yet() {
+    run_unsupervised(&create_settings(3, 0, 1), async |scenario| {
+        scenario.append_records(TOPIC, 0..100).await?;
+        sleep(Duration::from_secs(2)).await;
+        let status = scenario.cluster.get_node(1).get_cluster_status().await?;
+        let leader = scenario.cluster.get_node(status.controller_leader.context("no controller")?);
+        let others = scenario.cluster.list_other_nodes(leader);
+        let (survivor, disk) = (others[0], others[0].host.get_disk());
+        // The survivor stores the map with the split, but no replica of the child.
+        let directory = survivor.get_data_path("shards");
+        disk.set_write_failure(directory.clone(), ErrorKind::StorageFull, u64::MAX);
+        leader.execute_admin(AdminRequest::SplitShard { shard_id: 0, first_partition: 0 }).await?;
+        [leader, others[1]].iter().for_each(|node| node.host.kill_process());
+        sleep(Duration::from_secs(2)).await;
+        survivor.host.cut_power();
+        disk.set_write_failure(directory, ErrorKind::StorageFull, 0);
+        survivor.start_server()?;
+        sleep(Duration::from_secs(5)).await;
+        recover_cluster(scenario, survivor, &[leader.get_id(), others[1].get_id()], true).await?;
+        assert_eq!(scenario.wait_for_end_offset(&[survivor]).await?, 100);
+        let status = survivor.get_cluster_status().await?;
+        assert_eq!(status.shards.len(), 2);
+        Ok(())
+    });
+}
+
 /// The survivor's shard replicas stop at the freeze, but its controller replica and its map go on.
 #[test]
 fn survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent() {

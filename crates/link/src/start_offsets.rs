@@ -1,0 +1,96 @@
+//! Gives groups the start of each copied partition in which they have no usable offset. A consumer
+//! would otherwise begin at the end after a failover, and skip copied records.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use forklog_api::{Link, LinkedGroups, LinkedOffset, LinkedPartitionId, matches_any_pattern};
+use forklog_client::{Client, OffsetQuery, TopicPartition};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::administration::read_copies;
+use crate::groups::{CONCURRENT_REQUEST_COUNT, fetch_offsets};
+
+/// Omits the partitions that no process has read, whose start is not known yet.
+async fn read_starts(target: &Client, link: &Link) -> Result<BTreeMap<LinkedPartitionId, i64>> {
+    let queries = Vec::from_iter(link.iter_partitions().map(|(topic, id)| {
+        (TopicPartition::new(&topic.source.name, id.partition as i32), OffsetQuery::Earliest)
+    }));
+    let (copies, starts) = (read_copies(target, link).await?, target.list_offsets(&queries).await?);
+    let rows = link.iter_partitions().zip(copies.into_iter().zip(starts));
+    let starts = rows.filter_map(|((_, id), (copy, start))| {
+        copy.position.report_time_ms?;
+        Some((id, start.offset.max(copy.position.first_offset)))
+    });
+    Ok(starts.collect())
+}
+
+/// `source_groups` has the partitions for which the source has offsets.
+pub(crate) async fn add_start_offsets(
+    target: &Client,
+    link: &Link,
+    source_groups: &LinkedGroups,
+) -> Result<()> {
+    let list_partitions = |group_id: &str, _: &[LinkedOffset]| {
+        source_groups[group_id].iter().map(|offset| offset.partition_id).collect()
+    };
+    commit_starts(target, link, source_groups.keys().cloned().collect(), list_partitions).await
+}
+
+/// For a failover, which cannot ask the source: covers each topic in which a group has an offset.
+pub(crate) async fn complete_group_offsets(target: &Client, link: &Link) -> Result<()> {
+    let mut group_ids = Vec::from_iter(target.list_groups().await?.into_keys());
+    group_ids.retain(|group_id| matches_any_pattern(&link.settings.group_patterns, group_id));
+    let list_partitions = |_: &str, offsets: &[LinkedOffset]| {
+        let topic_ids =
+            BTreeSet::from_iter(offsets.iter().map(|offset| offset.partition_id.topic_id));
+        link.iter_partitions()
+            .map(|(_, id)| id)
+            .filter(|id| topic_ids.contains(&id.topic_id))
+            .collect()
+    };
+    commit_starts(target, link, group_ids, list_partitions).await
+}
+
+/// `list_partitions` takes a group's ID and its offsets in `target`.
+async fn commit_starts(
+    target: &Client,
+    link: &Link,
+    group_ids: Vec<String>,
+    list_partitions: impl Fn(&str, &[LinkedOffset]) -> Vec<LinkedPartitionId>,
+) -> Result<()> {
+    if group_ids.is_empty() {
+        return Ok(());
+    }
+    let topic_ids = link.topics.iter().map(|topic| (topic.source.name.as_str(), topic.topic_id));
+    let (topic_ids, starts) = (&BTreeMap::from_iter(topic_ids), read_starts(target, link).await?);
+    let reads = Vec::from_iter(group_ids.iter().map(|group_id| {
+        let attempt = move |connection| fetch_offsets(connection, topic_ids, group_id, false);
+        target.retry_on_coordinator(group_id, attempt)
+    }));
+    let lists: Vec<_> =
+        futures::stream::iter(reads).buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+    let mut groups = LinkedGroups::new();
+    for (group_id, current) in group_ids.iter().zip(lists) {
+        // Below protocol version 7, a list must also have the offsets that stay.
+        let mut offsets = BTreeMap::from_iter(current.iter().map(|o| (o.partition_id, o.clone())));
+        let mut has_changed = false;
+        for partition_id in list_partitions(group_id, &current) {
+            let Some(&offset) = starts.get(&partition_id) else { continue };
+            if offsets.get(&partition_id).is_none_or(|current| current.offset < offset) {
+                let metadata =
+                    offsets.remove(&partition_id).map(|o| o.metadata).unwrap_or_default();
+                offsets.insert(partition_id, LinkedOffset { partition_id, offset, metadata });
+                has_changed = true;
+            }
+        }
+        groups.extend(has_changed.then(|| (group_id.clone(), offsets.into_values().collect())));
+    }
+    if !groups.is_empty() {
+        execute_link!(
+            target,
+            CopyOffsets { name: link.settings.name.clone(), epoch: link.epoch, groups }
+        )?;
+    }
+    Ok(())
+}
