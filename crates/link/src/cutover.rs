@@ -172,6 +172,7 @@ impl Cutover<'_> {
         let ends = &self.idle_source.as_ref().expect("the clusters were compared").ends;
         let mut group_ids = commit_offsets(self.clients, link, groups, ends).await?;
         group_ids.retain(|id| !matches_any_pattern(&self.options.kept_group_patterns, id));
+        group_ids.sort_unstable();
         group_ids.is_empty().then_some(()).ok_or_else(|| {
             anyhow!(
                 "the groups {group_ids:?} have offsets in this cluster that the source lacks or \

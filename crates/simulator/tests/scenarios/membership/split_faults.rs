@@ -159,7 +159,7 @@ fn one_recovery_finishes_a_split_whose_child_has_no_surviving_replica_yet() {
         scenario.append_records(TOPIC, 0..100).await?;
         sleep(Duration::from_secs(2)).await;
         let status = scenario.cluster.get_node(1).get_cluster_status().await?;
-        let leader = scenario.cluster.get_node(status.controller_leader.context("no controller")?);
+        let leader = scenario.cluster.get_node(status.controller_leader.expect("it is healthy"));
         let others = scenario.cluster.list_other_nodes(leader);
         let (survivor, disk) = (others[0], others[0].host.get_disk());
         // The survivor stores the map with the split, but no replica of the child.
