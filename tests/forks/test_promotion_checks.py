@@ -71,7 +71,9 @@ def test_check_compares_each_record_of_a_compacted_batch(
         assert promote_fork(api, fork)["status"] == "promoted"
     cluster.run_text_command("topic", "alter", name, "--config=max.compaction.lag.ms=100")
     wait_until(lambda: len(api.read_values(name)) < len(steps), "compaction", interval_s=0.2)
-    append_pair(api, fork, "k", "second")
+    # A new key restarts the scan.
+    for key in ("k", "new"):
+        append_pair(api, fork, key, "second")
     assert promote_fork(api, fork)["status"] == ("promoted" if is_last_write_own else "refused")
 
 
@@ -255,3 +257,52 @@ def test_promotion_that_waits_in_a_paused_node_takes_no_later_record(tmp_path: P
                 paused.resume()
             assert connection.getresponse().status == 503
         assert api.read_values("orders") == []
+
+
+def test_conflict_of_a_dry_run_ends_with_its_abort(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, PROMOTABLE)
+    api.create_fork(fork, name)
+    for target, key in [(fork, "aborted"), (fork, "committed"), (name, "committed")]:
+        append_pair(api, target, key, target)
+    producer = open_transaction(cluster, name, (0, "aborted", "aborted"))
+    assert promote_fork(api, fork, skip_conflicts=True, dry_run=True)["conflict_count"] == 2
+    end_transaction(api, name, producer.abort_transaction)
+    assert promote_fork(api, fork, skip_conflicts=True)["conflict_count"] == 1
+    assert api.read_values(name) == [name, fork]
+
+
+def test_inherited_record_behind_a_cut_is_no_conflict_after_a_pass(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, COMPACTED)
+    append_pair(api, name, "counter", "first")
+    producer = open_transaction(cluster, name, (0, "cut", "parent"))
+    append_pair(api, name, "inherited", "parent")
+    api.create_fork(fork, name)
+    end_transaction(api, name, producer.commit_transaction)
+    append_pair(api, name, "counter", "second")
+    cluster.run_text_command("topic", "alter", name, "--config=max.compaction.lag.ms=100")
+    wait_until(lambda: "first" not in api.read_values(name), "compaction", interval_s=0.2)
+    for key in ("cut", "inherited"):
+        append_pair(api, fork, key, "fork")
+    [partition] = promote_fork(api, fork)["partitions"]
+    assert [conflict["key"] for conflict in partition["conflicts"]] == ["cut"]
+
+
+def test_earlier_transaction_of_a_cut_producer_is_no_conflict_in_an_edited_parent(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    producer = start_producer(cluster, topic)
+    for key in ("inherited", "cut"):
+        producer.begin_transaction()
+        producer.produce(topic, "parent", key)
+        end_transaction(api, topic, producer.commit_transaction)
+    edit = {"partition": 0, "offset": 0, "operation": "insert", "record": {"value": "inserted"}}
+    api.create_fork(f"{fork}-parent", topic, edits=[edit] * 2, configs=PROMOTABLE)
+    api.create_fork(fork, f"{fork}-parent", offsets={"0": 5})
+    for key in ("cut", "inherited"):
+        append_pair(api, fork, key, "fork")
+    [partition] = promote_fork(api, fork)["partitions"]
+    assert [conflict["key"] for conflict in partition["conflicts"]] == ["cut"]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_api::{Blob, Conflict, MAX_LISTED_CONFLICTS, MAX_LISTED_KEY_BYTES};
-use forklog_cluster::protocol::KeyList;
+use forklog_cluster::protocol::{KeyList, PartitionAddress};
 use forklog_cluster::{Result, convert_batch_error};
 use forklog_kafka::partitioner::compute_key_hash;
 use forklog_kafka::records::StoredBatch;
@@ -20,7 +20,8 @@ pub(crate) struct KeyWrite {
     pub parent_offset: i64,
 }
 
-/// Records of the parent that a severed fork does not show, although they precede its fork point.
+/// Bounds the records of the parent that a severed fork does not show, although they precede its
+/// fork point.
 pub(crate) struct UnseenTransaction {
     /// `None` stands for any producer.
     pub producer_id: Option<i64>,
@@ -73,6 +74,12 @@ pub(crate) fn skip_promoted_offsets(promoted_offsets: &[Range<i64>], mut offset:
     offset
 }
 
+/// `ranges` are ascending.
+fn contains_offset(ranges: &[Range<i64>], offset: i64) -> bool {
+    let index = ranges.partition_point(|range| range.end <= offset);
+    ranges.get(index).is_some_and(|range| range.contains(&offset))
+}
+
 /// A tree, since clients choose the keys and the node's hash maps have a fixed seed.
 #[derive(Default)]
 pub(crate) struct ConflictFinder {
@@ -81,6 +88,8 @@ pub(crate) struct ConflictFinder {
     /// The parent's offsets of the fork's earlier promotions, ascending.
     pub promoted_offsets: Vec<Range<i64>>,
     pub unseen_transactions: Vec<UnseenTransaction>,
+    /// The fork, if it has `unseen_transactions`. A record that it shows is none of theirs.
+    pub fork_address: Option<PartitionAddress>,
     /// Like a write's `parent_offset`, for `hashed_keys`. Without those, any unseen record conflicts.
     pub seen_offset: Option<i64>,
     pub hashed_keys: Option<HashedKeys>,
@@ -118,12 +127,14 @@ impl ConflictFinder {
     }
 
     /// Records the conflicts in a committed batch of the parent, from `first_offset`. A batch below
-    /// `horizon` is a base's, which has the records of any writers.
+    /// `horizon` is a base's, which has the records of any writers. The fork shows the ascending
+    /// `shown_offsets`.
     pub fn examine_batch(
         &mut self,
         batch: &StoredBatch,
         first_offset: i64,
         horizon: i64,
+        shown_offsets: &[Range<i64>],
     ) -> Result<()> {
         let decoded = batch.decode().map_err(convert_batch_error)?;
         let producer_id = Some(decoded.header.producer_id).filter(|_| batch.base_offset >= horizon);
@@ -134,13 +145,13 @@ impl ConflictFinder {
         for record in decoded.iter() {
             let record = record.map_err(convert_batch_error)?;
             let offset = record.offset;
-            if offset < first_offset
-                || skip_promoted_offsets(&self.promoted_offsets, offset) > offset
-            {
+            if offset < first_offset || contains_offset(&self.promoted_offsets, offset) {
                 continue;
             }
             let is_unseen = |seen_offset| {
-                offset >= seen_offset || unseen_offsets.iter().any(|range| range.contains(&offset))
+                offset >= seen_offset
+                    || (unseen_offsets.iter().any(|range| range.contains(&offset))
+                        && !contains_offset(shown_offsets, offset))
             };
             if let Some(key) = record.key
                 && let Some(&write) = self.writes.get(key)

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_api::ConflictCheck;
 use forklog_cluster::protocol::PartitionAddress;
-use forklog_cluster::{RequestError, Result};
+use forklog_cluster::{RequestError, Result, convert_batch_error};
 use forklog_core::LogId;
 use forklog_core::shard::{LogSource, list_appended_batches};
 use forklog_kafka::records::{BatchHeader, Compression};
@@ -127,6 +127,25 @@ impl ParentScan<'_> {
         self.service.router.host_for(shard_id).call(class.get_priority(), plan_read).await
     }
 
+    /// Returns the batches with records that the finder's fork inherits in `offsets`.
+    async fn list_shown_offsets(&self, offsets: Range<i64>) -> Result<Vec<Range<i64>>> {
+        let mut shown_offsets = Vec::new();
+        let Some(address) = self.finder.fork_address.clone() else { return Ok(shown_offsets) };
+        let prefix = &address.source.prefix;
+        let mut unread = offsets.start.max(prefix.start)..offsets.end.min(prefix.end);
+        let fork = PartitionReader { address, ..self.reader };
+        while !unread.is_empty() {
+            let plan = fork.plan_read(unread.clone(), READ_BYTES).await?;
+            for batch in read_paced(&fork, plan).await? {
+                unread.start = batch.get_end_offset();
+                if batch.parse_header().map_err(convert_batch_error)?.record_count > 0 {
+                    shown_offsets.push(batch.base_offset..unread.start);
+                }
+            }
+        }
+        Ok(shown_offsets)
+    }
+
     /// Examines all records that are committed now. Returns their position, or `None` at the deadline.
     async fn examine_committed(&mut self) -> Result<Option<LogPosition>> {
         let mut target = None;
@@ -135,8 +154,11 @@ impl ParentScan<'_> {
             let (offsets, position, plan, horizon) = self.plan_read().await?;
             self.offset = self.reader.address.source.find_read_offset(self.offset, offsets.start);
             let (end_offset, position) = *target.get_or_insert((offsets.end, position));
-            for batch in read_paced(&self.reader, plan).await? {
-                self.finder.examine_batch(&batch, self.offset, horizon)?;
+            let batches = read_paced(&self.reader, plan).await?;
+            let read_end = batches.last().map_or(self.offset, |batch| batch.get_end_offset());
+            let shown_offsets = Box::pin(self.list_shown_offsets(self.offset..read_end)).await?;
+            for batch in batches {
+                self.finder.examine_batch(&batch, self.offset, horizon, &shown_offsets)?;
                 self.offset = batch.get_end_offset();
             }
             let is_stopped = self.stops_at_conflict && self.finder.conflict_count > 0;

@@ -1,9 +1,10 @@
 //! Checks or promotes one partition without the records of its conflicting keys.
 
 use forklog_api::{PartitionPromotion, PartitionState};
+use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{RequestError, Result};
 use forklog_core::shard::{PromotionCommand, SkippedRecords};
-use forklog_logs::{PartitionReader, Target};
+use forklog_logs::{PartitionReader, ShardAccess, Target};
 use tokio::time::Instant;
 
 use super::leader::{PartitionWork, check_not_promoted_since};
@@ -29,6 +30,13 @@ impl PartitionWork<'_> {
             scan.offset = offset;
             scan.finder.restore_conflicts(&conflict_offsets);
         }
+        let find_stable_offset = |access: ShardAccess, log: &PartitionAddress| {
+            let offsets = access.shard.get_offsets(&log.source, log.catalog_index)?;
+            Ok(access.shard.find_unstable_offset(&log.source, &offsets).unwrap_or(offsets.end))
+        };
+        // A conflict from this offset can still be aborted, so no later request may reuse it.
+        let stable_offset = scan.reader.logs.query_shard(&scan.reader.address, find_stable_offset);
+        let stable_offset = stable_offset.await?.max(scan.offset);
         let mut state = PartitionState::Unchecked;
         let mut needs_attempt = scan.check_committed().await?;
         while needs_attempt {
@@ -63,8 +71,10 @@ impl PartitionWork<'_> {
             needs_attempt = scan.finder.conflict_count > scan.skipped_conflict_count
                 && Instant::now() < self.deadline;
         }
-        let ParentScan { offset, finder, .. } = scan;
+        let ParentScan { offset, mut finder, .. } = scan;
         if state != PartitionState::Promoted {
+            let offset = offset.min(stable_offset);
+            finder.conflict_offsets.retain(|_, parent_offset| *parent_offset < offset);
             self.service.promotions.set_conflicts(scan_id, (offset, finder.conflict_offsets));
         }
         (report.conflict_count, report.conflicts) = (finder.conflict_count, finder.conflicts);

@@ -228,6 +228,8 @@ impl PartitionWork<'_> {
                 *start = min_offset.max(*start);
                 start < end
             });
+            finder.fork_address =
+                (!unseen.is_empty()).then(|| self.create_reader(fork.source).address);
             finder.unseen_transactions = unseen;
         }
         Ok(true)
