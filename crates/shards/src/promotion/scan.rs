@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_api::ConflictCheck;
 use forklog_cluster::protocol::PartitionAddress;
-use forklog_cluster::{RequestError, Result, convert_batch_error};
+use forklog_cluster::{RequestError, Result};
 use forklog_core::LogId;
 use forklog_core::shard::{LogSource, list_appended_batches};
 use forklog_kafka::records::{BatchHeader, Compression};
@@ -138,7 +138,7 @@ impl ParentScan<'_> {
             let plan = fork.plan_read(unread.clone(), READ_BYTES).await?;
             for batch in read_paced(&fork, plan).await? {
                 unread.start = batch.get_end_offset();
-                if batch.parse_header().map_err(convert_batch_error)?.record_count > 0 {
+                if !batch.is_control() {
                     shown_offsets.push(batch.base_offset..unread.start);
                 }
             }
