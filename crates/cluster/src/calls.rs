@@ -51,7 +51,6 @@ impl Cluster {
         Ok(response.expect("the request was just encoded"))
     }
 
-    /// Calls the node that `find_leader` names, again while the request is refused without effect.
     async fn call_leader<R: PeerRequest>(
         &self,
         class: TrafficClass,
@@ -59,14 +58,28 @@ impl Cluster {
         group_name: &str,
         find_leader: impl Fn(&ClusterView) -> Option<NodeId>,
     ) -> Result<R::Response> {
+        let request = &request;
+        let call = |leader| async move {
+            decode_response::<R>(&self.call_encoded(leader, class, request.clone()).await?)
+        };
+        self.retry_on_leader(group_name, find_leader, call).await
+    }
+
+    /// Runs `call` for the node that `find_leader` names, again while it is refused without effect.
+    pub async fn retry_on_leader<T, F: Future<Output = Result<T>>>(
+        &self,
+        group_name: &str,
+        find_leader: impl Fn(&ClusterView) -> Option<NodeId>,
+        call: impl Fn(NodeId) -> F,
+    ) -> Result<T> {
         let deadline = Instant::now() + LEADER_SEARCH_TIMEOUT;
         loop {
             let leader = find_leader(&self.gossip.get_view());
             let response = match leader {
-                Some(leader) => self.call_encoded(leader, class, request.clone()).await,
+                Some(leader) => call(leader).await,
                 None => Err(RequestError::not_leader(format!("{group_name} has no leader"))),
             };
-            match response.and_then(|response| decode_response::<R>(&response)) {
+            match response {
                 Err(error)
                     if error.is(ResponseError::NotLeaderOrFollower)
                         && Instant::now() < deadline => {}

@@ -10,7 +10,6 @@ use forklog_core::shard::{
 use forklog_core::{Feature, LogId, ShardId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
-use forklog_replication::Channel;
 
 use crate::client::Client;
 use crate::discovery::check_route;
@@ -95,20 +94,25 @@ pub(super) async fn call_coordinator(
         min_send_time,
         tolerates_refusal: !client.profile.may_be_kafkajs(),
     };
-    let mut request = CoordinateTransaction { shard_id, key, command, sender: None };
+    let call = |node_id, time: Option<_>| {
+        let (key, command, sender) = (key.clone(), command.clone(), time.map(create_sender));
+        cluster.call(node_id, class, CoordinateTransaction { shard_id, key, command, sender })
+    };
     if !cluster.config.is_replay_node() {
-        request.sender = Some(create_sender(cluster.create_process_time(time_since_boot)));
-        return cluster.call(cluster.config.node_id, class, request).await;
+        return call(cluster.config.node_id, Some(cluster.create_process_time(time_since_boot)))
+            .await;
     }
-    if cluster.supports(Feature::TransactionGuards) {
-        let leader = cluster.gossip.get_view().get_shard(shard_id).leader;
-        let leader =
-            leader.ok_or_else(|| RequestError::not_leader("the coordinator is unknown"))?;
-        let (readings, channel) = (&client.peer_clock_readings, Channel::GroupRpc);
-        let time = cluster.convert_to_peer_time(readings, leader, channel, time_since_boot).await?;
-        request.sender = Some(create_sender(time));
-    }
-    cluster.call_shard_leader(class, shard_id, request).await
+    let call_leader = |leader| async move {
+        let mut time = None;
+        if cluster.supports(Feature::TransactionGuards) {
+            let (readings, channel) = (&client.peer_clock_readings, class.get_rpc_channel());
+            time = Some(
+                cluster.convert_to_peer_time(readings, leader, channel, time_since_boot).await?,
+            );
+        }
+        call(leader, time).await
+    };
+    cluster.retry_on_leader("a shard", |view| view.get_shard(shard_id).leader, call_leader).await
 }
 
 /// For a command that any node can send on a client's behalf.
