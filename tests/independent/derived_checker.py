@@ -180,6 +180,9 @@ def build_requirement(
         point, is_linked = "offsets", False
     if point == "final":
         return lambda record: bool(record.write["is_committed"])
+    if point == "live" and log.get("interface") == "sql" and not is_linked:
+        # The query of each partition sees what a fork at its end would.
+        point, included_ids = "end", {id(record.write) for record in seen}
     if is_linked or point in ("link", "live"):
         due_time = 0 if is_linked or point == "link" else model.find_stable_time(view["start"])
         return lambda r: r.write["is_committed"] and (r.row[0] < end or r.write["end"] < due_time)
@@ -399,6 +402,10 @@ def is_refusal_justified(model: Model, event: Event) -> bool:
         return bool(model.list_disk_faults(event["start"], event["end"]))
     if "no branch point" in message:
         return "topics" in body and "timestamp" in body
+    if "an open transaction hides" in message:
+        writes = (write for write in model.events["write"] if write["is_transactional"])
+        is_open = any(w["start"] < event["end"] and event["start"] < w["end"] for w in writes)
+        return bool(body.get("edits")) and is_open
     if "after the edited offset" in message:
         return bool(body.get("edits") and body.get("copy_groups"))
     # Only a request that names an earlier position can lie below the horizon.

@@ -23,6 +23,7 @@ from independent.derived_readers import (
     build_value,
     convert_record,
     list_end_offsets,
+    read_rows,
     request_body,
     run_query,
 )
@@ -65,8 +66,8 @@ def read_log(
     """`topic` is a key of `ROOTS`, or a service's output."""
     starts = starts or select_starts(session, name, topic)
     log = {"name": name, "topic": ROOTS.get(topic, topic), "starts": starts, "edits": []}
-    log |= {"is_compacted": topic in COMPACTED_TOPICS, "interface": interface}
-    log["rows"] = READERS[interface](session, name, starts)
+    log |= {"is_compacted": topic in COMPACTED_TOPICS}
+    log["interface"], log["rows"] = read_rows(session, interface, name, starts)
     return log | {"is_follower_stopped": topic == "follower" and is_stopped(session, "follower")}
 
 
@@ -159,7 +160,7 @@ class ForkReader:
 
     def read_copy(self, basis: Snapshot, name: str, edits: list[dict[str, Any]]) -> Snapshot:
         interface, read_id = choose_interface(self.generator), uuid.uuid4().hex[:12]
-        rows = READERS[interface](self.session, name, basis.starts)
+        interface, rows = read_rows(self.session, interface, name, basis.starts)
         fields = {"id": read_id, "name": name, "interface": interface, "rows": rows}
         self.recorder.write_event("copy", basis=basis.read_id, edits=edits, **fields)
         return replace(basis, name=name, read_id=read_id, rows=rows)

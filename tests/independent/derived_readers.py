@@ -163,10 +163,7 @@ def build_condition(partition: int, start: int) -> str:
 
 def read_with_sql(session: Session, name: str, starts: list[int]) -> Rows:
     select = f"""SELECT "offset", key, headers ->> 'id', value, timestamp FROM "{name}" WHERE"""
-    try:
-        results = [run_query(session, f"{select} {build_condition(*i)}") for i in enumerate(starts)]
-    except IncompleteResultError:
-        return read_with_http(session, name, starts)
+    results = [run_query(session, f"{select} {build_condition(*i)}") for i in enumerate(starts)]
     return [sorted(build_row(*row) for row in result) for result in results]
 
 
@@ -176,3 +173,11 @@ READERS: dict[str, Callable[[Session, str, list[int]], Rows]] = {
     "http": read_with_http,
     "sql": read_with_sql,
 }
+
+
+def read_rows(session: Session, interface: str, name: str, starts: list[int]) -> tuple[str, Rows]:
+    """Also returns the interface that has answered. Only SQL reads beyond an open transaction."""
+    try:
+        return interface, READERS[interface](session, name, starts)
+    except IncompleteResultError:
+        return "http", read_with_http(session, name, starts)

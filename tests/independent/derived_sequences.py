@@ -21,7 +21,7 @@ from independent.derived_forks import (
     drop_log,
     is_stopped,
 )
-from independent.derived_readers import READERS, Row, convert_record, request_body
+from independent.derived_readers import Row, convert_record, read_rows, request_body
 from independent.derived_writers import CALL_TIMEOUT_S, open_producer
 from independent.target import get_records_path, retry_query
 
@@ -88,8 +88,9 @@ class Log:
         offsets = (index for index, entry in enumerate(self.entries) if entry.has_outcome("open"))
         return max(next(offsets, len(self.entries)), self.start_offset)
 
-    def list_rows(self) -> list[Row]:
-        entries = list(enumerate(self.entries))[self.start_offset : self.find_stable_offset()]
+    def list_rows(self, skips_open_transactions: bool = False) -> list[Row]:
+        end_offset = None if skips_open_transactions else self.find_stable_offset()
+        entries = list(enumerate(self.entries))[self.start_offset : end_offset]
         return [
             convert_record(entry.record | {"offset": offset})
             for offset, entry in entries
@@ -292,13 +293,13 @@ class Sequence:
 
     def compare_log(self, log: Log) -> None:
         interface = choose_interface(self.generator)
-        [rows] = READERS[interface](self.session, log.name, [log.start_offset])
+        interface, [rows] = read_rows(self.session, interface, log.name, [log.start_offset])
         [item] = request_body(self.session, f"/v1/topics/{log.name}")["partitions"]
         fields = {"name": log.name, "interface": interface, "is_compacted": self.is_compacted}
         fields |= {"offsets": [item["start_offset"], item["end_offset"]], "steps": self.steps}
         fields |= {"expected_offsets": [log.start_offset, len(log.entries)]}
         self.session.recorder.write_event(
-            "model_read", rows=[rows], expected=log.list_rows(), **fields
+            "model_read", rows=[rows], expected=log.list_rows(interface == "sql"), **fields
         )
         self.steps = []
 

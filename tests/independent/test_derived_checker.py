@@ -95,6 +95,7 @@ MUTATIONS: list[tuple[str, Callable[[History], object]]] = [
     ("valid_creation", lambda h: h["refusal"].update(message="the memory is exhausted")),
     ("valid_creation", lambda h: h["refusal"].update(message="the pin budget is exhausted")),
     ("valid_creation", lambda h: h["refusal"].update(is_compacted=False)),
+    ("valid_creation", lambda h: h["refusal"].update(message="an open transaction hides it")),
     ("valid_creation", lambda h: h["refusal"].update(body={"edits": 0})),
 ]
 

@@ -13,4 +13,4 @@
 **Rejected.** A reservation at each of the dozen callers of the codec: several are synchronous, and the next caller would lack it.
 
 **Cost.** A fork thread blocks while another decompresses a large batch, and decompresses its first 4 MiB twice. Production threads never wait. The lock is outside the memory budgets, and
-a caller of `decode` keeps its copy after it. A cut copies a compressed batch's records once more. Speed was not measured.
+a caller of `decode` keeps its copy after it. A cut copies a compressed batch's records once more. The count with 1,000 omissions took 1.2 s of CPU time in one run. Other speed was not measured.
