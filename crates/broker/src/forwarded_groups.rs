@@ -22,7 +22,7 @@ use crate::broker::Broker;
 use crate::group_caller::GroupCaller;
 use crate::group_requests::{GroupRequest, match_group_request};
 
-/// The response's body, and an empty map for release 0.3.
+/// The response's body, and the entries of the connection's flags.
 type ForwardedResponse = (Bytes, BTreeMap<u64, TopicId>);
 
 /// Returns an instant before which the request of `client` was not sent.
@@ -96,6 +96,6 @@ impl Broker {
         let key = ApiKey::try_from(api_key).map_err(|_| create_error())?;
         match_group_request!(key, respond, return Err(create_error()))
             .map_err(RequestError::timed_out)?;
-        Ok((response.freeze(), BTreeMap::new()))
+        Ok((response.freeze(), connection_flags.list_entries()))
     }
 }

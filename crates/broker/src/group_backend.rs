@@ -414,6 +414,7 @@ impl GroupBackend for Backend {
             is_readable,
             topic: to_reference(&target),
             epoch: Some(target.get_log_epoch()),
+            first_offset: target.get_source(0).first_offset,
         };
         Ok(targets.into_iter().map(|target| target.map(to_log)).collect())
     }

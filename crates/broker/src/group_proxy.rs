@@ -244,7 +244,8 @@ async fn forward_part<R: GroupRequest>(
         version,
         body: body.freeze(),
     };
-    let (mut body, _) = cluster.peers.call(leader, Channel::GroupRpc, request).await?;
+    let (mut body, flags) = cluster.peers.call(leader, Channel::GroupRpc, request).await?;
+    caller.connection_flags.merge_entries(flags);
     Decodable::decode(&mut body, version).map_err(RequestError::timed_out)
 }
 

@@ -42,7 +42,7 @@ impl TopicDeletions {
                 self.open_shard_ids.remove(&placement.root_id).unwrap_or_else(list_shards);
             async move {
                 let open_shard_ids =
-                    close_topic(replica, table, placement.root_id, shard_ids).await;
+                    close_topic(replica, table, (placement.root_id, &topic.name), shard_ids).await;
                 if open_shard_ids.is_empty() {
                     let _ = finish_topic_deletion(replica, table, placement).await;
                 }
@@ -57,11 +57,13 @@ impl TopicDeletions {
 async fn close_topic(
     replica: &CatalogReplica,
     table: &ShardTable,
-    topic_id: TopicId,
+    (topic_id, name): (TopicId, &str),
     shard_ids: BTreeSet<ShardId>,
 ) -> BTreeSet<ShardId> {
     let close_in_shard = |shard_id| async move {
-        let request = CloseTopic { shard_id, topic_id, split_count: table.count_splits(shard_id) };
+        let name = replica.cluster.supports(Feature::RecreatedTopicOffsets).then(|| name.into());
+        let request =
+            CloseTopic { shard_id, topic_id, split_count: table.count_splits(shard_id), name };
         let call = replica.cluster.call_shard_leader(TrafficClass::Production, shard_id, request);
         call.await.is_err().then_some(shard_id)
     };

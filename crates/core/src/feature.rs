@@ -129,4 +129,6 @@ define_features! {
     WaitingAgentUses since 7,
     /// A base's fence does not refuse a fork that has only inserted records.
     UnfencedInsertions since 7,
+    /// A running group starts a recreated topic at its first record.
+    RecreatedTopicOffsets since 7,
 }

@@ -37,6 +37,8 @@ pub struct ResolvedLog {
     pub epoch: Option<LogEpoch>,
     /// False if the sender sees it in Metadata, but may not read it.
     pub is_readable: bool,
+    /// Of each partition. It is above 0 in a recreated topic.
+    pub first_offset: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

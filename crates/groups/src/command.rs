@@ -173,6 +173,17 @@ pub enum GroupCommand {
     ClearMemberships {
         cluster_uid: u64,
     } = 70,
+    /// The groups whose members consume the topic start the next topic of `name` at its first
+    /// record. It and the next need `Feature::RecreatedTopicOffsets`.
+    RecordTopicDeletion {
+        topic_id: u64,
+        name: String,
+    } = 80,
+    /// Reverts [`Self::RecordTopicDeletion`] for one group.
+    ClearTopicDeletions {
+        key: GroupKey,
+        names: Vec<String>,
+    } = 81,
 }
 
 impl GroupCommand {
@@ -185,8 +196,11 @@ impl GroupCommand {
             | Self::DeleteGroup { key }
             | Self::StoreConsumers { key, .. }
             | Self::CommitRetainedOffsets { key, .. }
+            | Self::ClearTopicDeletions { key, .. }
             | Self::StoreConsumersWithSilences { key, .. } => Some(key),
-            Self::ExpireGroups | Self::ClearMemberships { .. } => None,
+            Self::ExpireGroups
+            | Self::ClearMemberships { .. }
+            | Self::RecordTopicDeletion { .. } => None,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Facts about a client's connection. A proxy passes them to the coordinator with each request.
+//! Facts about a client's connection. A proxy passes them to the coordinator and back with each request.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -15,15 +15,21 @@ pub enum ConnectionFlag {
 
 impl ConnectionFlag {
     fn compute_key(self) -> u64 {
-        let name = match self {
+        compute_hash(match self {
             Self::RetriesRefusals => "/retries-refusals",
             Self::Closed => "/closed",
-        };
-        BuildHasherDefault::<DefaultHasher>::new().hash_one(("", name))
+        })
     }
 }
 
-/// The flags that are set, as the peer protocol has them: the keys of a map whose values are unused.
+/// Its value is the hash of a group ID.
+const FORMER_MEMBER_KEY: u64 = 0;
+
+fn compute_hash(name: &str) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(("", name))
+}
+
+/// The flags that are set, as the peer protocol has them: the keys of a map.
 #[derive(Debug, Default)]
 pub struct ConnectionFlags(Mutex<BTreeMap<u64, u64>>);
 
@@ -34,6 +40,25 @@ impl ConnectionFlags {
 
     pub fn list_entries(&self) -> BTreeMap<u64, u64> {
         self.0.lock().clone()
+    }
+
+    /// Adopts the entries that a coordinator has returned.
+    pub fn merge_entries(&self, entries: BTreeMap<u64, u64>) {
+        self.0.lock().extend(entries);
+    }
+
+    /// Whether the client has lost its membership of the group, and has since neither joined it nor
+    /// fetched its offsets. Its positions can be older than those offsets.
+    pub(crate) fn is_former_member(&self, group_id: &str) -> bool {
+        self.0.lock().get(&FORMER_MEMBER_KEY) == Some(&compute_hash(group_id))
+    }
+
+    /// It replaces the state of any other group, unless `is_former_member` is false.
+    pub(crate) fn set_former_member(&self, group_id: &str, is_former_member: bool) {
+        if is_former_member != self.is_former_member(group_id) {
+            let value = if is_former_member { compute_hash(group_id) } else { 0 };
+            self.0.lock().insert(FORMER_MEMBER_KEY, value);
+        }
     }
 
     pub fn set_flag(&self, flag: ConnectionFlag) {

@@ -25,6 +25,11 @@ impl Group {
             || self.consumer.get_member(member_id).is_some()
     }
 
+    pub fn has_other_member(&self, member_id: &str) -> bool {
+        self.classic.list_members().any(|member| member.record.member_id != member_id)
+            || self.consumer.list_members().any(|(id, _)| id != member_id)
+    }
+
     /// Returns the member ID.
     pub fn find_static_member(&self, instance_id: &str) -> Option<&str> {
         let classic_member = self.classic.find_static_member(instance_id);
@@ -54,7 +59,7 @@ impl Group {
     }
 
     /// Whether a member other than `excluded_member_id` consumes one of the logs that have `names`
-    /// and `ids`. A classic member is assigned names, so it continues in the next log of a name.
+    /// and `ids`. A client fetches by name, so it continues in the next log of a name.
     pub fn is_consuming_any(
         &self,
         names: &BTreeSet<&str>,
@@ -64,11 +69,17 @@ impl Group {
         let mut classic_names = (self.classic.list_members())
             .filter(|member| member.record.member_id != excluded_member_id)
             .flat_map(|member| member.subscription.as_deref().into_iter().flatten());
-        let mut consumer_ids = (self.consumer.list_members())
+        let mut consumer_records = (self.consumer.list_members())
             .filter(|(member_id, _)| *member_id != excluded_member_id)
-            .flat_map(|(_, member)| member.record.list_topic_ids());
+            .map(|(_, member)| &member.record);
         classic_names.any(|name| names.contains(name.as_str()))
-            || consumer_ids.any(|id| ids.contains(&id))
+            || consumer_records.any(|record| {
+                let resolved_names = record.topics.iter().map(|topic| &topic.name);
+                let mut own_names = resolved_names.chain(&record.profile.topic_names);
+                record.list_topic_ids().any(|id| ids.contains(&id))
+                    || (record.list_owned().next().is_some()
+                        && own_names.any(|name| names.contains(name.as_str())))
+            })
     }
 
     /// The IDs of the forks that the members consume in a fork scope.

@@ -22,6 +22,8 @@ pub const MAX_PARTITIONS_PER_SCOPE: usize = 200_000;
 pub const MAX_PATTERN_BYTES: usize = 16 << 10;
 pub const MAX_COMPILED_PATTERN_BYTES: usize = 1 << 20;
 pub const MAX_OFFSET_METADATA_BYTES: usize = 4_096;
+/// Bounds the state of a group whose pattern matches many short-lived topics.
+pub const MAX_DELETED_TOPICS_PER_GROUP: usize = 1_024;
 
 pub const MAX_SCOPES_PER_SHARD: usize = 20_000;
 /// Only primary scopes are created above this count, so that forks cannot exhaust the limit.

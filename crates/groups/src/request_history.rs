@@ -42,6 +42,8 @@ enum Subject<'a> {
     MemberCommits(&'a str),
     Member(&'a str),
     Instance(Scope, &'a str),
+    /// The LeaveGroup of a connection ID.
+    Leave(u64),
     /// A client ID and a host.
     Client(&'a str, &'a str),
     /// The transactions of a producer ID and epoch. Without those, the start of any epoch.
@@ -55,6 +57,8 @@ pub struct RequestEffects {
     changed: Vec<(usize, u64)>,
     /// Of the group's [`Subject::AnyOffset`], which each change of a partition also changes.
     any_offset_hash: u64,
+    /// Whether a request that may precede the term is late.
+    pub(crate) checks_earlier_terms: bool,
 }
 
 fn compute_hash(value: impl Hash) -> u64 {
@@ -77,6 +81,7 @@ impl RequestEffects {
         let exclusive = Vec::from_iter(exclusive.into_iter().map(locate_subject));
         Self {
             any_offset_hash: locate_subject(Subject::AnyOffset).1,
+            checks_earlier_terms: true,
             checked: checked.into_iter().map(locate_subject).chain(exclusive.clone()).collect(),
             changed: changed.into_iter().map(locate_subject).chain(exclusive).collect(),
         }
@@ -232,6 +237,25 @@ impl RequestHistory {
         })
     }
 
+    pub(crate) fn record_leave(&self, key: &GroupKey, connection_id: u64) {
+        let effects = RequestEffects::new(key, [], [], [Subject::Leave(connection_id)]);
+        self.0.lock()[0].insert_entry(effects.changed[0].1, connection_id, Instant::now());
+    }
+
+    /// False if that leave is unknown, or precedes `term_start`.
+    pub(crate) fn is_unchanged_since_leave(
+        &self,
+        key: &GroupKey,
+        connection_id: u64,
+        term_start: Instant,
+    ) -> bool {
+        let effects = RequestEffects::new(key, [], [Subject::Leave(connection_id)], []);
+        let table = &self.0.lock()[0];
+        let change_time = table.find_other_change(effects.any_offset_hash, connection_id);
+        let leave = table.find_entry(effects.checked[0].1);
+        leave.is_some_and(|leave| leave.time >= term_start && change_time < Some(leave.time))
+    }
+
     /// Records the request, or fails with a retriable error if it may be late. Requests before
     /// `term_start` are unknown, since another node can have been the coordinator.
     pub fn admit_request(
@@ -250,7 +274,7 @@ impl RequestHistory {
         // A partition's evicted entry cannot matter if no other connection has changed the group.
         let has_other_writer = is_changed(0, effects.any_offset_hash);
         let is_late = effects.checked.iter().any(|&(index, hash)| {
-            term_start > min_send_instant
+            (effects.checks_earlier_terms && term_start > min_send_instant)
                 || ((index == 0 || has_other_writer) && is_changed(index, hash))
         });
         // A prompt answer to a refusal passes, so that a busier connection cannot starve this one.

@@ -68,16 +68,19 @@ pub fn select_scope(
     // Members that share a log must share a scope, or its partitions would have two owners. An
     // agent's namespace has no production group, so its scopes may mix topics and forks.
     let mut overlapping_scopes = find_consumers(key, scopes, topics, member_id);
+    let is_alone = |scope| !scopes.get_active(scope).is_some_and(|g| g.has_other_member(member_id));
     match (overlapping_scopes.next(), overlapping_scopes.next(), current_scope) {
         (Some(_), Some(_), _) => Err(ResponseError::InconsistentGroupProtocol),
         (Some(scope), None, _) => Ok(scope),
-        (None, _, Some(scope @ Scope::Fork(_))) if !fork_ids.is_empty() => Ok(scope),
+        (None, _, Some(scope @ Scope::Fork(_))) if !fork_ids.is_empty() && is_alone(scope) => {
+            Ok(scope)
+        }
         (None, _, _) if has_production_topic => Ok(Scope::Primary),
         (None, _, _) => Ok(find_empty_scope(scopes, fork_ids[0])),
     }
 }
 
-/// A member that changes its subscription keeps its scope, so that of `fork_id` can have members
+/// A sole member that changes its subscription keeps its scope, so that of `fork_id` can have members
 /// that consume only other forks. The alternatives differ in the high bits, unlike the IDs of forks.
 fn find_empty_scope(scopes: GroupScopes<'_>, fork_id: u64) -> Scope {
     let mut candidates = (0..u64::MAX).map(|index| Scope::Fork(fork_id ^ index.reverse_bits()));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use forklog_env::{Environment, Pool};
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::classic::ClassicGroup;
+use crate::classic::{ClassicGroup, JoinOrder};
 use crate::quota::NamespaceOwners;
 use crate::request_history::{RequestEffects, RequestHistory};
 use crate::stored_group::Header;
@@ -46,6 +46,7 @@ pub struct Shard<B> {
     id: u32,
     pub term: u64,
     term_start: Instant,
+    static_join_count: AtomicU64,
     /// See [`Self::reserve_offsets`].
     pub reserved_bytes: AtomicUsize,
     pub namespace_owners: Mutex<NamespaceOwners>,
@@ -67,6 +68,7 @@ impl<B: GroupBackend> Shard<B> {
             term,
             reserved_bytes: AtomicUsize::new(0),
             namespace_owners: Mutex::default(),
+            static_join_count: AtomicU64::new(0),
             loaded: OnceCell::new(),
             table: Mutex::new(Some(GroupTable::default())),
             deadline_advanced: Notify::new(),
@@ -161,6 +163,22 @@ impl<B: GroupBackend> Shard<B> {
     /// or a request that waits in between could follow its retry.
     pub fn admit_request(&self, origin: SendOrigin, effects: &RequestEffects) -> KafkaResult<()> {
         self.dependencies.history.admit_request(origin, effects, self.term_start)
+    }
+
+    /// Records that the connection's member has left while it was still a member.
+    pub fn record_leave(&self, key: &GroupKey, origin: SendOrigin) {
+        self.dependencies.history.record_leave(key, origin.connection_id);
+    }
+
+    /// Whether no other connection has changed the group's offsets since [`Self::record_leave`].
+    pub fn is_unchanged_since_leave(&self, key: &GroupKey, origin: SendOrigin) -> bool {
+        let history = &self.dependencies.history;
+        history.is_unchanged_since_leave(key, origin.connection_id, self.term_start)
+    }
+
+    /// Call it in [`Self::lock_table`].
+    pub fn allocate_join_order(&self) -> JoinOrder {
+        (self.id, self.term, self.static_join_count.fetch_add(1, Ordering::Relaxed))
     }
 
     /// See [`GroupBackend::read_store`].

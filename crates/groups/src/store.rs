@@ -43,7 +43,7 @@ fn encode_store_entry(id: EntryId, value: &impl serde::Serialize) -> (Bytes, Opt
     (forklog_encoding::encode(&(key, id)).into(), Some(forklog_encoding::encode(value).into()))
 }
 
-/// A deterministic state machine. The cost of a command depends only on the groups that it changes.
+/// A deterministic state machine. The cost of a command with a key depends only on that group.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GroupStore {
     groups: BTreeMap<GroupKey, Arc<StoredGroup>>,
@@ -81,6 +81,21 @@ impl GroupStore {
                 self.clear_memberships(cluster_uid, now_ms)
             }
             GroupCommand::ExpireGroups => self.expire_groups(now_ms),
+            GroupCommand::RecordTopicDeletion { topic_id, name } => {
+                let groups = self.groups.iter();
+                let groups = groups.filter(|(key, group)| group.is_consuming(key, topic_id, &name));
+                for key in Vec::from_iter(groups.map(|(key, _)| key.clone())) {
+                    self.mark_changed(&key);
+                    self.update_group(&key, |group| group.record_deletion(topic_id, &name));
+                }
+            }
+            GroupCommand::ClearTopicDeletions { key, names } => {
+                self.mark_changed(&key);
+                self.update_group(&key, |group| {
+                    names.iter().for_each(|name| _ = group.deleted_topics.remove(name));
+                });
+                self.free_group_if_empty(&key);
+            }
             GroupCommand::StoreConsumers { key, scope, changes, group_epoch } => {
                 self.epoch_floor.record_epoch(group_epoch);
                 self.store_consumers(&key, scope, changes, Silences::new(), now_ms);
@@ -159,6 +174,10 @@ impl GroupStore {
             EntryId::EpochFloor => {
                 self.epoch_floor = EpochFloor(forklog_encoding::decode(&value)?);
                 self.checkpointed_epoch_floor = self.epoch_floor;
+            }
+            EntryId::DeletedTopic(name) => {
+                let topic_id = forklog_encoding::decode(&value)?;
+                self.update_group(&key, |group| group.deleted_topics.insert(name, topic_id));
             }
             EntryId::Silences(scope) => {
                 let silences = forklog_encoding::decode(&value)?;
@@ -394,6 +413,7 @@ impl GroupStore {
         self.mark_changed(key);
         let topic_ids = self.update_group(key, |group| {
             (group.memberships, group.consumers, group.silences) = Default::default();
+            group.deleted_topics.clear();
             BTreeSet::from_iter(group.offsets.iter_topic_ids())
         });
         for topic_id in topic_ids {
@@ -441,7 +461,7 @@ impl GroupStore {
 
     fn free_group_if_empty(&mut self, key: &GroupKey) {
         if let Some(group) = self.groups.get(key)
-            && group.offsets.is_empty()
+            && group.is_empty()
             && let Some(expiry_ms) = group.get_expiry_ms()
         {
             self.idle_groups.remove(&(expiry_ms, key.clone()));

@@ -7,9 +7,10 @@ use bytes::Bytes;
 use forklog_encoding::wire_format;
 use serde::Serialize;
 
+use crate::limits::MAX_DELETED_TOPICS_PER_GROUP;
 use crate::offset_table::OffsetTable;
 use crate::store::OFFSET_RETENTION_MS;
-use crate::{ConsumerRecord, GroupKey, Membership, PartitionId, Scope, Silences};
+use crate::{ConsumerRecord, GroupKey, Membership, PartitionId, ResolvedLog, Scope, Silences};
 
 /// The scope and the member ID of a member that uses the consumer protocol.
 type ConsumerId = (Scope, String);
@@ -23,6 +24,7 @@ pub(crate) enum EntryId {
     Offset(PartitionId) = 2,
     Consumer(ConsumerId) = 3,
     Silences(Scope) = 4,
+    DeletedTopic(String) = 5,
     /// Of the whole store, under an empty group key.
     RestoredUid = 70,
     /// Likewise.
@@ -49,6 +51,8 @@ pub struct StoredGroup {
     /// No value is empty.
     pub(crate) silences: BTreeMap<Scope, Silences>,
     pub(crate) offsets: OffsetTable,
+    /// By name, the IDs of the topics that were deleted while members consumed them.
+    pub(crate) deleted_topics: BTreeMap<String, u64>,
 }
 
 impl StoredGroup {
@@ -77,7 +81,36 @@ impl StoredGroup {
 
     /// The store keeps no empty group.
     pub(crate) fn is_empty(&self) -> bool {
-        !self.has_members() && self.offsets.is_empty()
+        !self.has_members() && self.offsets.is_empty() && self.deleted_topics.is_empty()
+    }
+
+    /// Whether the group has members, and consumes the production topic `topic_id`. A member can
+    /// have noticed its deletion already, and then has only its `name`.
+    pub(crate) fn is_consuming(&self, key: &GroupKey, topic_id: u64, name: &str) -> bool {
+        let mut classic_records = self.memberships.values().flat_map(|scope| &scope.members);
+        let is_subscribed = |record: &Arc<ConsumerRecord>| {
+            record.list_topic_ids().any(|id| id == topic_id)
+                || (key.is_production() && record.profile.topic_names.contains(name))
+        };
+        self.has_members()
+            && (self.offsets.iter_partitions(topic_id).next().is_some()
+                || classic_records.any(|record| record.log_ids.contains(&topic_id))
+                || self.consumers.values().any(is_subscribed))
+    }
+
+    pub(crate) fn record_deletion(&mut self, topic_id: u64, name: &str) {
+        self.deleted_topics.insert(name.to_owned(), topic_id);
+        if self.deleted_topics.len() > MAX_DELETED_TOPICS_PER_GROUP {
+            let oldest_id = self.deleted_topics.values().copied().min();
+            self.deleted_topics.retain(|_, id| Some(*id) != oldest_id);
+        }
+    }
+
+    /// The offset in each partition of `log` without a committed one, if `log` has replaced a topic
+    /// that the group was consuming. Its reset policy could skip records there.
+    pub(crate) fn find_initial_offset(&self, name: &str, log: ResolvedLog) -> Option<i64> {
+        let deleted_id = *self.deleted_topics.get(name)?;
+        (!log.topic.is_fork && deleted_id < log.topic.id).then_some(log.first_offset)
     }
 
     fn encode_entry(&self, entry_id: &EntryId) -> Option<Bytes> {
@@ -90,6 +123,7 @@ impl StoredGroup {
             }
             EntryId::Consumer(id) => self.consumers.get(id).map(encode_value),
             EntryId::Silences(scope) => self.silences.get(scope).map(encode_value),
+            EntryId::DeletedTopic(name) => self.deleted_topics.get(name).map(encode_value),
         }
     }
 
@@ -103,6 +137,10 @@ impl StoredGroup {
             .chain(self.offsets.iter_differences(&other.offsets).map(EntryId::Offset))
             .chain(iter_different_keys(&self.consumers, &other.consumers).map(EntryId::Consumer))
             .chain(iter_different_keys(&self.silences, &other.silences).map(EntryId::Silences))
+            .chain(
+                iter_different_keys(&self.deleted_topics, &other.deleted_topics)
+                    .map(EntryId::DeletedTopic),
+            )
     }
 
     /// The checkpoint entries that turn `previous` into this group. `None` deletes a key.

@@ -40,7 +40,12 @@ define_requests! {
         } -> Vec<(u32, Prefix)> = 0;
         AllocateProducerId { shard_id: ShardId, class: TrafficClass } -> i64 = 1;
         /// For each `split_count`, see `Shard::check_split_count`.
-        CloseTopic { shard_id: ShardId, topic_id: TopicId, #[tag(120)] split_count: usize } -> () = 2;
+        CloseTopic {
+            shard_id: ShardId,
+            topic_id: TopicId,
+            #[tag(120)] split_count: usize,
+            #[tag(220)] name: Option<String>,
+        } -> () = 2;
         /// With `fork_id`, it leaves out the tails of other live forks.
         GetHoldings { shard_id: ShardId, fork_id: Option<TopicId> } -> ShardHoldings = 3;
         /// Commits `command`, and then the `Begin` or `End` that it causes. This and the next six

@@ -8,6 +8,7 @@
 //! A change of members or subscriptions returns it to `PreparingRebalance`, or to `Empty`.
 
 mod join;
+mod join_order;
 mod member;
 mod rebalance;
 mod sync;
@@ -20,8 +21,10 @@ use kafka_protocol::ResponseError;
 use tokio::time::Instant;
 
 pub use join::JoinParameters;
+pub use join_order::{JoinOrder, format_static_prefix};
 pub use member::Member;
 
+use self::join_order::is_issued_before;
 use crate::consumer_protocol::{Assignment, parse_subscription};
 use crate::limits::MEMBER_BYTES;
 use crate::{KafkaResult, MemberRecord, Membership, Scope};
@@ -310,6 +313,14 @@ impl ClassicGroup {
     }
 
     fn check_identity(&self, identity: MemberIdentity<'_>) -> KafkaResult<()> {
+        // Fencing is fatal to a client. An unconfirmed member may have been replaced by a later
+        // one in a rebalance that the previous coordinator did not store.
+        let is_replaced = |instance_id| {
+            self.find_static_member(instance_id).is_some_and(|member| {
+                !member.is_unconfirmed
+                    || is_issued_before(instance_id, identity.member_id, &member.record.member_id)
+            })
+        };
         match (self.members.get(identity.member_id), identity.instance_id) {
             (Some(_), None) => Ok(()),
             (Some(member), id) if member.record.instance_id.as_deref() == id => Ok(()),
@@ -317,11 +328,7 @@ impl ClassicGroup {
             _ if Scope::from_member_id(identity.member_id) == Scope::Unresolved => {
                 Err(ResponseError::UnknownMemberId)
             }
-            // Fencing is fatal to a client. An unconfirmed member may have been replaced by this
-            // one in a rebalance that the previous coordinator did not store.
-            (_, Some(id)) if self.find_static_member(id).is_some_and(|m| !m.is_unconfirmed) => {
-                Err(ResponseError::FencedInstanceId)
-            }
+            (_, Some(id)) if is_replaced(id) => Err(ResponseError::FencedInstanceId),
             _ => Err(ResponseError::UnknownMemberId),
         }
     }

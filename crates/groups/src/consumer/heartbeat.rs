@@ -1,5 +1,6 @@
 //! ConsumerGroupHeartbeat: admits a member, and reconciles its assignment with its target.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
@@ -10,7 +11,7 @@ use super::{
     SubscribedTopic,
 };
 use crate::limits::{MAX_MEMBERS_PER_SCOPE, MAX_PARTITIONS_PER_SCOPE, MAX_SCOPE_BYTES};
-use crate::{KafkaResult, Scope};
+use crate::{KafkaResult, PartitionId, Scope};
 
 pub struct Heartbeat<'a> {
     pub member_id: &'a str,
@@ -187,6 +188,9 @@ impl ConsumerGroup {
         // The target may have changed again during the revocation.
         let has_excess = !member.record.assigned.is_subset(&member.target);
         gained.retain(|partition| !has_excess && !self.owned_partitions.contains(partition));
+        if !gained.is_empty() {
+            self.withhold_namesakes(&member.record, &mut gained);
+        }
         if !has_revoked && gained.is_empty() {
             return;
         }
@@ -202,6 +206,39 @@ impl ConsumerGroup {
         if has_revoked {
             record.min_commit_epoch = epoch;
         }
+    }
+
+    /// Removes from `gained` each partition whose name and index a member owns in another log. A
+    /// client fetches and commits by name, so that member continues in this log until it revokes it.
+    fn withhold_namesakes(&self, record: &ConsumerRecord, gained: &mut Partitions) {
+        let find_topic_id = |first_id| {
+            let first = PartitionId { topic_id: first_id, index: 0 };
+            self.owned_partitions.range(first..).next().map(|partition| partition.topic_id)
+        };
+        let own_names =
+            BTreeMap::from_iter(record.topics.iter().map(|t| (t.reference.id, &t.name)));
+        let owned_ids = std::iter::successors(find_topic_id(0), |id| find_topic_id(id + 1));
+        let mut other_names = BTreeMap::from_iter(
+            owned_ids.filter(|id| !own_names.contains_key(id)).map(|id| (id, None)),
+        );
+        if other_names.is_empty() {
+            return;
+        }
+        // A member keeps no name of a topic that it only revokes, so that can be any older one.
+        for topic in self.list_records().flat_map(|record| &record.topics) {
+            other_names.entry(topic.reference.id).and_modify(|name| *name = Some(&topic.name));
+        }
+        let names = BTreeSet::from_iter(own_names.values().copied());
+        other_names.retain(|_, name| name.is_none_or(|name| names.contains(name)));
+        gained.retain(|partition| {
+            !other_names.iter().any(|(&topic_id, name)| {
+                let is_namesake = name.map_or(topic_id < partition.topic_id, |name| {
+                    own_names.get(&partition.topic_id) == Some(&name)
+                });
+                is_namesake
+                    && self.owned_partitions.contains(&PartitionId { topic_id, ..*partition })
+            })
+        });
     }
 
     fn release_revoking(&mut self, member_id: &str, now: Instant) {

@@ -112,6 +112,7 @@ impl<B: GroupBackend> Coordinator<B> {
         drop(permit);
         OptionFuture::from(write.map(wait_for_reply)).await.transpose()?;
 
+        context.connection_flags.set_former_member(&key.group_id, false);
         let HeartbeatOutcome { record, is_waiting } = outcome;
         let interval = match is_waiting {
             true => settings.heartbeat_interval.min(WAITING_HEARTBEAT_INTERVAL),
@@ -286,7 +287,11 @@ async fn leave_group<B: GroupBackend>(
     epoch: i32,
 ) -> KafkaResult<()> {
     let removal = shard.lock_table(|table, now| {
-        shard.admit_request(origin, &RequestEffects::for_member(key, member_id, None))?;
+        let mut effects = RequestEffects::for_member(key, member_id, None);
+        // No client repeats a leave, and its replacement would get a fatal error. A late departure
+        // gives no assigned partition to another instance, and only makes a live member join again.
+        effects.checks_earlier_terms = epoch != STATIC_LEAVE_EPOCH || origin.is_abandoned;
+        shard.admit_request(origin, &effects)?;
         let Some((scope, member)) = table.find_consumer(key, member_id) else { return Ok(None) };
         let is_static = member.record.profile.instance_id.is_some();
         Ok(table.update_group(key, scope, |group| {

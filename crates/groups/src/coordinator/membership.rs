@@ -14,7 +14,7 @@ use kafka_protocol::messages::{
 use tokio::time::{Instant, timeout};
 
 use super::{Coordinator, get_error_code, wait_for_reply};
-use crate::classic::{JoinParameters, MemberIdentity};
+use crate::classic::{JoinParameters, MemberIdentity, format_static_prefix};
 use crate::consumer_protocol::{Assignment, PROTOCOL_TYPE, parse_subscription};
 use crate::limits::{
     MAX_IDENTIFIER_BYTES, MAX_MEMBER_METADATA_BYTES, MAX_MEMBERS_PER_SCOPE,
@@ -200,11 +200,19 @@ impl<B: GroupBackend> Coordinator<B> {
             if request.members.len() > MAX_MEMBERS_PER_SCOPE {
                 return Err(ResponseError::InvalidRequest);
             }
+            let handle_leave = |table: &mut GroupTable, identity: MemberIdentity<'_>, now| {
+                let result = remove_member(table, &key, identity, now);
+                if !identity.member_id.is_empty() {
+                    context.connection_flags.set_former_member(&key.group_id, true);
+                    result.inspect(|()| shard.record_leave(&key, context.origin))?;
+                }
+                result
+            };
             shard.lock_table(|table, now| {
                 if context.version < 3 {
                     let identity =
                         MemberIdentity { member_id: &request.member_id, instance_id: None };
-                    return remove_member(table, &key, identity, now).map(|()| Vec::new());
+                    return handle_leave(table, identity, now).map(|()| Vec::new());
                 }
                 if context.tolerates_refusal() {
                     let members = request.members.iter().filter(|m| m.member_id.is_empty());
@@ -219,7 +227,7 @@ impl<B: GroupBackend> Coordinator<B> {
                     let instance_id = member.group_instance_id.as_deref();
                     let identity = MemberIdentity { member_id: &member.member_id, instance_id };
                     MemberResponse::default()
-                        .with_error_code(get_error_code(&remove_member(table, &key, identity, now)))
+                        .with_error_code(get_error_code(&handle_leave(table, identity, now)))
                         .with_member_id(member.member_id)
                         .with_group_instance_id(member.group_instance_id)
                 });
@@ -298,7 +306,7 @@ impl<B: GroupBackend> Coordinator<B> {
             .map_err(|_| ResponseError::NotCoordinator)?;
             if join.is_first_join {
                 table.check_capacity(&key, scope)?;
-                join.record.member_id = self.generate_member_id(&join.record, scope);
+                join.record.member_id = self.generate_member_id(&shard, &join.record, scope);
                 *generated_id = Some(join.record.member_id.clone());
             } else if Scope::from_member_id(member_id) != scope {
                 // The error makes the client join again, for a member ID of the new scope.
@@ -329,12 +337,17 @@ impl<B: GroupBackend> Coordinator<B> {
         })?;
         drop(topics);
         drop((subscription, permit));
-        wait_for_reply(reply).await
+        let response = wait_for_reply(reply).await?;
+        context.connection_flags.set_former_member(&key.group_id, false);
+        Ok(response)
     }
 
-    fn generate_member_id(&self, record: &MemberRecord, scope: Scope) -> String {
-        let prefix = record.instance_id.as_ref().unwrap_or(&record.client_id);
-        scope.format_member_id(prefix, self.generate_nonce())
+    fn generate_member_id(&self, shard: &Shard<B>, record: &MemberRecord, scope: Scope) -> String {
+        let prefix = match &record.instance_id {
+            Some(instance_id) => format_static_prefix(instance_id, shard.allocate_join_order()),
+            None => record.client_id.clone(),
+        };
+        scope.format_member_id(&prefix, self.generate_nonce())
     }
 }
 

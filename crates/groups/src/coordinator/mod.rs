@@ -155,6 +155,7 @@ impl<B: GroupBackend> Coordinator<B> {
         ];
         if result.as_ref().is_err_and(|error| fencing_errors.contains(error)) {
             self.locate_group(context, group_id).await?.1.read_store(|_| ()).await?;
+            context.connection_flags.set_former_member(group_id, true);
         }
         result
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join_all};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
 use kafka_protocol::messages::offset_commit_response::{
@@ -165,6 +165,14 @@ impl<B: GroupBackend> Coordinator<B> {
         };
         let mut results = Vec::new();
         let commit = shard.lock_table(|table, now| {
+            // aiokafka commits its old position in this form before it joins again.
+            if generation < 0
+                && producer.is_none()
+                && context.connection_flags.is_former_member(&key.group_id)
+                && !shard.is_unchanged_since_leave(&key, context.origin)
+            {
+                return Err(ResponseError::UnknownMemberId);
+            }
             shard.admit_request(context.origin, &effects)?;
             let consumer_scope = table.find_consumer(&key, member_id).map(|(scope, _)| scope);
             let scope = consumer_scope.unwrap_or_else(|| Scope::from_member_id(member_id));
@@ -274,28 +282,36 @@ impl<B: GroupBackend> Coordinator<B> {
             (indexes_by_id.get(&partition.topic_id))
                 .is_some_and(|indexes| indexes.contains(&partition.index.cast_signed()))
         };
+        context.connection_flags.set_former_member(group_id, false);
         let initial_offsets =
             self.get_initial_offsets(context, group_id, group, is_requested, true).await?;
-        let offsets = topics.zip(grants).map(|(((name, indexes), log), grant)| {
-            // sarama commits the epoch that it gets here, not that of its batches.
-            let leader_epoch = log.and_then(|log| log.epoch).map_or(-1, LogEpoch::get_value);
-            let no_offset = CommittedOffset { leader_epoch, ..NO_OFFSET };
-            let find_offset = |index| {
-                // The store can have an offset of a partition that an old cluster map lacks.
-                let partition =
-                    PartitionId { topic_id: log?.topic.id, index: u32::try_from(index).ok()? };
-                let offset = group
-                    .and_then(|group| group.offsets.get_offset(partition))
-                    .or_else(|| initial_offsets.get(&partition).cloned());
-                Some((offset, unstable_partitions.contains(&partition)))
-            };
-            let offsets = indexes.into_iter().map(|index| {
-                let (offset, is_unstable) = find_offset(index).unwrap_or_default();
-                let committed = offset.unwrap_or_else(|| no_offset.clone());
-                FetchedOffset { index, committed, is_unstable }
-            });
-            (name, get_error_code(&grant), offsets.collect())
-        });
+        let offsets = topics.zip(grants).zip(&names).map(
+            |((((name, indexes), log), grant), (stored_name, _))| {
+                // sarama commits the epoch that it gets here, not that of its batches.
+                let leader_epoch = log.and_then(|log| log.epoch).map_or(-1, LogEpoch::get_value);
+                let no_offset = CommittedOffset { leader_epoch, ..NO_OFFSET };
+                let first_offset = group
+                    .zip(log)
+                    .and_then(|(group, log)| group.find_initial_offset(stored_name, log))
+                    .map(|offset| CommittedOffset { offset, ..no_offset.clone() });
+                let find_offset = |index| {
+                    // The store can have an offset of a partition that an old cluster map lacks.
+                    let partition =
+                        PartitionId { topic_id: log?.topic.id, index: u32::try_from(index).ok()? };
+                    let offset = group
+                        .and_then(|group| group.offsets.get_offset(partition))
+                        .or_else(|| initial_offsets.get(&partition).cloned())
+                        .or_else(|| first_offset.clone());
+                    Some((offset, unstable_partitions.contains(&partition)))
+                };
+                let offsets = indexes.into_iter().map(|index| {
+                    let (offset, is_unstable) = find_offset(index).unwrap_or_default();
+                    let committed = offset.unwrap_or_else(|| no_offset.clone());
+                    FetchedOffset { index, committed, is_unstable }
+                });
+                (name, get_error_code(&grant), offsets.collect())
+            },
+        );
         Ok(offsets.collect())
     }
 
@@ -382,7 +398,7 @@ impl<B: GroupBackend> Coordinator<B> {
         if resolutions.iter().any(Result::is_err) {
             return Err(CATALOG_ERROR);
         }
-        let is_stored = shard.read_header(&key).await?.is_some();
+        let stored_group = shard.read_group(key.clone()).await?.group;
         let names = Vec::from_iter(request.topics.iter().map(|topic| topic.name.as_str()));
         let partitions = request.topics.iter().flat_map(|topic| {
             topic.partitions.iter().map(|entry| (topic.name.as_str(), entry.partition_index))
@@ -396,14 +412,14 @@ impl<B: GroupBackend> Coordinator<B> {
         let (commit, topics) = shard.lock_table(|table, _| {
             shard.admit_request(context.origin, &effects)?;
             let list_groups = || table.get_scopes(&key).list_active().map(|(_, group)| group);
-            if !is_stored && list_groups().next().is_none() {
+            if stored_group.is_none() && list_groups().next().is_none() {
                 return Err(ResponseError::GroupIdNotFound);
             }
             if list_groups().any(|group| group.get_protocol_type() != PROTOCOL_TYPE) {
                 return Err(ResponseError::NonEmptyGroup);
             }
             let mut partitions = BTreeSet::new();
-            let mut topics = Vec::new();
+            let (mut topics, mut cleared_names) = (Vec::new(), Vec::new());
             for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
                 let topic = self
                     .require_log(context, (&requested_topic.name, Uuid::nil()), resolution)
@@ -414,6 +430,11 @@ impl<B: GroupBackend> Coordinator<B> {
                             .then_some(log.topic)
                             .ok_or(ResponseError::GroupSubscribedToTopic)
                     });
+                let name = requested_topic.name.as_str();
+                if topic.is_ok() && stored_group.iter().any(|g| g.deleted_topics.contains_key(name))
+                {
+                    cleared_names.push(name.to_owned());
+                }
                 let responses = requested_topic.partitions.iter().map(|partition| {
                     let index = partition.partition_index;
                     let result = topic.and_then(|topic| require_partition(topic, index));
@@ -428,10 +449,16 @@ impl<B: GroupBackend> Coordinator<B> {
                         .with_partitions(responses.collect()),
                 );
             }
-            let partitions = Vec::from_iter(partitions);
-            Ok((shard.commit_command(GroupCommand::DeleteOffsets { key, partitions }), topics))
+            let clearing = (!cleared_names.is_empty()).then(|| GroupCommand::ClearTopicDeletions {
+                key: key.clone(),
+                names: cleared_names,
+            });
+            let deletion =
+                GroupCommand::DeleteOffsets { key, partitions: Vec::from_iter(partitions) };
+            let commands = clearing.into_iter().chain([deletion]);
+            Ok((try_join_all(commands.map(|command| shard.commit_command(command))), topics))
         })?;
-        commit.await.map(|()| topics)
+        commit.await.map(|_| topics)
     }
 
     /// Like [`Self::resolve_current_logs`]. If the request's version has IDs, it sets their names.

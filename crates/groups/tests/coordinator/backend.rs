@@ -23,6 +23,10 @@ pub fn create_log_epoch(log_id: u64) -> LogEpoch {
     LogEpoch::new(log_id, [log_id; 2], true)
 }
 
+pub fn get_first_offset(log_id: u64) -> i64 {
+    1000 * log_id as i64
+}
+
 #[derive(Default)]
 pub struct BackendState {
     pub store: GroupStore,
@@ -298,6 +302,7 @@ impl GroupBackend for FakeBackend {
             topic,
             epoch: Some(create_log_epoch(topic.id)),
             is_readable: true,
+            first_offset: get_first_offset(topic.id),
         };
         Ok(topics.into_iter().map(|topic| topic.map(to_log)).collect())
     }

@@ -12,7 +12,7 @@ async fn create_delayed_client(client: &Client) -> Client {
     sleep_ms(1).await;
     let origin = create_origin(1);
     sleep_ms(1).await;
-    Client { delayed_origin: Some(origin), ..client.clone() }
+    Client { delayed_origin: Some(origin), connection_flags: Default::default(), ..client.clone() }
 }
 
 async fn commit_partitions(client: &Client, indexes: &[i32], offset: i64) -> KafkaResult<()> {

@@ -4,6 +4,7 @@ use forklog_cluster::protocol::{
     CloseTopic, FindLostForks, GetHoldings, GetStops, ListInheritedExtents, ResponseTo, StopForks,
 };
 use forklog_core::shard::ShardCommand;
+use forklog_groups::GroupCommand;
 use forklog_replication::Priority;
 
 use crate::service::ShardService;
@@ -11,8 +12,14 @@ use crate::{fork_stops, holdings};
 
 pub(super) async fn close_topic(
     service: &ShardService,
-    CloseTopic { shard_id, topic_id, split_count }: CloseTopic,
+    CloseTopic { shard_id, topic_id, split_count, name }: CloseTopic,
 ) -> ResponseTo<CloseTopic> {
+    if let Some(name) = name {
+        let time_ms = service.cluster.gossip.get_view().clock.get_append_time_ms();
+        let command = GroupCommand::RecordTopicDeletion { topic_id, name };
+        let command = ShardCommand::Group { time_ms, command };
+        service.commit_to_shard(Priority::High, shard_id, &command).await?;
+    }
     let command = ShardCommand::CloseTopic { topic_id };
     service.commit_to_shard(Priority::High, shard_id, &command).await?;
     service.check_split_count(Priority::High, shard_id, split_count).await

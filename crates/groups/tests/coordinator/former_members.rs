@@ -1,0 +1,98 @@
+//! Requests of a client whose membership has ended, or whose coordinator has changed.
+
+use kafka_protocol::ResponseError::*;
+
+use crate::client::*;
+use crate::consumer::*;
+
+/// As aiokafka does before it joins again.
+async fn commit_without_generation(member: &Client, offset: i64) -> KafkaResult<()> {
+    Client { joined: Default::default(), ..member.clone() }.commit_offset("orders", offset).await
+}
+
+async fn reset_offset(member: &Client) {
+    sleep_ms(1).await;
+    let admin = Client { delayed_origin: Some(create_origin(1)), ..member.create_peer(&[]) };
+    admin.commit_offset("orders", 0).await.unwrap();
+    sleep_ms(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_member_does_not_undo_a_reset() {
+    for (is_evicted, has_failover) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut member = Client::start_production();
+        rebalance_clients(&mut [&mut member]).await;
+        match is_evicted {
+            true => sleep_ms(2 * SESSION_TIMEOUT_MS).await,
+            false => member.leave_group().await.unwrap(),
+        }
+        reset_offset(&member).await;
+        if is_evicted {
+            assert_eq!(member.send_heartbeat().await, Err(UnknownMemberId));
+        }
+        if has_failover {
+            member.backend.set_term(Some(2));
+            assert_eq!(member.create_peer(&[]).fetch_offset("orders").await, Ok(0));
+        }
+        for _ in 0..2 {
+            assert_eq!(commit_without_generation(&member, 100).await, Err(UnknownMemberId));
+        }
+        assert_eq!(member.fetch_offset("orders").await, Ok(0));
+        assert_eq!(commit_without_generation(&member, 5).await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_has_left_commits_until_another_client_does() {
+    let mut member = Client::start_production();
+    rebalance_clients(&mut [&mut member]).await;
+    member.commit_offset("orders", 1).await.unwrap();
+    member.leave_group().await.unwrap();
+    for offset in [2, 3] {
+        assert_eq!(commit_without_generation(&member, offset).await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_static_member_is_fenced_after_a_failover() {
+    for has_expired in [false, true] {
+        let mut old = Client::start_production().with_instance_id("worker");
+        rebalance_clients(&mut [&mut old]).await;
+        if has_expired {
+            sleep_ms(2 * SESSION_TIMEOUT_MS).await;
+            old.backend.set_term(Some(2));
+        }
+        let mut successor = old.create_peer(&["orders"]).with_instance_id("worker");
+        successor.join_group().await.unwrap();
+        successor.sync_group().await.unwrap();
+        old.backend.set_term(Some(3));
+        assert_eq!(old.send_heartbeat().await, Err(FencedInstanceId));
+        assert_eq!(old.join_group().await, Err(FencedInstanceId));
+        assert_eq!(successor.send_heartbeat().await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn static_consumer_departs_on_a_connection_from_before_the_term() {
+    let client = Client::start_production();
+    let mut member = Consumer::new(&client, "member", &["orders"]).with_instance_id("worker");
+    assert_eq!(member.send_heartbeat().await, Ok(4));
+    member.client.delayed_origin = Some(create_origin(0));
+    sleep_ms(1).await;
+    client.backend.set_term(Some(2));
+    assert_eq!(member.leave_group(-2).await, Ok(()));
+    let mut successor = Consumer::new(&client, "successor", &["orders"]).with_instance_id("worker");
+    assert_eq!(successor.send_heartbeat().await, Ok(4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_leaves_the_scope_with_which_it_shares_no_fork() {
+    let client = Client::start_production();
+    let mut moved = Consumer::new(&client, "moved", &["fork-a"]).with_instance_id("worker");
+    let mut other = Consumer::new(&client, "other", &["fork-a"]);
+    assert_eq!(reconcile_consumers(&mut [&mut moved, &mut other]).await, [2, 2]);
+    moved.subscribe(&["fork-b"]);
+    assert_eq!(reconcile_consumers(&mut [&mut moved, &mut other]).await, [4, 4]);
+    let mut second = Consumer::new(&client, "second", &["fork-a"]).with_instance_id("worker");
+    assert_eq!(reconcile_consumers(&mut [&mut moved, &mut other, &mut second]).await, [4, 2, 2]);
+}

@@ -1,0 +1,76 @@
+//! Running members whose topic is dropped and created again.
+
+use forklog_groups::GroupCommand;
+
+use crate::backend::get_first_offset;
+use crate::client::*;
+use crate::consumer::*;
+use crate::offsets::{delete_group, delete_offset};
+
+const SUCCESSOR_ID: u64 = 9;
+
+fn drop_orders(client: &Client) {
+    let mut state = client.backend.state.lock();
+    let (name, topic) = state.topics.remove_entry("orders").unwrap();
+    state.store.apply(GroupCommand::RecordTopicDeletion { topic_id: topic.id, name }, 0);
+    state.store.remove_topics(&[topic.id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn consumer_starts_at_the_first_record_of_its_recreated_topic() {
+    let client = Client::start_production();
+    let mut member = Consumer::new(&client, "member", &["orders"]);
+    assert_eq!(member.send_heartbeat().await, Ok(4));
+    drop_orders(&client);
+    assert_eq!(reconcile_consumers(&mut [&mut member]).await, [0]);
+    client.backend.create_topic("orders", SUCCESSOR_ID, false);
+    client.backend.set_term(Some(2));
+    assert_eq!(reconcile_consumers(&mut [&mut member]).await, [4]);
+    assert_eq!(client.fetch_offset("orders").await, Ok(get_first_offset(SUCCESSOR_ID)));
+    assert_eq!(client.fetch_offset("sensors").await, Ok(-1));
+    member.commit_offset("orders", member.get_epoch()).await.unwrap();
+    assert_eq!(client.fetch_offset("orders").await, Ok(7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_offset_outlives_the_members_until_it_is_deleted() {
+    for deletes_group in [false, true] {
+        let mut member = Client::start_production();
+        rebalance_clients(&mut [&mut member]).await;
+        drop_orders(&member);
+        member.leave_group().await.unwrap();
+        member.backend.create_topic("orders", SUCCESSOR_ID, false);
+        assert_eq!(member.fetch_offset("orders").await, Ok(get_first_offset(SUCCESSOR_ID)));
+        match deletes_group {
+            true => delete_group(&member).await.unwrap(),
+            false => delete_offset(&member, "orders").await.unwrap(),
+        }
+        assert_eq!(member.fetch_offset("orders").await, Ok(-1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_that_was_not_consuming_the_dropped_topic_has_no_offset() {
+    let mut client = Client::start_production().create_peer(&["sensors"]);
+    rebalance_clients(&mut [&mut client]).await;
+    drop_orders(&client);
+    client.backend.create_topic("orders", SUCCESSOR_ID, false);
+    assert_eq!(client.fetch_offset("orders").await, Ok(-1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn partition_of_a_recreated_log_waits_for_the_owner_of_its_name_and_index() {
+    for name in ["orders", "fork-a"] {
+        let client = Client::start_production();
+        let mut first = Consumer::new(&client, "first", &[name]);
+        assert_eq!(first.send_heartbeat().await, Ok(4));
+        client.backend.create_topic(name, SUCCESSOR_ID, name.starts_with("fork"));
+        let mut second = Consumer::new(&client, "second", &[name]);
+        assert_eq!(reconcile_consumers(&mut [&mut second]).await, [0], "{name}");
+        // It has not confirmed this revocation yet.
+        assert_eq!(first.send_heartbeat().await, Ok(0));
+        client.backend.set_term(Some(2));
+        assert_eq!(reconcile_consumers(&mut [&mut second]).await, [0], "{name}");
+        assert_eq!(reconcile_consumers(&mut [&mut first, &mut second]).await, [2, 2]);
+    }
+}
