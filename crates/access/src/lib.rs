@@ -33,7 +33,7 @@ pub use self::names::{HIDDEN_NAME, NameResolver};
 pub use self::principal::{Principal, RequestAttempt};
 pub use self::refused_producers::RefusedProducers;
 pub use self::security::{
-    ConnectionSlot, Listener, Login, PrincipalSlot, Security, SecuritySettings, TlsReloader,
-    load_tls,
+    AnonymousConnection, AnonymousConnections, ConnectionSlot, Listener, Login, PrincipalSlot,
+    Security, SecuritySettings, TlsReloader, load_tls,
 };
 pub use self::throughput_meter::Direction;

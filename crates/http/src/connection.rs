@@ -73,7 +73,7 @@ impl ConnectionUse {
             *slot = Some(node.reserve_http_slot(principal)?);
         }
         if let Some(listener_slot) = self.listener_slot.upgrade() {
-            listener_slot.prevent_eviction();
+            listener_slot.anonymous.prevent_eviction();
         }
         Ok(())
     }
@@ -116,7 +116,7 @@ pub(crate) async fn accept_connections(
                     (tls.clone(), router.clone(), get_index.clone(), environment.clone());
                 environment.spawn(Pool::Background, async move {
                     let handshake = accept_tls(tls, Box::new(stream));
-                    if let Some(Some(stream)) = slot.run_until_evicted(handshake).await {
+                    if let Some(Some(stream)) = slot.anonymous.run_until_evicted(handshake).await {
                         serve_connection(task_environment, stream, slot, router, origin, get_index);
                     }
                 });
@@ -179,7 +179,7 @@ fn serve_connection(
         .max_buf_size(MAX_BUFFER_SIZE)
         .serve_connection(TokioIo::new(stream), service);
     let connection = async move {
-        if let Some(Err(error)) = slot.run_until_evicted(connection).await {
+        if let Some(Err(error)) = slot.anonymous.run_until_evicted(connection).await {
             tracing::debug!(%error, "HTTP failed");
         }
     };

@@ -13,8 +13,8 @@ mod tasks;
 mod wiring;
 
 pub use forklog_access::{
-    BacklogMonitor, Listener, OriginTracker, Principal, PrincipalSlot, RequestAttempt, TlsReloader,
-    load_tls,
+    AnonymousConnection, AnonymousConnections, BacklogMonitor, Listener, OriginTracker, Principal,
+    PrincipalSlot, RequestAttempt, TlsReloader, load_tls,
 };
 pub use forklog_admission::{ForkWork, MAX_UNRESERVED_BYTES, MemoryPermit, MemoryUse};
 pub use forklog_cluster::TrafficClass;

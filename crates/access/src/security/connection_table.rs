@@ -8,6 +8,7 @@ use forklog_core::TopicId;
 use futures::task::AtomicWaker;
 use tokio::sync::mpsc;
 
+use super::AnonymousConnections;
 use crate::principal::Principal;
 
 pub(crate) struct ConnectionState {
@@ -41,6 +42,7 @@ impl ConnectionState {
 pub(crate) struct ConnectionTable {
     /// Includes connections that have not authenticated yet.
     pub(crate) connection_count: AtomicU64,
+    pub(crate) anonymous: AnonymousConnections,
     /// Indexed by [`Listener`](crate::Listener).
     pub(crate) agent_connection_counts: [AtomicU64; 2],
     pub(crate) all_connections: mpsc::UnboundedSender<Weak<ConnectionState>>,
@@ -57,6 +59,7 @@ impl ConnectionTable {
         let (all, branches) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let table = Self {
             connection_count: 0.into(),
+            anonymous: AnonymousConnections::default(),
             agent_connection_counts: Default::default(),
             all_connections: all.0,
             branch_connections: branches.0,

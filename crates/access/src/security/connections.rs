@@ -12,6 +12,7 @@ use forklog_env::{Stream, WindowMonitor, forward_writes};
 use forklog_kafka::protocol::ResponseError;
 use tokio::io::{AsyncRead, ReadBuf};
 
+use super::AnonymousConnection;
 use super::connection_table::ConnectionState;
 use super::state::Security;
 use crate::accounts::Account;
@@ -125,16 +126,23 @@ pub struct ConnectionSlot {
 }
 
 impl ConnectionSlot {
-    /// Returns `None` if the node has `max_connections`.
-    pub fn reserve(security: &Arc<Security>) -> Option<Self> {
-        let limit = security.cluster.config.max_connections;
-        if !try_increment(&security.connections.connection_count, limit) {
+    /// Returns `None` if the node has `max_connections`, and can evict none. The second result is set
+    /// if the client must authenticate. Until then, it must close the connection once it is evicted.
+    pub fn reserve(security: &Arc<Security>) -> Option<(Self, Option<AnonymousConnection>)> {
+        let (table, limit) = (&security.connections, security.cluster.config.max_connections);
+        if !try_increment(&table.connection_count, limit) {
             security
                 .metrics
                 .record_refused_connection(&format!("the node has max_connections={limit}"));
-            return None;
+            if !table.anonymous.evict_oldest() {
+                return None;
+            }
+            // The evicted connection counts until its task runs.
+            table.connection_count.fetch_add(1, Ordering::Relaxed);
         }
-        Some(Self { security: security.clone(), principal_slot: None })
+        let anonymous = (security.cluster.is_authentication_required())
+            .then(|| table.anonymous.register_connection());
+        Some((Self { security: security.clone(), principal_slot: None }, anonymous))
     }
 
     /// Counts the connection against the limits of `principal`. Call it once.

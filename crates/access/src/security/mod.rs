@@ -1,5 +1,6 @@
 //! Authentication, and the limits on connections and replay.
 
+mod anonymous_connections;
 mod authentication;
 mod connection_guard;
 mod connection_table;
@@ -9,6 +10,7 @@ mod quotas;
 mod state;
 mod tls;
 
+pub use self::anonymous_connections::{AnonymousConnection, AnonymousConnections};
 pub use self::authentication::Login;
 pub use self::connections::{ConnectionSlot, Listener, PrincipalSlot};
 pub use self::state::{Security, SecuritySettings};

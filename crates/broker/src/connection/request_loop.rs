@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use forklog_access::ConnectionSlot;
+use forklog_access::{AnonymousConnection, ConnectionSlot};
 use forklog_admission::ForkWork;
 use forklog_api::ADMIN_API_KEY;
 use forklog_cluster::TrafficClass;
@@ -38,18 +38,33 @@ impl Broker {
         catalog_index: u64,
     ) {
         let access = &self.operations.access;
-        let Some(slot) = ConnectionSlot::reserve(&access.security) else { return };
+        let Some((slot, anonymous)) = ConnectionSlot::reserve(&access.security) else { return };
         let client = Client::new(self.clone(), remote_address);
         // The first request decides the pool, so that agents' connections never reach production.
         let connection = Connection::new(client, catalog_index);
-        access.cluster.environment.spawn(Pool::Background, connection.start(stream, slot));
+        access
+            .cluster
+            .environment
+            .spawn(Pool::Background, connection.start(stream, slot, anonymous));
     }
 }
 
 impl Connection {
-    async fn start(mut self, stream: Box<dyn Stream>, slot: ConnectionSlot) {
+    async fn start(
+        mut self,
+        stream: Box<dyn Stream>,
+        slot: ConnectionSlot,
+        anonymous: Option<AnonymousConnection>,
+    ) {
         let Self { client, reader, output, .. } = &mut self;
-        match Box::pin(Handshake { client, reader, output }.perform(stream, slot)).await {
+        let handshake = Box::pin(Handshake { client, reader, output }.perform(stream, slot));
+        let result = match anonymous {
+            Some(anonymous) => (anonymous.run_until_evicted(handshake).await)
+                .filter(|_| anonymous.prevent_eviction())
+                .unwrap_or_else(|| Err(io::Error::other("it was evicted before it authenticated"))),
+            None => handshake.await,
+        };
+        match result {
             Ok((stream, first_request)) => {
                 self.next_request = first_request;
                 self.move_to_pool(stream);

@@ -103,8 +103,12 @@ impl ClientTls {
         host: &str,
         stream: Box<dyn Stream>,
     ) -> io::Result<Box<dyn Stream>> {
+        Ok(Box::new(self.start_session(host, stream).await?))
+    }
+
+    async fn start_session(&self, host: &str, stream: Box<dyn Stream>) -> io::Result<TlsStream> {
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        Ok(Box::new(TlsStream(self.0.connect(name, Socket::new(stream)).await?.into())))
+        Ok(TlsStream(self.0.connect(name, Socket::new(stream)).await?.into(), None))
     }
 }
 

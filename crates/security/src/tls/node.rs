@@ -193,22 +193,53 @@ impl NodeTls {
     /// For the Kafka and HTTP listeners.
     pub async fn accept_client(&self, stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
         let stream = self.get_certificate().client_acceptor.accept(Socket::new(stream)).await?;
-        Ok(Box::new(TlsStream(stream.into())))
+        Ok(Box::new(TlsStream(stream.into(), None)))
     }
 
     /// Verifies that the other side has a node's certificate.
     pub async fn accept_peer(&self, stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
-        let stream = self.get_certificate().peer_acceptor.accept(Socket::new(stream)).await?;
+        let trust = PeerTrust::new(self);
+        let stream = trust.certificate.peer_acceptor.accept(Socket::new(stream)).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         certificate
             .context(rustls::Error::NoCertificatesPresented)
             .and_then(|certificate| check_name(certificate, PEER_NAME))
             .map_err(io::Error::other)?;
-        Ok(Box::new(TlsStream(stream.into())))
+        Ok(Box::new(TlsStream(stream.into(), Some(trust))))
     }
 
     /// Verifies that the other side has a node's certificate.
     pub async fn connect_peer(&self, stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
-        self.get_certificate().peer_connector.connect(PEER_NAME, stream).await
+        let trust = PeerTrust::new(self);
+        let session = trust.certificate.peer_connector.start_session(PEER_NAME, stream).await?;
+        Ok(Box::new(TlsStream(session.0, Some(trust))))
+    }
+}
+
+/// The version of a node's files under which an open connection's peer was last verified.
+pub(super) struct PeerTrust {
+    tls: NodeTls,
+    certificate: Arc<NodeCertificate>,
+}
+
+impl PeerTrust {
+    fn new(tls: &NodeTls) -> Self {
+        Self { tls: tls.clone(), certificate: tls.get_certificate() }
+    }
+
+    /// Verifies `chain` again if the node's authorities have changed.
+    pub fn check_chain(&mut self, chain: &[CertificateDer<'_>]) -> io::Result<()> {
+        let current = self.tls.0.certificate.load();
+        if !Arc::ptr_eq(&current, &self.certificate) {
+            if current.authorities_pem != self.certificate.authorities_pem {
+                parse_certificates(current.authorities_pem.as_bytes())
+                    .and_then(|authorities| verify_chain(chain, &authorities))
+                    .map_err(|error| {
+                        io::Error::other(format!("the new tls_ca_file refuses the peer: {error}"))
+                    })?;
+            }
+            self.certificate = Arc::clone(&current);
+        }
+        Ok(())
     }
 }

@@ -12,6 +12,8 @@ use bytes::{Buf, Bytes};
 use forklog_env::{Stream, WindowMonitor, forward_writes};
 use tokio::io::{AsyncRead, ReadBuf};
 
+use super::node::PeerTrust;
+
 const READ_SIZE: usize = 64 << 10;
 
 /// The stream under TLS. rustls reads 4 KiB at a time, so this reads ahead. It holds no buffer when
@@ -59,7 +61,18 @@ impl AsyncRead for Socket {
 
 forward_writes!(Socket, |socket, context| socket.get_stream());
 
-pub(super) struct TlsStream(pub tokio_rustls::TlsStream<Socket>);
+/// A connection between nodes has the second field.
+pub(super) struct TlsStream(pub tokio_rustls::TlsStream<Socket>, pub Option<PeerTrust>);
+
+impl TlsStream {
+    /// Fails if the peer's authority has been removed since the handshake.
+    fn get_trusted_stream(&mut self) -> io::Result<&mut tokio_rustls::TlsStream<Socket>> {
+        if let Some(trust) = &mut self.1 {
+            trust.check_chain(self.0.get_ref().1.peer_certificates().unwrap_or_default())?;
+        }
+        Ok(&mut self.0)
+    }
+}
 
 impl AsyncRead for TlsStream {
     fn poll_read(
@@ -67,11 +80,11 @@ impl AsyncRead for TlsStream {
         context: &mut Context<'_>,
         target: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, target)
+        Pin::new(self.get_trusted_stream()?).poll_read(context, target)
     }
 }
 
-forward_writes!(TlsStream, |stream, context| &mut stream.0);
+forward_writes!(TlsStream, |stream, context| stream.get_trusted_stream()?);
 
 impl Stream for TlsStream {
     fn get_window_monitor(&self) -> WindowMonitor {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use forklog_kafka::wire::OutputBuffer;
 use futures::FutureExt;
 use rustls::pki_types::PrivateKeyDer;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
@@ -151,6 +151,31 @@ async fn reload_changes_both_directions_of_every_clone() {
     assert!(!node.reload_files(Ok(files), "127.0.0.1"));
     assert!(can_connect(&node, &new_peer).await && can_connect(&new_peer, &node).await);
     assert!(!can_connect(&node, &old_peer).await && !can_connect(&old_peer, &node).await);
+}
+
+#[tokio::test]
+async fn open_peer_connection_ends_exactly_if_its_authority_is_removed() {
+    let (old_authority, new_authority) = (TestAuthority::new(), TestAuthority::new());
+    let both_pems = format!("{}{}", old_authority.pem, new_authority.pem);
+    let trust_both = |files| TlsFiles { authorities_pem: both_pems.clone().into(), ..files };
+    for (peer_authority, is_trusted) in [(&old_authority, false), (&new_authority, true)] {
+        let files = new_authority.create_files(&new_authority.issue_node());
+        let node = NodeTls::new(trust_both(files.clone())).unwrap();
+        let peer_files = peer_authority.create_files(&peer_authority.issue_node());
+        let peer = NodeTls::new(trust_both(peer_files)).unwrap();
+        let (client, server) = connect_sockets().await;
+        let outbound = tokio::join!(node.connect_peer(client), peer.accept_peer(server));
+        let (client, server) = connect_sockets().await;
+        let inbound = tokio::join!(node.accept_peer(server), peer.connect_peer(client));
+        assert!(node.reload_files(Ok(files), "127.0.0.1"));
+        for (own, other) in [outbound, inbound] {
+            let (mut own, mut other) = (own.unwrap(), other.unwrap());
+            other.write_u8(1).await.unwrap();
+            other.flush().await.unwrap();
+            assert_eq!(own.read_u8().await.is_ok(), is_trusted);
+            assert_eq!(own.write_u8(1).await.is_ok(), is_trusted);
+        }
+    }
 }
 
 #[test]
