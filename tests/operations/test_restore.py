@@ -105,9 +105,6 @@ def test_running_group_member_continues_from_the_restored_offset(
         produce_and_consume("restored", 20)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="aiokafka commits after it has lost its membership"
-)
 def test_running_aiokafka_member_continues_from_the_restored_offset(
     cluster: Cluster, confluent: ConfluentClient, topic: str
 ) -> None:

@@ -46,7 +46,7 @@ fn update_checkpoint(checkpoint: &mut BTreeMap<Bytes, Bytes>, store: &mut GroupS
 }
 
 fn generate_command() -> impl Strategy<Value = GroupCommand> {
-    (0..11u8, 0..3u8, 0..3u64, 0..2u32, any::<i64>()).prop_map(
+    (0..13u8, 0..3u8, 0..3u64, 0..2u32, any::<i64>()).prop_map(
         |(kind, group, topic_id, index, offset)| {
             let key = create_key(group);
             let scope = if index == 0 { Scope::Primary } else { Scope::Fork(1) };
@@ -57,6 +57,8 @@ fn generate_command() -> impl Strategy<Value = GroupCommand> {
                     partitions: vec![PartitionId { topic_id, index }],
                 },
                 2 => GroupCommand::ExpireGroups,
+                11 => GroupCommand::RecordTopicDeletion { topic_id, name: index.to_string() },
+                12 => GroupCommand::ClearTopicDeletions { key, names: vec![index.to_string()] },
                 3 | 4 => create_membership(key, scope, kind == 3),
                 5 | 6 => {
                     let changes =

@@ -9,5 +9,7 @@ The first got `FENCED_INSTANCE_ID`, or under the consumer protocol the second go
 
 **Tests.** `consumer_of_a_previous_fork_does_not_fence_the_member_that_left_it` and `instance_id_is_free_on_a_fork_once_its_partitions_are_revoked` in `crates/groups`.
 
-**Still open.** If another member of that scope still consumes A, the new member must join it, and meets the moved member there: `tests/known_bugs/moved_member_keeps_shared_scope.py`.
-A fix must move a member out of its scope when it shares no fork with the others. A classic member moves through `UNKNOWN_MEMBER_ID`, which loses the partitions that it keeps. That was not attempted.
+**A shared scope.** If another member of that scope still consumed A, the new member had to join it, and met the moved member there. The audit of 0.4.0 listed that as
+`moved_member_keeps_shared_scope`. Now a member that shares no fork with the other members of its scope moves to an empty one: `member_leaves_the_scope_with_which_it_shares_no_fork`.
+
+**Cost.** Such a member also gives up the partitions of the forks that it keeps, and gets them again; not measured.

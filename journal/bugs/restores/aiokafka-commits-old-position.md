@@ -1,11 +1,18 @@
-# aiokafka skipped records after a restore
+# aiokafka skipped records after a restore or a reset
 
-**Symptom.** A member that ran across a restore got 5 of 10 new records. Java, librdkafka and `forklog consume` got all.
+**Found by** the test of restores, and for a reset by a model-written tester: `evicted_aiokafka_undoes_reset`.
 
-**Cause.** After `UNKNOWN_MEMBER_ID` it commits its position with generation -1, which an empty group accepts.
+**Symptom.** A member that ran across a restore got 5 of 10 new records. One that was paused across `reset-offsets --to start` skipped 100 of 101.
 
-**Fix.** None; it is a [limit](../../../docs/reference/limits.md#aiokafka-keeps-its-position-across-a-restore). Two ideas were not built. Refusing such a commit on the connection that got the error fails after a reconnection. Refusing all until a member has joined also refuses the operator's `reset-offsets`.
+**Cause.** After `UNKNOWN_MEMBER_ID`, or after its own LeaveGroup, it commits its position with generation -1, which an empty group accepts.
 
-**Tests.** `pytest::test_running_aiokafka_member_continues_from_the_restored_offset`, an expected failure.
+**Fix.** The connection remembers that its client has lost the membership, and such commits get `UNKNOWN_MEMBER_ID` until it joins or fetches the group's offsets. aiokafka logs that and joins.
+After a LeaveGroup they pass while no other connection has changed the offsets. A replay node keeps that state across a change of coordinator. No format changes.
 
-**Cost.** None.
+**What remains** is a [limit](../../../docs/reference/limits.md#a-former-member-can-commit-on-a-new-connection): the connection fails between the error and the commit, which aiokafka sends at once.
+Two wider rules were not built. Refusing all such commits after a restore until a member has joined also refuses the reset with a stock tool, just when it is needed.
+Refusing by client ID and host refuses an admin client that has its library's default ID.
+
+**Tests.** `test_running_aiokafka_member_continues_from_the_restored_offset`, `former_member_does_not_undo_a_reset` and `test_replay_node_remembers_that_its_client_has_lost_its_membership`.
+
+**Cost.** An evicted aiokafka member gets the records since its last commit again. A former member that assigns its own partitions at explicit offsets must fetch the group's offsets before it commits.
