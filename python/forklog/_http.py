@@ -169,25 +169,29 @@ class HttpApi:
         self._idle_connections.append(connection)
         if response.status == http.HTTPStatus.SERVICE_UNAVAILABLE:
             self._leave_node()
-        return _parse_response(address, response.status, payload)
+        return _parse_response(address, path, response.status, payload)
 
     def _leave_node(self) -> None:
         self._address = self._configured_address
         self.close()
 
 
-def _parse_response(address: str, status: int, payload: bytes) -> Any:
+def _parse_response(address: str, path: str, status: int, payload: bytes) -> Any:
+    """A proxy can answer with any status and any body of its own."""
+    is_retriable = status >= 500 or status == http.HTTPStatus.TOO_MANY_REQUESTS
+    error_type = UnavailableError if is_retriable else ForklogError
     try:
         result = json.loads(payload) if payload else None
     except ValueError:
-        # A proxy answers with a page of its own.
-        error_type = UnavailableError if status >= 500 else ForklogError
         raise error_type(
             f"{address} sent status {status} without JSON: {payload[:200]!r}"
         ) from None
-    # A promotion has its report as the body of an error status too.
-    if status >= 400 and result is not None and "error" in result:
-        raise convert_http_error(result["error"]["code"], result["error"]["message"])
-    if status >= 400 and result is None:
-        raise (UnavailableError if status >= 500 else ForklogError)(f"{address} sent {status}")
-    return result
+    if 200 <= status < 300:
+        return result
+    match result:
+        case {"error": {"code": str(code), "message": str(message)}}:
+            raise convert_http_error(code, message)
+        # A promotion has its report as the body of an error status too.
+        case {"status": str(), "partitions": list()} if path.endswith("/promote"):
+            return result
+    raise error_type(f"{address} sent status {status}: {payload[:200]!r}")

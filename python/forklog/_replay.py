@@ -74,6 +74,7 @@ def replay_ranges(
         idle_time_s = 0
         stop_error: ForklogError | None = None
         checked_epochs: set[int | None] = set()
+        has_unchecked_end = False
         paused_indexes: set[int] = set()
         partition_check_time = time.monotonic()
         while end_offsets:
@@ -95,6 +96,8 @@ def replay_ranges(
                 index, offset, error = message.partition(), message.offset(), message.error()
                 if offset is not None and offset >= end_offsets.get(index, math.inf):
                     del end_offsets[index]
+                    # An event has no epoch, so its offset can be that of a later log of the name.
+                    has_unchecked_end |= bool(error)
                 if error and error.code() == KafkaError._PARTITION_EOF:
                     continue
                 if (
@@ -126,6 +129,8 @@ def replay_ranges(
                 if offset + 1 == end_offset:
                     del end_offsets[index]
                 yield _convert_message(message) or read_record(index, offset)
+        if has_unchecked_end:
+            check_existence()
         if stop_error:
             raise stop_error
 

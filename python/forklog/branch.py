@@ -57,13 +57,16 @@ class Branch(Resource):
 
     def drop(self) -> None:
         """Drops the branch if it still exists, which revokes its credential."""
-        for name in list(self._queues):
-            self.get_topic(name)._stop_appender()
+        topics = [self.get_topic(name) for name in list(self._queues)]
+        for topic in topics:
+            topic._discard_records()
         self._api.close()
         with contextlib.suppress(NotFoundError):
             self._owner_api.send_request(
                 "DELETE", build_path("branches", self.name), expected_id=self._id
             )
+        for topic in topics:
+            topic._stop_appender()
 
     def _exit_block(self, has_failed: bool) -> None:
         try:

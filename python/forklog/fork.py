@@ -122,9 +122,14 @@ class Fork(Topic):
         With `recursive`, all descendants are dropped with it, atomically. A missing fork then
         raises `NotFoundError`, since its descendants can remain.
         """
-        self._stop_appender()
-        with contextlib.nullcontext() if recursive else contextlib.suppress(NotFoundError):
+        self._discard_records()
+        try:
             self._send_request("DELETE", recursive="true" if recursive else None)
+        except NotFoundError:
+            self._stop_appender()
+            if recursive:
+                raise
+        else:
             # Only now is it known that handles without an ID denoted this fork, not a newer one.
             self._stop_appender(includes_unbound=True)
 

@@ -270,7 +270,12 @@ class Topic(Resource):
         ranges = {e["partition"]: range(e["start_offset"], e["end_offset"]) for e in entries}
         return description, ranges
 
+    def _discard_records(self) -> None:
+        """Call it before a drop. The records count as failed until `_stop_appender`."""
+        self._queue.discard_records(includes_unbound=False)
+
     def _stop_appender(self, *, includes_unbound: bool = False) -> None:
+        """Call it once the log is gone."""
         self._queue.discard_records(includes_unbound=includes_unbound)
         self._failures.forget_dropped_log(includes_unbound=includes_unbound)
 

@@ -1,7 +1,9 @@
 """Every record that is not stored is raised, or sets the exit status."""
 
+import http.server
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -10,6 +12,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.http import HttpClient
+from support.transactions import start_producer, write_value
 from support.waiting import TIMEOUT_S
 
 # Above `message.timestamp.after.max.ms`.
@@ -79,3 +82,65 @@ def test_fork_handle_follows_the_partitioner_of_its_topic(
         fork.append_records([{"key": "S1", "value": "over HTTP"}])
         assert later.partition != earlier.partition
         assert api.read_values(fork.name, later.partition) == ["later", "over HTTP"]
+
+
+@pytest.mark.parametrize(
+    ("status", "body", "error_type"),
+    [
+        (502, b'{"message": "Bad gateway"}', forklog.UnavailableError),
+        (429, b'{"error": "slow down"}', forklog.UnavailableError),
+        (401, b'{"status": "denied"}', forklog.ForklogError),
+        (308, b"", forklog.ForklogError),
+    ],
+)
+def test_response_of_a_proxy_is_no_success(
+    status: int, body: bytes, error_type: type[Exception]
+) -> None:
+    class Gateway(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Gateway) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        address = f"127.0.0.1:{server.server_port}"
+        client = forklog.Client(address, http_address=address, timeout_s=1)
+        with pytest.raises(error_type):
+            client.get_topic("orders").append_records([{"key": "k"}])
+        server.shutdown()
+
+
+def test_replay_does_not_end_at_the_end_of_a_recreated_topic(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    api.append_values(topic, ["old"])
+    records = forklog.Client(cluster.bootstrap_servers).get_topic(topic).replay_records()
+    cluster.run_command("topic", "drop", topic)
+    cluster.create_topic(topic, 1)
+    producer = start_producer(cluster, topic)
+    write_value(producer, topic, b"aborted")
+    producer.abort_transaction(TIMEOUT_S)
+    with pytest.raises(forklog.NotFoundError):
+        list(records)
+
+
+def test_refused_drop_keeps_the_failures_of_its_fork(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    client = forklog.Client(
+        cluster.bootstrap_servers,
+        client_id="service",
+        # No HTTP API listens there, so the drop fails.
+        http_address=cluster.get_node().kafka_address,
+        timeout_s=3,
+        kafka_config={"linger.ms": 60_000, "message.timeout.ms": 120_000},
+    )
+    handle = client.get_fork(fork)
+    handle.append_record("queued")
+    with pytest.raises(forklog.UnavailableError):
+        handle.drop()
+    with pytest.raises(forklog.DeliveryError):
+        client.close()
