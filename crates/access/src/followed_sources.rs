@@ -80,20 +80,51 @@ async fn find_revoked_reader(
     Ok(None)
 }
 
+/// Whether `fork` receives the new records of its root topic, through ancestors that still exist.
+async fn follows_topic(directory: &LogDirectory, mut fork: Arc<ForkDescriptor>) -> Result<bool> {
+    while fork.prefixes.is_continuous() && !fork.root_name.is_empty() {
+        if fork.parent_id == fork.placement.root_id {
+            return Ok(true);
+        }
+        match directory.revalidate(fork.parent_id).await {
+            Ok(Target::Fork { descriptor, .. }) => fork = descriptor,
+            Err(error) if !error.is_not_found() => return Err(error),
+            _ => break,
+        }
+    }
+    Ok(false)
+}
+
 impl Principal {
+    /// A fork that was created without a credential lists no source. Once authentication is required, this
+    /// principal's user needs the grant for the topic. Returns its name if it lacks that.
+    async fn find_unlisted_reader(
+        &self,
+        directory: &LogDirectory,
+        fork: &Arc<ForkDescriptor>,
+    ) -> Result<Option<String>> {
+        let (cluster, name) = (&directory.cluster, self.get_owner_name());
+        let is_refused = fork.prefixes.is_continuous()
+            && cluster.is_authentication_required()
+            && !cluster.find_user(name).is_some_and(|user| user.can_read_topic(&fork.root_name))
+            && Box::pin(follows_topic(directory, fork.clone())).await?;
+        Ok(is_refused.then(|| name.into()))
+    }
+
     pub async fn authorize_followed_sources(
         &self,
         directory: &LogDirectory,
         target: &Target,
     ) -> Result<()> {
         let Target::Fork { descriptor, .. } = target else { return Ok(()) };
-        if descriptor.followed_sources.is_empty() || matches!(self.get_fork_scope(), ForkScope::All)
-        {
+        if matches!(self.get_fork_scope(), ForkScope::All) {
             return Ok(());
         }
-        let Some(reader_name) = find_revoked_reader(directory, descriptor).await? else {
-            return Ok(());
+        let reader_name = match descriptor.followed_sources.is_empty() {
+            true => self.find_unlisted_reader(directory, descriptor).await?,
+            false => find_revoked_reader(directory, descriptor).await?,
         };
+        let Some(reader_name) = reader_name else { return Ok(()) };
         let message = format!(
             "the continuous fork {} follows a topic or fork that the user {reader_name} may no longer read",
             self.get_visible_name(target)

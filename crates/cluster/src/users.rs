@@ -19,9 +19,10 @@ impl Identity {
             Self::User(user) => cluster
                 .find_user(&user.settings.name)
                 .is_none_or(|current| current.version != user.version),
-            Self::Branch(branch) => branch.owner_id.is_some_and(|id| {
-                cluster.find_user(&branch.owner).is_none_or(|owner| owner.id != id)
-            }),
+            Self::Branch(branch) => match branch.owner_id {
+                Some(id) => cluster.find_user(&branch.owner).is_none_or(|owner| owner.id != id),
+                None => Self::Unauthenticated.is_revoked(cluster),
+            },
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::Feature;
 use crate::fork::ForkDescriptor;
 
 impl User {
-    fn can_read_topic(&self, name: &str) -> bool {
+    pub fn can_read_topic(&self, name: &str) -> bool {
         self.settings.role == Role::Admin
             || !name.is_empty() && matches_any_pattern(&self.settings.grants.read, name)
     }
