@@ -74,3 +74,20 @@ def test_refused_mapping_leaves_the_key_to_the_corrected_request(
     assert post_records(api, path, records, partitioner="murmur2").status == 400
     assert post_records(api, path, records).status == 200
     assert count_records(api, name) == len(records)
+
+
+@pytest.mark.parametrize("key_count", [1, 20])
+def test_keyed_retry_in_a_fork_outlives_the_partitioner_of_its_topic(
+    cluster: Cluster, api: HttpClient, name: str, fork: str, key_count: int
+) -> None:
+    cluster.create_topic(name, 8)
+    api.create_fork(fork, name)
+    cluster.run_command("topic", "alter", name, "--partitioner=murmur2")
+    path = f"/v1/topics/{fork}/records"
+    records = [{"key": f"truck-{index + 7}"} for index in range(key_count)]
+    first = post_records(api, path, records)
+    cluster.run_command("topic", "drop", name)
+    for fields in {}, {"partitioner": "crc32"}:
+        retry = post_records(api, path, records, **fields)
+        assert (retry.status, retry.body) == (200, first.body)
+    assert count_records(api, fork) == key_count

@@ -85,6 +85,15 @@ impl Target {
         }
     }
 
+    /// Whether this fork has followed the partitioner of a topic that is dropped, so that its last
+    /// value and its changes are unknown.
+    pub fn has_lost_key_placement(&self, map: &ClusterMap) -> bool {
+        let Self::Fork { descriptor, .. } = self else { return false };
+        !descriptor.root_name.is_empty()
+            && self.get_kafka_config(forklog_api::PARTITIONER).is_none()
+            && map.get_topic_by_id(descriptor.placement.root_id).is_none()
+    }
+
     pub fn check_writable(&self) -> Result<()> {
         match self {
             Self::Topic(topic) if topic.is_read_only => Err(RequestError::refused(format!(

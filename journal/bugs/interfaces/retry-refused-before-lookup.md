@@ -1,6 +1,6 @@
 # The retry of a stored HTTP append got a final refusal
 
-**Found by** a model-written tester, with `http_retry_refused_by_record_rules.py` and `keyed_retry_misses_first_attempt.py`.
+**Found by** a model-written tester, with `http_retry_refused_by_record_rules.py`, `keyed_retry_misses_first_attempt.py` and `keyed_retry_refused_after_growth.py`.
 
 **Symptom.** After a timestamp had aged, or the topic had got `cleanup.policy=compact` or a partitioner, the retry of a stored append got 400.
 The corrected request then stored a record twice, or got 422.

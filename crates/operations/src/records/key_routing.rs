@@ -11,6 +11,8 @@ pub(super) struct KeyRouter<'a> {
     target: &'a Target,
     request: &'a AppendRequest,
     placement: KeyPlacement,
+    /// See [`Target::has_lost_key_placement`].
+    has_lost_placement: bool,
     partition_count: u32,
 }
 
@@ -31,12 +33,17 @@ fn find_common_partition(
 impl<'a> KeyRouter<'a> {
     pub fn new(map: &ClusterMap, target: &'a Target, request: &'a AppendRequest) -> Self {
         let partition_count = target.get_placement().partition_count;
-        Self { target, request, placement: target.get_key_placement(map), partition_count }
+        let (placement, has_lost_placement) =
+            (target.get_key_placement(map), target.has_lost_key_placement(map));
+        Self { target, request, placement, has_lost_placement, partition_count }
     }
 
-    /// See [`KeyPlacement::get_version`].
+    /// See [`KeyPlacement::get_version`]. The loss of the placement is its last change.
     pub fn get_version(&self) -> u32 {
-        self.placement.get_version(self.partition_count)
+        match self.has_lost_placement {
+            true => u32::MAX,
+            false => self.placement.get_version(self.partition_count),
+        }
     }
 
     fn resolve_partitioner(&self, partition_count: u32) -> Result<Partitioner, String> {
@@ -89,9 +96,10 @@ impl<'a> KeyRouter<'a> {
         if let Target::Topic(topic) = self.target {
             counts.extend(topic.iter_recent_partition_counts(now_ms).map(|(count, _)| count));
         }
+        let may_have_changed = self.has_lost_placement || self.placement.has_recent_change(now_ms);
         let list_mappings = |count| {
             // With one partition, a request needs no partitioner, and can name any.
-            let partitioners = match count == 1 || self.placement.has_recent_change(now_ms) {
+            let partitioners = match count == 1 || may_have_changed {
                 true => Partitioner::ALL.to_vec(),
                 false => Vec::from_iter(self.resolve_partitioner(count)),
             };
