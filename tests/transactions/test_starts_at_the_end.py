@@ -33,12 +33,13 @@ def test_consume_prints_the_whole_transaction(
                 process.kill()
 
 
+@pytest.mark.parametrize("option", ["--to=end", "--at=2100-01-01T00:00:00Z"])
 def test_reset_to_the_end_keeps_the_whole_transaction(
-    cluster: Cluster, api: HttpClient, topic: str
+    cluster: Cluster, api: HttpClient, topic: str, option: str
 ) -> None:
     api.append_values(topic, ["earlier"])
     producer = start_producer(cluster, topic)
     write_value(producer, topic, b"debit")
-    result = cluster.run_command("group", "reset-offsets", topic, f"--topic={topic}", "--to=end")
+    result = cluster.run_command("group", "reset-offsets", topic, f"--topic={topic}", option)
     producer.commit_transaction(TIMEOUT_S)
     assert [item["offset"] for item in result["partitions"]] == [1]

@@ -42,13 +42,27 @@ fn is_unlimited(text: &str) -> bool {
 }
 
 /// Parses epoch milliseconds, an RFC 3339 time, or a time before now such as `-2h`.
-pub fn parse_time_ms(text: &str) -> Result<i64, String> {
+fn parse_time_ms(text: &str) -> Result<i64, String> {
     forklog_api::parse_time(text, get_wall_time_ms())
 }
 
 /// Checks a time and keeps its text, so that the cluster's clock decides what `-2h` means.
 pub fn parse_cluster_time(text: &str) -> Result<forklog_api::Time, String> {
     parse_time_ms(text).map(|_| forklog_api::Time(text.into()))
+}
+
+/// Returns the epoch milliseconds of `time`. One such as `-2h` counts from the cluster's present.
+pub async fn resolve_time_ms(
+    client: &forklog_client::Client,
+    time: Option<&forklog_api::Time>,
+) -> anyhow::Result<Option<i64>> {
+    let Some(forklog_api::Time(text)) = time else { return Ok(None) };
+    let cluster_time_ms = match text.trim_start().starts_with('-') {
+        true => forklog_api::execute_admin!(client, ClusterStatus)?.time_ms,
+        false => None,
+    };
+    let now_ms = cluster_time_ms.unwrap_or_else(get_wall_time_ms);
+    forklog_api::parse_time(text, now_ms).map(Some).map_err(anyhow::Error::msg)
 }
 
 pub fn parse_start_offset(text: &str) -> Result<StartOffset, &'static str> {

@@ -88,6 +88,7 @@ pub fn describe_cluster(cluster: &Cluster, view: &ClusterView) -> ClusterStatus 
     ClusterStatus {
         cluster_id: cluster.config.cluster_id.clone(),
         reporting_node: cluster.config.node_id,
+        time_ms: Some(cluster.get_current_time_ms()),
         protocol_version: map.protocol_version,
         controller_leader: view.controller_leader,
         nodes,

@@ -12,6 +12,9 @@ pub struct ClusterStatus {
     pub health: Health,
     /// The node whose knowledge this is.
     pub reporting_node: u32,
+    /// The cluster's time, in epoch milliseconds. Release 0.4 omits it.
+    #[serde(default)]
+    pub time_ms: Option<i64>,
     /// The version of the peer protocol that the cluster uses.
     pub protocol_version: u32,
     pub controller_leader: Option<u32>,

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use forklog_client::{
-    Client, GroupConfig, GroupConsumer, ResponseError, StartOffset, TopicMetadata, TopicPartition,
+    Client, GroupConfig, GroupConsumer, OffsetQuery, ResponseError, StartOffset, TopicMetadata,
+    TopicPartition,
 };
 use forklog_launcher::listen_for_termination;
 use tokio::sync::oneshot;
@@ -95,24 +96,24 @@ async fn print_group_records(
                 || format!("the group assigned no partitions within {join_timeout:?}"),
             )??,
         };
-        if assignment_count != consumer.get_assignment_count() {
+        // `records` count as processed from here on, so no `await` may precede their printing.
+        let is_reassigned = assignment_count != consumer.get_assignment_count();
+        if is_reassigned {
             (progress_time, assignment_count) = (Instant::now(), consumer.get_assignment_count());
             // Each partition restarts at its committed offset, perhaps on another member.
             printer.next_offsets.clear();
-            if let Ok(current) = client.refresh_topic_metadata(&topic.name).await
-                && current.topic_id != topic.topic_id
-            {
-                tracing::warn!("{} was dropped and created again", topic.name);
-                topic = current;
-            }
         }
-        match records {
+        let is_finished = match end_ranges.filter(|_| records.is_none()) {
             // A partition without a position has failed, and the next `receive` says why.
-            None if positions.len() == consumer.get_assigned_partitions().len()
-                && end_ranges.is_some_and(|ranges| is_at_end(&positions, ranges)) =>
-            {
-                break;
+            Some(ranges) => {
+                positions.len() == consumer.get_assigned_partitions().len()
+                    && is_at_end(&positions, ranges)
+                    && !has_position_above_end(client, &positions, ranges).await?
             }
+            None => false,
+        };
+        match records {
+            None if is_finished => break,
             None if client.is_receiving_records()
                 && progress_time.elapsed() >= progress_timeout =>
             {
@@ -136,8 +137,32 @@ async fn print_group_records(
                 progress_time = Instant::now();
             }
         }
+        if is_reassigned
+            && let Ok(current) = client.refresh_topic_metadata(&topic.name).await
+            && current.topic_id != topic.topic_id
+        {
+            tracing::warn!("{} was dropped and created again", topic.name);
+            topic = current;
+        }
     }
     Ok(())
+}
+
+/// Whether a position is above the present end of a partition that has records. Its next fetch fails.
+async fn has_position_above_end(
+    client: &Client,
+    positions: &BTreeMap<TopicPartition, i64>,
+    ranges: &BTreeMap<u32, Range<i64>>,
+) -> anyhow::Result<bool> {
+    let is_suspect = |(partition, position): &(&TopicPartition, &i64)| {
+        let range = ranges.get(&(partition.partition as u32));
+        range.is_some_and(|range| !range.is_empty() && **position > range.end)
+    };
+    let (queries, positions): (Vec<_>, Vec<i64>) = (positions.iter().filter(is_suspect))
+        .map(|(partition, position)| ((partition.clone(), OffsetQuery::Latest), *position))
+        .unzip();
+    let ends = client.list_offsets(&queries).await?;
+    Ok(positions.into_iter().zip(ends).any(|(position, end)| position > end.offset))
 }
 
 fn is_at_end(

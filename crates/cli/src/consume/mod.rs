@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use forklog_api::{execute_admin, parse_fork_offsets};
+use forklog_api::{Time, execute_admin, parse_fork_offsets};
 use forklog_client::{
     Assignment, Client, Consumer, ConsumerConfig, ConsumerError, FetchedRecords, ResponseError,
     StartOffset, TopicMetadata, TopicPartition,
@@ -25,7 +25,7 @@ use crate::partitions::{
     select_partitions,
 };
 use crate::progress::Progress;
-use crate::values::{parse_start_offset, parse_time_ms};
+use crate::values::{parse_cluster_time, parse_start_offset, resolve_time_ms};
 use printer::{PrintOptions, RecordPrinter};
 
 #[derive(clap::Args)]
@@ -49,7 +49,10 @@ pub struct ConsumeArguments {
         allow_hyphen_values = true,
         conflicts_with = "start"
     )]
-    #[arg(value_parser = parse_time_ms)]
+    #[arg(value_parser = parse_cluster_time)]
+    start_time: Option<Time>,
+    /// `start_time` by the cluster's clock.
+    #[arg(skip)]
     start_time_ms: Option<i64>,
     /// Start the named partitions at these offsets
     #[arg(long, value_name = "PARTITION:OFFSET,...", value_parser = parse_fork_offsets)]
@@ -74,10 +77,11 @@ impl ConsumeArguments {
 }
 
 pub async fn run_consume(
-    arguments: ConsumeArguments,
+    mut arguments: ConsumeArguments,
     client: &Client,
     output: &mut Output,
 ) -> anyhow::Result<()> {
+    arguments.start_time_ms = resolve_time_ms(client, arguments.start_time.as_ref()).await?;
     // A command that follows the log finds added partitions later, and needs no controller.
     if arguments.until_end && arguments.partitions.is_none() {
         confirm_partitions(client, &arguments.name).await?;
@@ -115,7 +119,7 @@ async fn consume_partitions(
         .then(|| Progress::start("records read", count_records(&assignments, ranges)));
     let topic = client.get_topic_metadata(&arguments.name).await?;
     let mut consumers = SelectAll::from_iter([start_consumer(client, assignments)]);
-    let mut added_partitions = pin!(watch_added_partitions(client, &topic));
+    let mut added_partitions = pin!(watch_added_partitions(client, &topic, ranges.len()));
     let follows_all_partitions = !arguments.until_end && arguments.partitions.is_none();
     let (progress_timeout, mut stop_error) = (client.get_config().operation_timeout, None);
     while !printer.is_complete() {
@@ -165,12 +169,13 @@ fn start_consumer(
         .boxed_local()
 }
 
-/// Yields the indexes of the partitions that `topic` gains.
+/// Yields the indexes of the partitions that `topic` has or gains beyond `initial_count`.
 fn watch_added_partitions(
     client: &Client,
     topic: &TopicMetadata,
+    initial_count: usize,
 ) -> impl Stream<Item = Range<i32>> {
-    stream::unfold(topic.partitions.len() as i32, async |known_count| {
+    stream::unfold(initial_count as i32, async |known_count| {
         loop {
             sleep(METADATA_INTERVAL).await;
             if let Ok(current) = client.refresh_topic_metadata(&topic.name).await

@@ -54,10 +54,7 @@ impl<'a> RecordPrinter<'a> {
     }
 
     pub fn check_no_skip(&self) -> anyhow::Result<()> {
-        ensure!(
-            !self.has_skipped,
-            "the output is incomplete: records were deleted before they were read"
-        );
+        ensure!(!self.has_skipped, "the output is incomplete: a position was out of range");
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use forklog_api::parse_fork_offsets;
+use forklog_api::{Time, parse_fork_offsets};
 use forklog_client::{Client, OffsetQuery, StartOffset, TopicPartition};
 use serde_json::json;
 
@@ -12,7 +12,7 @@ use crate::output::{Output, format_optional, format_table};
 use crate::partitions::{
     OffsetResolver, confirm_partitions, fetch_offset_ranges, select_partitions,
 };
-use crate::values::{parse_start_offset, parse_time_ms};
+use crate::values::{parse_cluster_time, parse_start_offset, resolve_time_ms};
 
 #[derive(clap::Args)]
 pub struct PartitionSelection {
@@ -43,8 +43,8 @@ struct Position {
     #[arg(long, value_name = "start|end|OFFSET", value_parser = parse_start_offset)]
     to: Option<StartOffset>,
     /// The first record at or after a time: -2h, 2030-01-31T08:00:00Z or epoch milliseconds
-    #[arg(long = "at", value_name = "TIME", allow_hyphen_values = true, value_parser = parse_time_ms)]
-    time_ms: Option<i64>,
+    #[arg(long = "at", value_name = "TIME", allow_hyphen_values = true, value_parser = parse_cluster_time)]
+    time: Option<Time>,
     /// Add this to each committed offset, stopping at the partition's start or end
     #[arg(long, value_name = "COUNT", allow_negative_numbers = true)]
     shift: Option<i64>,
@@ -76,16 +76,20 @@ pub async fn reset_offsets(
     };
     ensure!(!indexes.is_empty(), "--offsets names no partition");
     let partitions = selection.create_partitions(&indexes);
-    // A record that arrives during the search by time must not be skipped, so the ends come first.
     let ranges = fetch_offset_ranges(client, topic, &indexes).await?;
     let snapshot = client.fetch_offset_snapshot(group_id, Some(&partitions)).await?;
     let previous_offsets = snapshot.list_committed();
-    // The group must read all records of a transaction that is open now.
-    let end_query = (position.to == Some(StartOffset::Latest)).then_some(OffsetQuery::Stable);
-    let query = position.time_ms.map(OffsetQuery::Timestamp).or(end_query);
-    let queries =
-        query.into_iter().flat_map(|query| partitions.iter().map(move |p| (p.clone(), query)));
-    let mut listed_offsets = client.list_offsets(&Vec::from_iter(queries)).await?.into_iter();
+    let list_offsets = async |query: Option<OffsetQuery>| {
+        let queries =
+            query.into_iter().flat_map(|query| partitions.iter().map(move |p| (p.clone(), query)));
+        client.list_offsets(&Vec::from_iter(queries)).await.map(Vec::into_iter)
+    };
+    // At the end, the group must still read all records of a transaction that is open now. The ends come
+    // first, since a record that arrives during the search by time must not be skipped.
+    let may_end = position.time.is_some() || position.to == Some(StartOffset::Latest);
+    let mut stable_ends = list_offsets(may_end.then_some(OffsetQuery::Stable)).await?;
+    let time_ms = resolve_time_ms(client, position.time.as_ref()).await?;
+    let mut offsets_by_time = list_offsets(time_ms.map(OffsetQuery::Timestamp)).await?;
 
     let (mut resolver, mut offsets) = (OffsetResolver::new(client, topic), BTreeMap::new());
     for (partition, (index, range)) in partitions.into_iter().zip(&ranges) {
@@ -103,9 +107,10 @@ pub async fn reset_offsets(
                 let previous = resolver.find_read_offset(*previous, range).await?;
                 previous.saturating_add(*shift).clamp(range.start, range.end)
             }
-            _ => (listed_offsets.next().map(|listed| listed.offset))
-                .filter(|offset| *offset >= 0)
-                .unwrap_or(range.end),
+            _ => {
+                let end = stable_ends.next().expect("`--to end` and `--at` list the ends");
+                offsets_by_time.next().filter(|listed| listed.offset >= 0).unwrap_or(end).offset
+            }
         };
         offsets.insert(partition, offset);
     }

@@ -75,9 +75,10 @@ impl Client {
         group_id: &str,
         partitions: Option<&[TopicPartition]>,
     ) -> Result<BTreeMap<TopicPartition, i64>> {
-        let attempt =
-            |connection| async move { fetch_offsets(&connection, group_id, partitions).await };
-        self.retry_on_coordinator(group_id, attempt).await
+        let attempt = |connection| async move {
+            fetch_snapshot(&connection, group_id, partitions, false).await
+        };
+        Ok(self.retry_on_coordinator(group_id, attempt).await?.list_committed())
     }
 
     /// Commits offsets for a group that has no members.
@@ -94,18 +95,13 @@ impl Client {
     }
 }
 
-pub(crate) async fn fetch_offsets(
+/// With `is_stable`, it fails with the retriable `UnstableOffsetCommit` while an open transaction has an
+/// offset for one of `partitions`.
+pub(crate) async fn fetch_snapshot(
     connection: &Connection,
     group_id: &str,
     partitions: Option<&[TopicPartition]>,
-) -> Result<BTreeMap<TopicPartition, i64>> {
-    Ok(fetch_snapshot(connection, group_id, partitions).await?.list_committed())
-}
-
-pub(super) async fn fetch_snapshot(
-    connection: &Connection,
-    group_id: &str,
-    partitions: Option<&[TopicPartition]>,
+    is_stable: bool,
 ) -> Result<OffsetSnapshot> {
     let topics = partitions.map(|partitions| {
         let indexes = partitions.iter().map(|partition| (partition, partition.partition));
@@ -115,6 +111,7 @@ pub(super) async fn fetch_snapshot(
     });
     let request = OffsetFetchRequest::default()
         .with_group_id(GroupId(copy_string(group_id)))
+        .with_require_stable(is_stable)
         .with_topics(topics);
     let response = connection.send(&request).await?;
     check_error_code(response.error_code, None)?;

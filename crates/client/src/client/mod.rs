@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use admin::{ConfigEntry, ForkOptions};
-pub(crate) use group_offsets::{Membership, commit_offsets, fetch_offsets};
+pub(crate) use group_offsets::{Membership, commit_offsets, fetch_snapshot};
 pub use groups::{GroupDescription, GroupListing, GroupMember};
 pub(crate) use leader_hint::LeaderHint;
 pub use metadata::{ClusterMetadata, PartitionMetadata, TopicMetadata};

@@ -25,14 +25,16 @@ impl OffsetSnapshot {
 }
 
 impl Client {
-    /// Reads the offsets of `group_id` for `partitions`, or for all partitions if that is `None`.
+    /// Reads the offsets of `group_id` for `partitions`, or for all partitions if that is `None`. It waits
+    /// for the open transactions that would replace them.
     pub async fn fetch_offset_snapshot(
         &self,
         group_id: &str,
         partitions: Option<&[TopicPartition]>,
     ) -> Result<OffsetSnapshot> {
-        let attempt =
-            |connection| async move { fetch_snapshot(&connection, group_id, partitions).await };
+        let attempt = |connection| async move {
+            fetch_snapshot(&connection, group_id, partitions, true).await
+        };
         self.retry_on_coordinator(group_id, attempt).await
     }
 
@@ -65,7 +67,7 @@ impl Client {
         let (may_have_run, attempt) = (&AtomicBool::new(false), &attempt);
         let guarded_attempt = |connection: Connection| async move {
             if may_have_run.load(Ordering::Relaxed) {
-                let current = fetch_snapshot(&connection, group_id, partitions).await?;
+                let current = fetch_snapshot(&connection, group_id, partitions, true).await?;
                 if current != *previous {
                     let is_complete = current.list_committed() == *expected;
                     return is_complete.then_some(()).ok_or_else(|| create_change_error(group_id));

@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Command, Event, GroupConfig, assignor};
-use crate::client::{Membership, Retry, commit_offsets, fetch_offsets};
+use crate::client::{Membership, Retry, commit_offsets, fetch_snapshot};
 use crate::consumer::{Progress, start_fetching};
 use crate::topic_partition::convert_to_ms;
 use crate::{
@@ -162,12 +162,32 @@ impl Member {
         Ok(self.coordinator.insert(self.client.open_connection_to(&address).await?).clone())
     }
 
+    /// Waits for the open transactions that have offsets for `partitions`, since their input is processed.
+    /// It sends no heartbeat, so it leaves half of the session for joining again.
+    async fn fetch_stable_offsets(
+        &self,
+        coordinator: &Connection,
+        partitions: &[TopicPartition],
+    ) -> Result<BTreeMap<TopicPartition, i64>> {
+        let deadline = Instant::now() + self.config.session_timeout / 2;
+        loop {
+            match fetch_snapshot(coordinator, &self.config.group_id, Some(partitions), true).await {
+                Err(error)
+                    if error.get_code() == Some(ResponseError::UnstableOffsetCommit)
+                        && Instant::now() < deadline =>
+                {
+                    sleep(self.client.get_config().max_backoff).await;
+                }
+                result => return Ok(result?.list_committed()),
+            }
+        }
+    }
+
     async fn join_group(&mut self) -> Result<()> {
         let coordinator = self.get_coordinator().await?;
         let joined = self.send_join(&coordinator).await?;
         let partitions = self.send_sync(&coordinator, joined).await?;
-        let committed =
-            fetch_offsets(&coordinator, &self.config.group_id, Some(&partitions)).await?;
+        let committed = self.fetch_stable_offsets(&coordinator, &partitions).await?;
 
         let assignments = partitions.into_iter().map(|partition| {
             let start = committed.get(&partition).copied().map(StartOffset::Offset);
