@@ -5,7 +5,8 @@ and `resumed_node_forks_with_old_configs.py`.
 
 **Symptom.** A node was paused during a change of configs. Requests that were sent after the acknowledgement then placed keys by the old partitioner, stored
 a record without a key in a compacted topic, replaced timestamps, gave a fork `LogAppendTime` for good, and gave a stored append's retry 422.
-Kafka's Produce had the same fault, since any node can forward a batch.
+By the code, Kafka's Produce had the same fault on a resumed node that still leads, or that forwards to its successor. The test's resumed follower refused
+the batch in release 0.4 too, so that was not shown.
 
 **Cause.** Only refusals were confirmed. No shard validates what the receiving node decides from a topic's configs, and the one guard compared
 gossip reports, which a pause leaves as old as the map.
