@@ -52,6 +52,21 @@ pub struct SourceTopic {
     pub configs: BTreeMap<String, String>,
 }
 
+impl SourceTopic {
+    /// Whether it can have a placeholder for the source's value of the config `name`. Release 0.4
+    /// stored one for each config that has no effect under the source's policy.
+    pub fn may_have_placeholder(&self, name: &str) -> bool {
+        let (value, policy) = (self.configs.get(name), self.configs.get("cleanup.policy"));
+        match name {
+            "retention.ms" | "retention.bytes" => {
+                policy.is_some_and(|policy| policy == "compact") && value.is_some_and(|v| v == "-1")
+            }
+            "delete.retention.ms" => value.is_none(),
+            _ => false,
+        }
+    }
+}
+
 #[wire_format]
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LinkedTopic {

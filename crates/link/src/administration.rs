@@ -15,11 +15,15 @@ use crate::source_topics::describe_source_topic;
 /// From this version, a forklog source refuses a fetch with a leader epoch from before a forced recovery.
 const MIN_SOURCE_PROTOCOL_VERSION: u32 = 6;
 
+pub(crate) async fn read_protocol_version(cluster: &Client) -> Result<u32> {
+    Ok(execute_admin!(cluster, ClusterStatus)?.protocol_version)
+}
+
 /// A cluster's protocol version never falls, so one check covers the life of a link.
 async fn check_source_version(source: &Client, topic_name: &str) -> Result<()> {
     // Only forklog has this config, and it lists the default too.
     if source.describe_configs(topic_name).await?.contains_key(FORK_PROMOTE_ENABLE) {
-        let version = execute_admin!(source, ClusterStatus)?.protocol_version;
+        let version = read_protocol_version(source).await?;
         ensure!(
             version >= MIN_SOURCE_PROTOCOL_VERSION,
             "the source is a forklog cluster at protocol version {version}, which cannot tell a link that it has lost records; upgrade it to version {MIN_SOURCE_PROTOCOL_VERSION}"

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use forklog_api::{Link, LinkState, READ_DETAILS_PROTOCOL_VERSION, execute_admin};
+use forklog_api::{Link, LinkState, READ_DETAILS_PROTOCOL_VERSION};
 use forklog_client::{Client, ClientError, TopicPartition};
 use forklog_env::Pool;
 use futures::future::RemoteHandle;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
 use crate::Clients;
-use crate::administration::find_link;
+use crate::administration::{find_link, read_protocol_version};
 use crate::copier::{CopierContext, Leaders, run_copier};
 use crate::cursor::Assignment;
 use crate::error_log::ErrorLog;
@@ -162,7 +162,7 @@ impl Process {
     async fn update_target_version(&mut self) -> Result<()> {
         let CopierContext { clients, accepts_details, .. } = &*self.context;
         if !accepts_details.load(Relaxed) && self.version_check_time <= Instant::now() {
-            let version = execute_admin!(clients.target, ClusterStatus)?.protocol_version;
+            let version = read_protocol_version(&clients.target).await?;
             accepts_details.store(version >= READ_DETAILS_PROTOCOL_VERSION, Relaxed);
             self.version_check_time = Instant::now() + VERSION_CHECK_INTERVAL;
         }

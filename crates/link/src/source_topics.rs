@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use forklog_api::{Link, LinkedTopic, MAX_MESSAGE_BYTES, SourceTopic};
+use forklog_api::{
+    Link, LinkedTopic, MAX_MESSAGE_BYTES, READ_DETAILS_PROTOCOL_VERSION, SourceTopic,
+};
 use forklog_client::{Client, ClientError, ConfigEntry, TopicMetadata};
+use tokio::sync::OnceCell;
 
 use crate::Clients;
+use crate::administration::read_protocol_version;
 
 /// The highest `max.message.bytes` of forklog, which is also its default.
 const MAX_BATCH_BYTES: u64 = 16 << 20;
@@ -85,15 +89,27 @@ pub(crate) async fn read_source_metadata(
 
 /// Returns whether a topic has changed. The error of one topic does not hold up the others.
 pub(crate) async fn follow_topics(clients: &Clients, link: &Link) -> Result<bool> {
-    let mut outcome = Ok(false);
+    let (mut outcome, target_version) = (Ok(false), OnceCell::new());
     for (topic, metadata) in
         link.topics.iter().zip(read_source_metadata(&clients.source, link).await?)
     {
-        let result = async { follow_topic(clients, link, topic, &metadata?).await }.await;
+        let result =
+            async { follow_topic(clients, link, topic, &metadata?, &target_version).await }.await;
         let result = result.with_context(|| format!("cannot follow {}", topic.source.name));
         outcome = outcome.and_then(|has_changed| Ok(result? || has_changed));
     }
     outcome
+}
+
+/// Returns `current` with the placeholders of `previous`, unless the policy has changed.
+fn keep_placeholders(previous: &SourceTopic, mut current: SourceTopic) -> SourceTopic {
+    if previous.configs.get("cleanup.policy") == current.configs.get("cleanup.policy") {
+        current.configs.retain(|name, _| !previous.may_have_placeholder(name));
+        let configs =
+            previous.configs.iter().filter(|(name, _)| previous.may_have_placeholder(name));
+        current.configs.extend(configs.map(|(name, value)| (name.clone(), value.clone())));
+    }
+    current
 }
 
 async fn follow_topic(
@@ -101,12 +117,21 @@ async fn follow_topic(
     link: &Link,
     topic: &LinkedTopic,
     metadata: &TopicMetadata,
+    target_version: &OnceCell<u32>,
 ) -> Result<bool> {
     ensure!(
         !is_recreated(topic, metadata),
         "the source's topic has another ID than the copied one"
     );
-    let current = describe_source_topic(source, metadata).await?;
+    let mut current = describe_source_topic(source, metadata).await?;
+    let unchanged = keep_placeholders(&topic.source, current.clone());
+    // A node of release 0.4 would take the real value for a change, and replace the copy's own.
+    if unchanged != current
+        && *target_version.get_or_try_init(|| read_protocol_version(target)).await?
+            < READ_DETAILS_PROTOCOL_VERSION
+    {
+        current = unchanged;
+    }
     ensure!(current.partition_count >= topic.source.partition_count, "its metadata is old");
     if current == topic.source {
         return Ok(false);
@@ -114,4 +139,21 @@ async fn follow_topic(
     let (name, previous) = (link.settings.name.clone(), topic.clone());
     execute_link!(target, UpdateTopic { name, previous, current })?;
     Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn placeholder_stays_until_the_policy_changes() {
+        let create_topic = |policy: &str, retention_ms: &str| {
+            let configs = [("cleanup.policy", policy), ("retention.ms", retention_ms)];
+            let configs = configs.map(|(name, value)| (name.to_owned(), value.to_owned())).into();
+            SourceTopic { configs, ..SourceTopic::default() }
+        };
+        let (previous, deleting) = (create_topic("compact", "-1"), create_topic("delete", "5"));
+        assert_eq!(keep_placeholders(&previous, create_topic("compact", "5")), previous);
+        assert_eq!(keep_placeholders(&previous, deleting.clone()), deleting);
+    }
 }

@@ -8,6 +8,9 @@
 
 **Fix.** It stores the source's real values. When such a value replaces a placeholder of release 0.4, a config that was altered on the copy stays.
 
+**Failed attempt.** Sending the real values at once. A trial upgrade showed that a node of release 0.4 then replaces the copy's own retention, so
+a process keeps the placeholders until the target is at protocol version 7.
+
 **Test.** `test_local_retention_outlasts_a_change_of_the_source_policy`.
 
 **Cost.** A real -1 under `compact` looks like that placeholder, so its next change does not replace a local value either.

@@ -20,19 +20,6 @@ use crate::topics::{change_map, check_partition_count};
 /// Every node keeps a link's settings in its map.
 const MAX_SOURCE_LENGTH: usize = 4096;
 
-/// Whether `topic` can have a placeholder for the source's value of the config `name`. Release 0.4
-/// stored one for each config that has no effect under the source's policy.
-fn may_have_placeholder(topic: &SourceTopic, name: &str) -> bool {
-    let (value, policy) = (topic.configs.get(name), topic.configs.get("cleanup.policy"));
-    match name {
-        "retention.ms" | "retention.bytes" => {
-            policy.is_some_and(|policy| policy == "compact") && value.is_some_and(|v| v == "-1")
-        }
-        "delete.retention.ms" => value.is_none(),
-        _ => false,
-    }
-}
-
 /// Applies the configs in which `current` differs from `previous`, so that others keep local values.
 fn change_configs(
     mut config: TopicConfig,
@@ -42,7 +29,7 @@ fn change_configs(
     for name in previous.configs.keys().chain(current.configs.keys()) {
         let (previous_value, value) = (previous.configs.get(name), current.configs.get(name));
         let mut unaltered = config.clone();
-        let is_local = may_have_placeholder(previous, name)
+        let is_local = [previous, current].iter().any(|topic| topic.may_have_placeholder(name))
             && set_config(&mut unaltered, name, previous_value.map(String::as_str)).is_ok()
             && unaltered != config;
         if previous_value != value && !is_local {
