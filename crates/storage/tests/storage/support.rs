@@ -61,7 +61,7 @@ pub async fn overwrite_range(environment: &Environment, path: &Path, position: u
 /// Gives a file a valid header with the next format version.
 pub async fn set_newer_version(host: &Host, environment: &Environment, path: &Path) {
     let mut header = host.get_disk().read_file(path).unwrap()[..8].to_vec();
-    let version: u32 = if header == b"FLOGSTAT" { 5 } else { 2 };
+    let version: u32 = if header == b"FLOGSTAT" { 6 } else { 2 };
     header.extend(version.to_le_bytes());
     header.extend(crc_fast::crc32_iscsi(&header).to_le_bytes());
     overwrite_range(environment, path, 0, header.into()).await;
