@@ -4,12 +4,14 @@
 
 | Script | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
-| `agent_aborts_stall_production.py`, `abandoned_agent_transactions_stop_production.py` | Appends waited 10 s | Each aborted partition scanned the table of aborts twice, in apply | An index by number, with the same victim. Additions are paced by participant. |
+| `agent_aborts_stall_production.py`, `abandoned_agent_transactions_stop_production.py` | Appends waited 10 s | Each aborted partition scanned the table of aborts twice, in apply | An index by number, with the same victim. Additions and ends are paced by participant. |
 | `agent_transactions_fill_disk.py`, `agent_transactions_exceed_memory.py` | Production was refused; nodes took 1.2 GB | No command passed admission, and the limits counted participants | New producers and additions are refused like appends to forks. From protocol 7, long names count against the limit. |
 | `transaction_listings_exceed_memory.py` | Twice the memory limit | Each listing reserved 128 KiB | Agents collect one listing at a time, and reserve its size before the next starts. |
 
-The refusal is `COORDINATOR_LOAD_IN_PROGRESS`, which clients already get during an election. Commits, aborts and epoch bumps always pass.
+The refusal is `COORDINATOR_LOAD_IN_PROGRESS`, which clients already get during an election. Commits, aborts and epoch bumps are never refused.
+
+**Measured,** once each, on 32 cores with a load average above 100. With the index and before ends were paced, production's slowest append beside 100 wide aborts took 2.2 s, against 0.9 s beside commits. An unoptimized build took 12 s then, and 10 s with paced ends, so it still fails that script; the cause is untraced. The listings' peak was 184 MiB, and that of the open transactions 312 MiB in an unoptimized build, both with a limit of 256.
 
 **Tests.** `agent_ends_its_transaction_but_adds_nothing_while_forks_lack_disk_space`, `long_names_count_against_the_participants_of_agents`. No test asserts the speed of the index.
 
-**Cost.** An agent's addition of 2,000 partitions takes about 25 ms of the pacer's initial rate, by calculation. Not measured.
+**Cost.** An agent's addition of 2,000 partitions takes about 90 ms of the pacer's initial rate, by calculation, and so does its end. Not measured.

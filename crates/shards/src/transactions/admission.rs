@@ -14,10 +14,30 @@ use tokio::time::Instant;
 use super::coordinator::get_class;
 use crate::service::ShardService;
 
-/// A participant's `Add`, `Begin` and `End` are as much work as this many bytes of records.
-const PARTICIPANT_BYTES: usize = 128;
+/// The addition of a participant, or its `End`, is as much work as this many bytes of records.
+const PARTICIPANT_BYTES: usize = 512;
 
-/// Refuses and paces the commands that add state. Those that end a transaction always pass.
+/// Delays only agents. A service's request can run on production's threads.
+pub(super) async fn pace_participants(
+    service: &ShardService,
+    key: &TransactionKey,
+    participants: &[Participant],
+) {
+    if key.is_production() {
+        return;
+    }
+    let count_bytes = |participant: &Participant| match participant {
+        Participant::Log(_) => PARTICIPANT_BYTES + key.transactional_id.len(),
+        Participant::Group(group) => {
+            PARTICIPANT_BYTES + key.transactional_id.len() + group.group_id.len()
+        }
+    };
+    let work = ForkWork::Append { byte_count: participants.iter().map(count_bytes).sum() };
+    let principal_key = u64::from_le_bytes(compute_digest(&key.namespace));
+    service.admission.pacer.admit_work(principal_key, work).await;
+}
+
+/// Refuses and paces the commands that add state. Those that end a transaction are never refused.
 pub(super) async fn admit_fork_work(
     service: &ShardService,
     CoordinateTransaction { shard_id, key, command, .. }: &CoordinateTransaction,
@@ -30,18 +50,7 @@ pub(super) async fn admit_fork_work(
     if get_class(key, participants) == TrafficClass::Production {
         return Ok(());
     }
-    // A service's request can run on production's threads.
-    if !key.is_production() {
-        let count_bytes = |participant: &Participant| match participant {
-            Participant::Log(_) => PARTICIPANT_BYTES + key.transactional_id.len(),
-            Participant::Group(group) => {
-                PARTICIPANT_BYTES + key.transactional_id.len() + group.group_id.len()
-            }
-        };
-        let work = ForkWork::Append { byte_count: participants.iter().map(count_bytes).sum() };
-        let principal_key = u64::from_le_bytes(compute_digest(&key.namespace));
-        service.admission.pacer.admit_work(principal_key, work).await;
-    }
+    pace_participants(service, key, participants).await;
     let map = service.cluster.map.load();
     let shard_ids = participants.iter().filter_map(|other| find_participant_shard(&map, other));
     (BTreeSet::from_iter(shard_ids.chain([*shard_id])).into_iter())

@@ -12,7 +12,7 @@ use forklog_core::shard::{
 };
 use forklog_core::{Feature, ShardId, encode};
 
-use super::admission::{ClientRequest, admit_fork_work};
+use super::admission::{ClientRequest, admit_fork_work, pace_participants};
 use super::delivery::deliver_command;
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
@@ -73,6 +73,7 @@ pub(super) async fn complete_transaction(
     let (key, id) = (&latest.transaction.key, latest.transaction.id);
     let create_command = |participants| TransactionCommand::End { id, outcome, participants };
     let participants = Vec::from_iter(latest.participants.iter().cloned());
+    pace_participants(service, key, &participants).await;
     deliver_command(&service.cluster, get_class(key, &participants), participants, create_command)
         .await?;
     // It precedes the producer's next command in the queue. If it is lost, `End` is repeated.
