@@ -406,6 +406,8 @@ def is_refusal_justified(model: Model, event: Event) -> bool:
         writes = (write for write in model.events["write"] if write["is_transactional"])
         is_open = any(w["start"] < event["end"] and event["start"] < w["end"] for w in writes)
         return bool(body.get("edits")) and is_open
+    if "no group that matches" in message:
+        return bool(body.get("rerun_topics"))
     if "after the edited offset" in message:
         return bool(body.get("edits") and body.get("copy_groups"))
     # Only a request that names an earlier position can lie below the horizon.

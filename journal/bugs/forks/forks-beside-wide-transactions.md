@@ -11,4 +11,4 @@ stores distances from the fork point. Beyond its limit, the error names the open
 
 **Test.** `observation_lists_only_the_writes_to_its_partitions` and `compact_cuts_of_wide_transactions_fit_a_descriptor`.
 
-**Cost.** Not measured.
+**Cost.** Not measured. In one run each, the first script had a peak of 293 MiB, and the second created its fork beside 120 transactions.

@@ -11,4 +11,4 @@ The index is not stored, and apply decides as before.
 
 **Test.** `descendants_of_a_chain_share_its_entries` and `oldest_readers_match_a_list_of_all_pairs`.
 
-**Cost.** Not measured.
+**Cost.** Not measured. In one run of the script, the longest read took under 0.1 s.

@@ -13,6 +13,8 @@ offset of that moment, which the log's section and its batch headers give. The f
 for a commit whose marker was still being written, and a narrow one adds the transactions that the log shows as open. If those batches are deleted, all records
 from the section's stable offset count as hidden.
 
+One case remains, by reading: a continuous fork does not find a transaction all of whose earlier records were deleted before its creation.
+
 Storing the stable offset with each run of the merge list was not built: it changes a format, and leaves out the forks of release 0.4.
 
 **Test.** `tests/forks/test_promotion_checks.py`: `test_continuous_fork_has_not_seen_records_behind_an_open_transaction`, `test_continuous_fork_has_not_seen_records_behind_its_own_transaction`,
