@@ -1,6 +1,7 @@
 //! What bounds a node's work: the pacing of fork work, memory budgets, and the capacity of replicas.
 
 mod admission;
+mod background_writes;
 mod backlog;
 mod call_meter;
 mod capacity;
@@ -11,6 +12,7 @@ mod work_pacer;
 pub use forklog_isolation::{Replay, ReplayTurn};
 
 pub use self::admission::Admission;
+pub use self::background_writes::{BackgroundWrites, check_background_space};
 pub use self::backlog::ReplayBacklogs;
 pub use self::call_meter::CallMeter;
 pub use self::capacity::{check_fork_memory, check_replica_capacity, create_pin_budget_error};

@@ -131,4 +131,8 @@ define_features! {
     UnfencedInsertions since 7,
     /// A running group starts a recreated topic at its first record.
     RecreatedTopicOffsets since 7,
+    /// A change of a topic's configs aborts its compaction passes.
+    PassAborts since 7,
+    /// A split that does not fit moves nothing, and a child imports the bounds that its parent froze.
+    AbandonedSplits since 7,
 }

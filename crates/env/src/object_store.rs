@@ -37,8 +37,8 @@ pub trait ObjectStore: Send + Sync {
     async fn read_length(&self, key: &str) -> io::Result<u64>;
     /// A key without an object is no error.
     async fn delete_object(&self, key: &str) -> io::Result<()>;
-    /// Yields the last component of each key under `directory`, in any order.
-    fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>>;
+    /// Yields the last component of each key under `directory` with its object's length, in any order.
+    fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<(String, u64)>>;
     /// Returns the names of the directories that are directly under `directory`.
     async fn list_directories(&self, directory: &str) -> io::Result<Vec<String>>;
 }

@@ -315,7 +315,7 @@ fn digest_covers_keys_values_headers_and_order_but_neither_timestamps_nor_the_co
 fn wrapped_timestamp_delta_is_refused_but_readable_once_stored() {
     let mut builder = BatchBuilder::new();
     builder.append_record(-1, None, None, &[]);
-    assert!(builder.accepts_timestamp(i64::MAX - 1) && !builder.accepts_timestamp(i64::MAX));
+    assert!(builder.accepts_timestamp(-1) && !builder.accepts_timestamp(i64::MAX));
     builder.append_record(i64::MAX, None, None, &[]);
     let bytes = builder.finish(Compression::None, ProducerStamp::NONE);
     let error = validate_batch(bytes.clone()).unwrap_err();
@@ -325,4 +325,19 @@ fn wrapped_timestamp_delta_is_refused_but_readable_once_stored() {
     let timestamps = Vec::from_iter(batch.decode().unwrap().iter().map(|r| r.unwrap().timestamp));
     assert_eq!(timestamps, [-1, i64::MAX]);
     assert_eq!(batch.find_timestamp(0..2, 0).unwrap().map(|position| position.offset), Some(1));
+}
+
+#[test]
+fn a_large_zstd_batch_keeps_its_distant_repetitions_compressed() {
+    let mut state = 1u64;
+    let generate_byte = |_| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (state >> 56) as u8
+    };
+    let value = Vec::from_iter((0..2_500_000).map(generate_byte)).repeat(8);
+    let mut builder = BatchBuilder::new();
+    builder.append_record(0, None, Some(&value), &[]);
+    let bytes = builder.finish(Compression::Zstd, ProducerStamp::NONE);
+    assert!(bytes.len() < 3_000_000, "the batch has {} bytes", bytes.len());
+    validate_batch(bytes).unwrap();
 }

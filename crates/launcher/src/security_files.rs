@@ -16,14 +16,26 @@ pub struct SecurityFiles {
     admin_password_hash: Secret,
 }
 
-/// Replaces the file atomically with one that only its owner can read.
+/// Makes the entry of the absolute `path` durable, with those of the directories that were created for
+/// it. It stops at a directory that is unreadable or does not support `fsync`, which predates those.
+fn sync_ancestors(path: &Path) -> io::Result<()> {
+    let mut directories = path.ancestors().skip(1);
+    let result = directories.try_for_each(|directory| fs::File::open(directory)?.sync_all());
+    result.or_else(|error| match error.kind() {
+        io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput => Ok(()),
+        _ => Err(error),
+    })
+}
+
+/// Replaces the file atomically and durably with one that only its owner can read.
 fn write_private_file(path: &Path, text: &str) -> anyhow::Result<()> {
     let write_file = || {
         let mut file =
             tempfile::NamedTempFile::new_in(path.parent().expect("it is in a directory"))?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
-        file.persist(path).map(drop).map_err(io::Error::from)
+        file.persist(path)?;
+        sync_ancestors(path)
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }

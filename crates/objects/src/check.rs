@@ -71,7 +71,7 @@ async fn check_url(
     let names = run_step("list objects", names).await;
     run_step("delete an object", store.delete_object(&key)).await?;
     replacement?;
-    if content? != PROBE_CONTENT[1..8] || !names?.iter().any(|name| key.ends_with(name)) {
+    if content? != PROBE_CONTENT[1..8] || !names?.iter().any(|(name, _)| key.ends_with(name)) {
         return Err("the store did not return an object that it had just accepted".into());
     }
     Ok(())

@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::marker::{COPY_MESSAGE, Marker, check_location, check_marker, read_marker, trim_url};
 use crate::metrics::{RequestKind, StoreMetrics};
+use crate::read_window::ReadWindow;
 
 const MAX_CONCURRENT_REQUESTS: usize = 128;
 const REQUEST_TIMEOUT: Duration = forklog_storage::STORE_READ_TIMEOUT;
@@ -43,6 +44,7 @@ pub struct StoreClient {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) metrics: StoreMetrics,
     permits: Semaphore,
+    read_window: ReadWindow,
     availability: Mutex<Availability>,
 }
 
@@ -66,8 +68,17 @@ impl StoreClient {
     ) -> io::Result<Self> {
         let store = cluster.environment.object_stores.open_store(url)?;
         let permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
+        let read_window = ReadWindow::new(MAX_CONCURRENT_REQUESTS, REQUEST_TIMEOUT);
         let url = trim_url(url).into();
-        Ok(Self { cluster, url, store, metrics, permits, availability: Mutex::default() })
+        Ok(Self {
+            cluster,
+            url,
+            store,
+            metrics,
+            permits,
+            read_window,
+            availability: Mutex::default(),
+        })
     }
 
     pub(crate) async fn send_request<T>(
@@ -180,7 +191,17 @@ impl StoreClient {
         range: Option<Range<u64>>,
     ) -> io::Result<Bytes> {
         let key = self.get_key(shard_id, object_id);
-        let read = self.send_request(RequestKind::Get, self.store.read_object(&key, range));
+        let read = self.send_request(RequestKind::Get, async {
+            let mut slot = self.read_window.acquire_slot().await.ok_or_else(|| {
+                io::Error::new(
+                    io::ErrorKind::TimedOut,
+                    "earlier reads of the object store are slow",
+                )
+            })?;
+            let result = self.store.read_object(&key, range).await;
+            slot.is_complete = result.is_ok();
+            result
+        });
         let bytes = self.cluster.slow_store_reads.track_read(read).await?;
         self.metrics.read_bytes.inc_by(bytes.len() as u64);
         Ok(bytes)
@@ -207,17 +228,20 @@ impl StoreClient {
         Ok(names.await?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
-    /// Returns the sorted IDs of a shard's objects. It ignores a key that no upload can have.
-    pub async fn list_objects(&self, shard_id: ShardId) -> io::Result<Vec<ObjectId>> {
-        let (mut names, mut ids) =
+    /// Returns the sorted IDs of a shard's objects, with their lengths. It ignores a key that no upload
+    /// can have.
+    pub async fn list_objects(&self, shard_id: ShardId) -> io::Result<Vec<(ObjectId, u64)>> {
+        let (mut names, mut objects) =
             (self.store.list_names(&self.get_directory(shard_id)), Vec::new());
         loop {
             let page = names.by_ref().take(LIST_PAGE_LENGTH).try_collect::<Vec<_>>();
             let page = self.send_request(RequestKind::List, page).await?;
-            ids.extend(page.iter().filter_map(|name| ObjectId::parse_name(name)));
+            let parse_entry =
+                |(name, length): &(String, u64)| Some((ObjectId::parse_name(name)?, *length));
+            objects.extend(page.iter().filter_map(parse_entry));
             if page.len() < LIST_PAGE_LENGTH {
-                ids.sort_unstable();
-                return Ok(ids);
+                objects.sort_unstable();
+                return Ok(objects);
             }
         }
     }

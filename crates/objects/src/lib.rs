@@ -13,6 +13,7 @@ mod ownership;
 mod peer_chunk;
 mod range_buffer;
 mod read_ahead;
+mod read_window;
 mod reader;
 mod service;
 mod streams;

@@ -14,6 +14,7 @@ use forklog_cluster::protocol::{
     ChunkAddress, ListUploadedChunks, PeerRequest, ReadChunkIndex, ReadChunkSummaries, ReadRecords,
     ShardCacheRequest,
 };
+use forklog_core::fork::is_base_id;
 use forklog_core::shard::Chunk;
 use forklog_core::{LogId, NodeId, ShardId};
 use forklog_replication::Channel;
@@ -223,7 +224,8 @@ impl ChunkSource for PeerChunk {
     }
 
     fn is_of_fork(&self) -> bool {
-        self.reader.cluster.map.load().get_topic_by_id(self.address.log_id.owner_id).is_none()
+        let owner_id = self.address.log_id.owner_id;
+        !is_base_id(owner_id) && self.reader.cluster.map.load().get_topic_by_id(owner_id).is_none()
     }
 
     fn get_byte_count(&self) -> Option<u32> {

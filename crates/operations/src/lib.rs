@@ -4,6 +4,7 @@
 mod admin;
 mod analysis;
 mod branches;
+mod compaction_configs;
 mod edits;
 mod forks;
 mod kafka_configs;

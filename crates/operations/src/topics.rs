@@ -21,6 +21,7 @@ use forklog_logs::Target;
 use tokio::time::{sleep, timeout};
 
 use crate::branches::create_private_topic;
+use crate::compaction_configs::{COMPACTION_CONFIGS, abort_earlier_passes};
 use crate::forks::confirm_topic_starts;
 use crate::kafka_configs::{check_compaction_lags, is_legacy_default};
 use crate::name_reuse::{check_name_history, parse_name_reuse};
@@ -201,6 +202,9 @@ pub async fn alter_topic(
         }
         if may_raise_retention {
             confirm_topic_starts(access, principal, topic_id).await?;
+        }
+        if !is_incremental || changes.iter().any(|(name, _)| COMPACTION_CONFIGS.contains(name)) {
+            abort_earlier_passes(&access.cluster, topic_id).await?;
         }
     }
     Ok(())

@@ -96,17 +96,22 @@ fn choose_freshness(
     if is_leased { Freshness::Any } else { confirmed }
 }
 
+/// Returns `None` while a demand is neither met nor refused.
+fn find_outcome(is_met: Result<bool>) -> Option<Result<()>> {
+    is_met.map(|is_met| is_met.then_some(())).transpose()
+}
+
 /// Demands what `read` needs, and returns whether the shard cache has it.
 fn demand_slot(
     shard_cache: &mut ShardCache,
     next: Round,
     context: &FetchContext,
     read: &SlotRead,
-) -> bool {
-    shard_cache.demand_logs(&read.address.source, next) && {
+) -> Result<bool> {
+    Ok(shard_cache.demand_logs(&read.address.source, next)? && {
         let freshness = choose_freshness(shard_cache, next, context, read);
         shard_cache.demand_freshness(freshness)
-    }
+    })
 }
 
 impl RemoteReader {
@@ -127,7 +132,10 @@ impl RemoteReader {
         environment.spawn(Pool::Fork, erase_dropped_records(cluster.clone(), cache.clone()));
         let chunk_reader = ChunkReader::new(environment, Pool::Fork, block_cache_bytes);
         let reader = Arc::new(Self {
-            shard_caches: ShardCaches::new(environment.clone()),
+            shard_caches: ShardCaches::new(
+                environment.clone(),
+                get_memory_share(CACHED_METADATA_PERCENT) as usize,
+            ),
             chunks: ChunkStore::new(cluster.clone(), cache, chunk_reader, objects.as_deref()),
             objects,
             notifier: WatchNotifier::spawn(environment),
@@ -188,7 +196,8 @@ impl RemoteReader {
         context: &mut FetchContext,
         read: &SlotRead,
     ) -> Option<Result<(ReadableOffsets, SlotState)>> {
-        demand_slot(shard_cache, next, context, read).then(|| {
+        find_outcome(demand_slot(shard_cache, next, context, read)).map(|outcome| {
+            outcome?;
             let mut result =
                 shard_cache.access_shard(&read.address.source, &self.notifier, |mut access| {
                     access.read_slot(context, read, &self.lease)
@@ -211,10 +220,11 @@ impl RemoteReader {
     ) -> Result<T> {
         let try_read = move |shard_cache: &mut ShardCache, next| {
             let is_fresh = shard_cache.demand_freshness(Freshness::Quorum(ticket));
-            (shard_cache.demand_logs(&address.source, next) && is_fresh)
-                .then(|| read(&shard_cache.shard))
+            let is_met =
+                shard_cache.demand_logs(&address.source, next).map(|is_met| is_met && is_fresh);
+            Some(find_outcome(is_met)?.map(|()| read(&shard_cache.shard)))
         };
-        self.shard_caches.wait_for_shard_cache(address.shard_id, try_read).await
+        self.shard_caches.wait_for_shard_cache(address.shard_id, try_read).await?
     }
 }
 
@@ -248,7 +258,8 @@ impl LogReader for RemoteReader {
     ) -> Vec<SlotResult> {
         for read in reads.iter().skip(1) {
             self.shard_caches.access_shard_cache(read.address.shard_id, |shard_cache, next| {
-                demand_slot(shard_cache, next, context, read)
+                // A refusal is repeated below.
+                _ = demand_slot(shard_cache, next, context, read)
             });
         }
         let (mut results, mut failed_shard_ids) =
@@ -290,11 +301,11 @@ impl LogReader for RemoteReader {
     async fn run_query(&self, address: &PartitionAddress, query: ShardQuery) -> Result<()> {
         let mut query = Some(query);
         let try_read = |shard_cache: &mut ShardCache, next| {
-            let query = query.take_if(|_| shard_cache.demand_logs(&address.source, next))?;
-            shard_cache.access_shard(&address.source, &self.notifier, query);
-            Some(())
+            let (outcome, query) =
+                (find_outcome(shard_cache.demand_logs(&address.source, next))?, query.take()?);
+            Some(outcome.map(|()| shard_cache.access_shard(&address.source, &self.notifier, query)))
         };
-        self.shard_caches.wait_for_shard_cache(address.shard_id, try_read).await
+        self.shard_caches.wait_for_shard_cache(address.shard_id, try_read).await?
     }
 
     async fn read_manifest(&self, _: ReadClass, address: ChunkAddress) -> Result<Arc<[Chunk]>> {

@@ -1,9 +1,11 @@
 //! One shard's cache: which logs it subscribes to, and how recently a leader has confirmed it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cluster::protocol::{HistoryId, LogSubscription, ShardDelta, SubscriptionChanges};
+use forklog_cluster::{RequestError, Result};
 use forklog_core::fork::is_base_id;
 use forklog_core::shard::{LogCursor, LogDelta, LogSource, Shard};
 use forklog_core::{LogId, NodeId, ShardId};
@@ -61,6 +63,33 @@ struct CachedLog {
     use_time: Instant,
     /// It stays subscribed until then, for the prefetcher.
     retained_until: Instant,
+    /// A tail has a clone of [`TailBudget::token`].
+    _token: Option<Arc<()>>,
+}
+
+/// Bounds the tails in all shard caches. A connection is charged for one log of each partition, but a
+/// nested fork needs the tail of each ancestor too.
+#[derive(Clone, Default)]
+pub(crate) struct TailBudget {
+    token: Arc<()>,
+    max_count: usize,
+}
+
+impl TailBudget {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { token: Arc::default(), max_count: max_bytes / LOG_MEMORY_BYTES }
+    }
+
+    fn check_room(&self, tail_count: usize) -> Result<()> {
+        if tail_count > 1 && Arc::strong_count(&self.token) + tail_count > self.max_count {
+            return Err(RequestError::not_leader(format!(
+                "the replay node follows its limit of {} tails of forks and their ancestors; read \
+                 fewer nested forks at a time, or raise its memory_limit_mb",
+                self.max_count
+            )));
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -83,6 +112,7 @@ pub(crate) struct ShardCache {
     watchers: Watchers,
     continuous_watchers: ContinuousWatchers,
     logs: HashMap<LogId, CachedLog>,
+    tail_budget: TailBudget,
     /// The logs whose subscription the leader has yet to be told of.
     changed_log_ids: BTreeSet<LogId>,
     /// A reader waits for one of those, or for a delta that the leader has deferred.
@@ -101,8 +131,8 @@ pub(crate) struct ShardCache {
 
 /// For readers.
 impl ShardCache {
-    pub fn new(shard_id: ShardId) -> Self {
-        Self { shard_id, has_lease: true, ..Self::default() }
+    pub fn new(shard_id: ShardId, tail_budget: TailBudget) -> Self {
+        Self { shard_id, tail_budget, has_lease: true, ..Self::default() }
     }
 
     fn get_quorum_ticket(&self) -> ReadTicket {
@@ -140,6 +170,7 @@ impl ShardCache {
             is_watched: false,
             use_time: next.start_time,
             retained_until: next.start_time,
+            _token: (!is_topic).then(|| self.tail_budget.token.clone()),
         });
         if log.subscription_ticket.is_none() {
             log.subscription_ticket = Some(next.ticket);
@@ -152,15 +183,18 @@ impl ShardCache {
 
     /// Subscribes to the logs of `source`, and returns whether they can be read. `next` is the round
     /// that would start now.
-    pub fn demand_logs(&mut self, source: &LogSource, next: Round) -> bool {
+    pub fn demand_logs(&mut self, source: &LogSource, next: Round) -> Result<bool> {
+        let is_topic = |id: &LogId| id.owner_id == source.root_id || is_base_id(id.owner_id);
+        let new_tails =
+            source.iter_log_ids().filter(|id| !is_topic(id) && !self.logs.contains_key(id));
+        self.tail_budget.check_room(new_tails.count())?;
         let base_log_id = self.shard.get_base(source.log_id).get_log_id(source.log_id.partition);
-        source.iter_log_ids().chain(base_log_id).fold(true, |are_readable, log_id| {
-            let is_topic = log_id.owner_id == source.root_id || is_base_id(log_id.owner_id);
-            let log = self.subscribe_log(log_id, is_topic, next);
+        Ok(source.iter_log_ids().chain(base_log_id).fold(true, |are_readable, log_id| {
+            let log = self.subscribe_log(log_id, is_topic(&log_id), next);
             log.use_time = next.start_time;
             let ticket = log.subscription_ticket.filter(|_| log.is_current);
             are_readable & ticket.is_some_and(|ticket| self.is_fresh(Freshness::Lease(ticket)))
-        })
+        }))
     }
 
     /// Keeps a topic's log subscribed for `duration`. Returns the end of its last real chunk.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-use crate::shard_cache::{Round, ShardCache, ShardCacheSize};
+use crate::shard_cache::{Round, ShardCache, ShardCacheSize, TailBudget};
 
 /// Reads wait through an election. Once a shard has had no leader for longer they fail at once, so
 /// that it does not delay the other partitions of each fetch.
@@ -29,6 +29,7 @@ pub(crate) struct ShardCaches {
     environment: Environment,
     by_shard: Mutex<BTreeMap<ShardId, Arc<SharedShardCache>>>,
     last_ticket: AtomicU64,
+    tail_budget: TailBudget,
     pub demand_added: Notify,
 }
 
@@ -37,16 +38,22 @@ pub(crate) fn create_unconfirmed_error(shard_id: ShardId) -> RequestError {
 }
 
 impl ShardCaches {
-    pub fn new(environment: Environment) -> Self {
+    pub fn new(environment: Environment, max_tail_bytes: usize) -> Self {
         // The sync IDs of this process must differ from those of an earlier one.
         let last_ticket = AtomicU64::new(environment.generate_random_u64() >> 24);
-        Self { environment, by_shard: Mutex::default(), last_ticket, demand_added: Notify::new() }
+        Self {
+            environment,
+            by_shard: Mutex::default(),
+            last_ticket,
+            tail_budget: TailBudget::new(max_tail_bytes),
+            demand_added: Notify::new(),
+        }
     }
 
     pub fn get_shard_cache(&self, shard_id: ShardId) -> Arc<SharedShardCache> {
         let create_shard_cache = || {
             Arc::new(SharedShardCache {
-                state: ShardCache::new(shard_id).into(),
+                state: ShardCache::new(shard_id, self.tail_budget.clone()).into(),
                 updated: Notify::new(),
             })
         };

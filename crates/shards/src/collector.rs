@@ -118,12 +118,17 @@ fn split_owner_pins(pins: Vec<(u32, PinnedRanges)>) -> Vec<Vec<(u32, PinnedRange
     let whole_log = Vec::from_iter(Some(0..i64::MAX));
     let whole_pins =
         Vec::from_iter(pins.iter().map(|(partition, _)| (*partition, whole_log.clone())));
-    let mut results = Vec::new();
+    // Each result names all partitions, so it takes as many ranges. That keeps their total size linear.
+    let max_range_count = ITEMS_PER_ENTRY.max(pins.len());
+    let (mut results, mut range_count) = (Vec::<Vec<_>>::new(), usize::MAX);
     for (index, (_, ranges)) in pins.into_iter().enumerate() {
-        for list in split_pins(ranges) {
-            let mut result = whole_pins.clone();
-            result[index].1 = list;
-            results.push(result);
+        for (list_index, list) in split_pins(ranges).into_iter().enumerate() {
+            range_count = range_count.saturating_add(list.len());
+            if list_index > 0 || range_count > max_range_count {
+                results.push(whole_pins.clone());
+                range_count = list.len();
+            }
+            results.last_mut().expect("the first list adds one")[index].1 = list;
         }
     }
     results
@@ -366,6 +371,15 @@ mod tests {
             gaps.extend(bounds.map(|(start, end)| (*partition, start, end)));
         }
         gaps
+    }
+
+    #[test]
+    fn the_pins_of_a_wide_owner_are_split_in_linear_space() {
+        let pins = Vec::from_iter((0..2000).map(|partition| (partition, vec![0..5, 10..15])));
+        let results = split_owner_pins(pins.clone());
+        assert_eq!(results.len(), 2);
+        let gaps = BTreeSet::from_iter(results.iter().flat_map(|pins| list_gaps(pins)));
+        assert_eq!(gaps, list_gaps(&pins));
     }
 
     #[test]

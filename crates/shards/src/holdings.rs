@@ -1,6 +1,6 @@
 //! Measures logs, and lists what a shard stores only for forks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use forklog_cluster::Result;
@@ -29,14 +29,18 @@ pub(crate) async fn get_holdings(
         let map = service.cluster.map.load_full();
         let list_page = move |ShardMachine { shard, .. }: &mut ShardMachine| {
             let (mut budget, mut held_logs) = (ITEMS_PER_CALL, Vec::new());
-            let held_bases = shard.iter_compactions().flat_map(|(log_id, state)| {
-                let is_live = map.get_topic_by_id(log_id.owner_id).is_some();
-                state.iter_bases().filter(move |base| !is_live || base.id < state.current.id)
-            });
-            let held_base_ids = BTreeSet::from_iter(held_bases.map(|base| base.id));
-            for (owner_id, is_dropped) in shard.iter_owners(first_log_id.owner_id) {
-                let is_dropped = is_dropped || held_base_ids.contains(&owner_id);
-                if is_base_id(owner_id) && !is_dropped {
+            let topic_ids = shard.map_bases_to_topics();
+            for (owner_id, mut is_dropped) in shard.iter_owners(first_log_id.owner_id) {
+                // The log of the live topic whose current base this owner is.
+                let mut topic_log = None;
+                if let Some(&topic_id) = topic_ids.get(&owner_id) {
+                    let Some(&(partition, _)) = shard.get_logs(owner_id).first() else { continue };
+                    let log_id = LogId { owner_id: topic_id, partition };
+                    let current_id = shard.get_base(log_id).id;
+                    is_dropped |= map.get_topic_by_id(topic_id).is_none() || owner_id < current_id;
+                    topic_log = shard.get_log(log_id).filter(|_| owner_id == current_id);
+                }
+                if is_base_id(owner_id) && !is_dropped && topic_log.is_none() {
                     continue;
                 }
                 if budget == 0 {
@@ -44,7 +48,7 @@ pub(crate) async fn get_holdings(
                 }
                 budget -= 1;
                 let logs = shard.get_logs(owner_id);
-                if !is_dropped && map.get_topic_by_id(owner_id).is_none() {
+                if !is_dropped && topic_log.is_none() && map.get_topic_by_id(owner_id).is_none() {
                     if fork_id.is_none_or(|id| id == owner_id) {
                         budget = budget.saturating_sub(logs.len());
                         tail_bytes
@@ -58,6 +62,8 @@ pub(crate) async fn get_holdings(
                     let start = if log_id == first_log_id { first_offset } else { 0 };
                     let mut offsets = start..if is_dropped {
                         i64::MAX
+                    } else if let Some(topic_log) = topic_log {
+                        topic_log.get_start_offset()
                     } else {
                         shard.get_retained_start(log_id, log)
                     };

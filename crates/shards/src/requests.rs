@@ -17,7 +17,7 @@ use forklog_cluster::protocol::{ShardRequest, encode_error};
 use forklog_cluster::{RequestError, dispatch_request};
 
 use crate::service::ShardService;
-use crate::{follower_reads, points, split, tiering, transactions};
+use crate::{compaction, follower_reads, points, split, tiering, transactions};
 
 impl ShardService {
     /// `Records` and `DirectAppend` are answered by higher layers, through the reader and the appender.
@@ -53,6 +53,8 @@ impl ShardService {
                 GetHoldings => logs::get_holdings,
                 ListInheritedExtents => logs::list_inherited_extents,
                 FindLostForks => logs::find_lost_forks,
+
+                AbortPasses => compaction::abort_passes,
 
                 CommitLinkEntry => links::commit_entry,
                 GetCopyStates => links::read_copy_states,

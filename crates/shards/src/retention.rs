@@ -8,13 +8,15 @@ use std::time::Duration;
 use forklog_cluster::protocol::ChunkAddress;
 use forklog_cluster::{Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, ClusterMap, RequestGuard};
+use forklog_core::fork::is_base_id;
 use forklog_core::shard::{Chunk, Shard, ShardCommand};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_env::Pool;
-use forklog_logs::NewStarts;
+use forklog_logs::{LogReader, NewStarts};
 use forklog_replication::Priority;
-use forklog_storage::{ChunkId, ReadClass, SegmentId};
+use forklog_storage::{AppendMark, ChunkId, ReadClass, SegmentId};
 use futures::FutureExt;
+use futures::future::RemoteHandle;
 
 use crate::segment_identity::CommittedChunk;
 use crate::service::ShardService;
@@ -82,11 +84,35 @@ fn poll_manifest(service: &ShardService, address: ChunkAddress) -> Option<Arc<[C
     })
 }
 
+/// The running reads of the append marks of evicted chunks, by log and base offset.
+type MarkReads = BTreeMap<(LogId, i64), RemoteHandle<Option<Vec<AppendMark>>>>;
+
+/// Returns the marks of the chunk at `address` once a read that an earlier pass has started has ended.
+/// A running read moves from `previous_reads` to `reads`, so a slow store delays no other log.
+fn poll_append_marks(
+    service: &Arc<ShardService>,
+    address: ChunkAddress,
+    (previous_reads, reads): (&mut MarkReads, &mut MarkReads),
+) -> Option<Vec<AppendMark>> {
+    let (key, task_service) = ((address.log_id, address.chunk.base_offset), service.clone());
+    let read_marks = async move {
+        let (reader, source) = task_service.open_chunk(ReadClass::CatchUp, address);
+        Some(reader.read_index(&*source).await.ok()?.marks.clone())
+    };
+    let start_read = || service.cluster.environment.spawn_with_handle(Pool::Background, read_marks);
+    let mut read = previous_reads.remove(&key).unwrap_or_else(start_read);
+    (&mut read).now_or_never().unwrap_or_else(|| {
+        reads.insert(key, read);
+        None
+    })
+}
+
 async fn refine_start(
-    service: &ShardService,
+    service: &Arc<ShardService>,
     shard_id: ShardId,
     candidate: &mut Candidate,
     known: &BoundaryTimes,
+    mark_reads: (&mut MarkReads, &mut MarkReads),
 ) -> Option<(u64, i64)> {
     let ((log_id, mut chunk), cutoff_ms) = candidate.boundary?;
     if chunk.is_manifest() {
@@ -108,12 +134,22 @@ async fn refine_start(
     let source =
         CommittedChunk { chunk, source: service.segments.open_chunk(ReadClass::CatchUp, chunk_id) };
     let index = service.segments.get_chunk_reader(ReadClass::CatchUp).read_index(&source).await;
-    if index.is_err() && chunk.object.is_some() {
-        // An evicted chunk expires as a whole, which takes no request.
-        return Some((chunk.seal_index, chunk.max_append_time_ms));
-    }
-    let index = index.map_err(|error| service.report_segment_error(segment_id, error)).ok()?;
-    for mark in &index.marks {
+    let marks = match index {
+        Ok(index) => index.marks.clone(),
+        // A base's chunk can have the appends of the whole `retention.ms`.
+        Err(_) if chunk.object.is_some() && is_base_id(log_id.owner_id) => {
+            poll_append_marks(service, ChunkAddress { shard_id, log_id, chunk }, mark_reads)?
+        }
+        // Any other evicted chunk expires as a whole, which takes no request.
+        Err(_) if chunk.object.is_some() => {
+            return Some((chunk.seal_index, chunk.max_append_time_ms));
+        }
+        Err(error) => {
+            service.report_segment_error(segment_id, error);
+            return None;
+        }
+    };
+    for mark in marks {
         if mark.max_append_time_ms >= cutoff_ms {
             return Some((chunk.seal_index, mark.max_append_time_ms));
         }
@@ -123,14 +159,15 @@ async fn refine_start(
 }
 
 pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
-    let mut boundary_times = BoundaryTimes::new();
+    let (mut boundary_times, mut mark_reads) = (BoundaryTimes::new(), MarkReads::new());
     loop {
         service.wait_for_deletion_pass(PASS_INTERVAL).await;
         let Some(now_ms) = service.cluster.gossip.get_view().clock.get_expiry_time_ms() else {
             continue;
         };
         let (now_ms, known_times) = (now_ms - CLOCK_SLACK_MS, std::mem::take(&mut boundary_times));
-        let map = service.cluster.map.load_full();
+        let (map, mut previous_reads) =
+            (service.cluster.map.load_full(), std::mem::take(&mut mark_reads));
         let mut starts = BTreeMap::<ShardId, Vec<_>>::new();
         for shard_id in service.list_led_shards() {
             let map = map.clone();
@@ -139,8 +176,9 @@ pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
             });
             let Ok((candidates, topic_ids)) = inspection.await else { continue };
             for mut candidate in candidates {
+                let reads = (&mut previous_reads, &mut mark_reads);
                 let boundary_time =
-                    refine_start(&service, shard_id, &mut candidate, &known_times).await;
+                    refine_start(&service, shard_id, &mut candidate, &known_times, reads).await;
                 let boundary_log_id = candidate.boundary.map(|((log_id, _), _)| log_id);
                 boundary_times.extend(boundary_log_id.zip(boundary_time));
                 if candidate.start > candidate.current_start {

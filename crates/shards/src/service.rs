@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use forklog_admission::Admission;
+use forklog_admission::{Admission, BackgroundWrites};
 use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{Cluster, DiskReport, RequestError, Result};
 use forklog_core::shard::{ReadError, ShardCommand, ShardOutput};
@@ -40,6 +40,7 @@ pub struct ShardService {
     /// Present with `object_store_url`.
     pub(crate) tiering: Option<Arc<Tiering>>,
     pub(crate) promotions: PromotionResources,
+    pub(crate) background_writes: BackgroundWrites,
     pub(crate) compaction: CompactionStatus,
     pub(crate) transaction_metrics: TransactionMetrics,
     /// The clients' requests for the transactional IDs that this node has coordinated.

@@ -79,6 +79,7 @@ impl ShardService {
             disk_report: ArcSwap::default(),
             parent_copies: Default::default(),
             promotions: PromotionResources::default(),
+            background_writes: Default::default(),
             compaction: CompactionStatus::default(),
             transaction_metrics: Default::default(),
             catalog_index: AtomicU64::new(0),

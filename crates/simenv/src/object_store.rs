@@ -27,6 +27,8 @@ pub struct ObjectStoreFaults {
     pub refusal_probability: f64,
     /// Every unconditional write is throttled.
     pub throttles_uploads: bool,
+    /// Listings are denied, as without `s3:ListBucket`.
+    pub denies_listings: bool,
     /// A request has no effect and no response.
     pub hang_probability: f64,
     /// A write or a deletion fails, and takes effect within `max_effect_delay`.
@@ -261,21 +263,24 @@ impl ObjectStore for Client {
         self.change_object(&faults, key, None)
     }
 
-    fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>> {
+    fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<(String, u64)>> {
         let (client, prefix) = (self.clone(), self.get_url(directory) + "/");
         let list = async move {
-            client.send_request().await?;
+            if client.send_request().await?.denies_listings {
+                return Err(io::ErrorKind::PermissionDenied.into());
+            }
             let state = client.store.lock_state();
-            let urls = state.objects.range(prefix.clone()..).map(|(url, _)| url);
-            let names = urls.map_while(|url| Some(Ok(url.strip_prefix(&prefix)?.to_owned())));
+            let names = state.objects.range(prefix.clone()..).map_while(|(url, content)| {
+                Some(Ok((url.strip_prefix(&prefix)?.to_owned(), content.len() as u64)))
+            });
             Ok(stream::iter(Vec::from_iter(names)))
         };
         list.try_flatten_stream().boxed()
     }
 
     async fn list_directories(&self, directory: &str) -> io::Result<Vec<String>> {
-        let keys: Vec<String> = self.list_names(directory).try_collect().await?;
-        let names = keys.iter().filter_map(|key| Some(key.split_once('/')?.0.to_owned()));
+        let keys: Vec<_> = self.list_names(directory).try_collect().await?;
+        let names = keys.iter().filter_map(|(key, _)| Some(key.split_once('/')?.0.to_owned()));
         Ok(BTreeSet::from_iter(names).into_iter().collect())
     }
 }

@@ -196,6 +196,13 @@ define_requests! {
         /// Returns the flags of `ShardOutput::Link`. This and the next need `Feature::Links`.
         CommitLinkEntry { shard_id: ShardId, entry: LinkEntry, batches: Vec<Bytes> } -> Vec<bool> = 140;
         GetCopyStates { shard_id: ShardId, log_ids: Vec<LogId> } -> Vec<CopyState> = 141;
+        /// Aborts the topic's compaction passes, except one that runs with `kafka_configs`. It needs
+        /// `Feature::PassAborts`.
+        AbortPasses {
+            shard_id: ShardId,
+            topic_id: TopicId,
+            kafka_configs: BTreeMap<String, String>,
+        } -> () = 90;
         /// The highest end offset of a closed topic's written partitions, or 0.
         GetTopicEnd { shard_id: ShardId, topic_id: TopicId, #[tag(120)] split_count: usize } -> i64 = 50;
         /// Commits `ShardCommand::CloseFork`, and returns the highest end offset of `sources`.

@@ -76,6 +76,9 @@ impl Growth {
         };
         let mut proposals = Vec::from_iter((0..).zip(shards).filter_map(propose_split));
         proposals.retain(|proposal| !topology.is_splitting(proposal.parent_id));
+        // Each attempt that does not fit leaves an empty shard, so only an operator repeats it.
+        let find_last_split = |parent_id| map.shard_table.get_splits(parent_id).last();
+        proposals.retain(|p| !find_last_split(p.parent_id).is_some_and(ShardSplit::is_abandoned));
         proposals.sort_by_key(|p| std::cmp::Reverse(partition_counts[p.parent_id as usize]));
         let max_count = (MAX_SHARD_SURPLUS * target_count as usize).min(u16::MAX.into());
         proposals.truncate(max_count.saturating_sub(topology.shards.len()));

@@ -28,6 +28,15 @@ pub struct ShardSplit {
 }
 
 impl ShardSplit {
+    /// Returns this split with no partition and no coordinator key, which ends a pending split.
+    pub fn abandon(self) -> Self {
+        Self { first_partition: u32::MAX, first_key_hash: None, ..self }
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        *self == self.abandon()
+    }
+
     pub fn has_partition(&self, root_id: TopicId, partition: u32) -> bool {
         root_id <= self.last_root_id && partition >= self.first_partition
     }

@@ -16,8 +16,11 @@ use super::{Chunk, LiveChunks, Log, ObjectId, SealedChunks, Shard, find_log_mut}
 use crate::changes::ChangeList;
 use crate::{LazyChanges, LogId, ShardId, TopicId, decode, encode};
 
-/// Sealing this many logs takes under half a millisecond.
-const MAX_DIRTY_LOG_COUNT: usize = 512;
+/// Sealing this many logs takes under half a millisecond. Logs that have a chunk do not count, since a
+/// shard that keeps writing more logs than this would seal nearly each batch in a chunk of its own.
+const MAX_NEW_DIRTY_LOG_COUNT: usize = 512;
+/// Bounds the time of sealing, at about a microsecond for each log.
+const MAX_DIRTY_LOG_COUNT: usize = 16_384;
 /// Copying a list of this many changes, to grow it, takes about as long.
 const MAX_CHANGE_COUNT: usize = 16_384;
 
@@ -84,6 +87,7 @@ impl Shard {
     pub fn is_checkpoint_due(&self) -> bool {
         self.has_deleted_batches
             || self.is_checkpoint_requested()
+            || self.new_dirty_log_count >= MAX_NEW_DIRTY_LOG_COUNT
             || self.dirty_logs.len() >= MAX_DIRTY_LOG_COUNT
             || self.changes.len() + self.transactions.count_changes() >= MAX_CHANGE_COUNT
             || self.groups.is_checkpoint_due()
@@ -91,7 +95,7 @@ impl Shard {
 
     /// Seals the batches appended since the last call. The result is the same on every replica.
     pub fn take_checkpoint(&mut self, seal_index: u64) -> (LazyChanges, SealedChunks) {
-        self.has_deleted_batches = false;
+        (self.has_deleted_batches, self.new_dirty_log_count) = (false, 0);
         self.staged = Default::default();
         self.dirty_logs.sort_unstable();
         self.changes.reserve(3 * self.dirty_logs.len() + 1);

@@ -1,5 +1,6 @@
 //! The bases of a shard's compacted partitions. See `docs/internals/compaction.md`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -22,7 +23,7 @@ const MAX_TOMBSTONE_MARK_COUNT: usize = 8;
 pub struct CompactionState {
     /// The base that the topic's readers see.
     pub current: Base,
-    /// The one that a pass writes. Its horizon is 0 once its deletion has begun.
+    /// The one that a pass writes. Its horizon is 0 once it is aborted or its deletion has begun.
     pub pending: Option<Base>,
     /// Earlier ones, which stay until they are fenced and no fork pins them.
     pub retired: Vec<Base>,
@@ -84,6 +85,8 @@ pub enum CompactionCommand {
     DeleteChunks { owner_id: TopicId, end_offset: i64, pins: PinnedRanges } = 2,
     /// The current base is deleted only once its topic is.
     DeleteBase { base_id: TopicId, is_topic_dropped: bool } = 3,
+    /// The pending base, if any, accepts no further append. It needs `Feature::PassAborts`.
+    AbortPass = 4,
 }
 
 impl Shard {
@@ -94,6 +97,14 @@ impl Shard {
     /// By the topic's log.
     pub fn iter_compactions(&self) -> impl Iterator<Item = (LogId, &CompactionState)> {
         self.compactions.iter().map(|(log_id, state)| (*log_id, state))
+    }
+
+    /// Maps the ID of each base, whether retired, current or pending, to that of its topic.
+    pub fn map_bases_to_topics(&self) -> BTreeMap<TopicId, TopicId> {
+        let bases = self.iter_compactions().flat_map(|(log_id, state)| {
+            state.iter_bases().map(move |base| (base.id, log_id.owner_id))
+        });
+        bases.collect()
     }
 
     /// The base that readers of the topic's log `log_id` see now.
@@ -140,6 +151,13 @@ impl Shard {
             }
             CompactionCommand::DeleteBase { base_id, is_topic_dropped } => {
                 return self.delete_base(log_id, base_id, is_topic_dropped);
+            }
+            CompactionCommand::AbortPass => {
+                if let Some(base) = self.get_compaction(log_id).and_then(|state| state.pending) {
+                    let aborted = Base { horizon: 0, ..base };
+                    self.update_compaction(log_id, |state| state.pending = Some(aborted));
+                }
+                return ShardOutput::None;
             }
         };
         let result = result.map(|()| Appended::default()).ok_or(AppendError::Dropped);

@@ -152,6 +152,8 @@ pub struct Shard {
     log_count: u64,
     /// Logs with changes that no checkpoint has.
     dirty_logs: Vec<LogId>,
+    /// Those of `dirty_logs` that had no chunk.
+    new_dirty_log_count: usize,
     changes: ChangeList,
     /// Logs that a checkpoint cleaned. Each later update packs one, which spreads that work.
     packable_logs: Vec<LogId>,
@@ -201,6 +203,7 @@ impl Shard {
         let log = find_log_mut(&mut self.owners, log_id)?;
         if !std::mem::replace(&mut log.get_state_mut().is_dirty, true) {
             self.dirty_logs.push(log_id);
+            self.new_dirty_log_count += usize::from(log.get_state_mut().chunks.byte_count == 0);
         }
         Some(log)
     }

@@ -10,6 +10,9 @@ use super::objects::{ObjectId, ObjectRange, ObjectState, ObjectTable};
 use super::{Chunk, Log, Shard, find_log_mut};
 use crate::LogId;
 
+/// Logs and pages of chunks: about 100 microseconds on the replication thread.
+const SHARED_PAGES_PER_CALL: usize = 2000;
+
 /// A log keeps this many manifests' worth of chunks resident. Retention and pins work on whole
 /// manifests, so this bounds the share of a log that they keep in excess.
 const RESIDENT_MANIFEST_FACTOR: usize = 4;
@@ -201,6 +204,31 @@ impl Shard {
             manifests.extend(chunks.map(|chunk| (log_id, *chunk)));
         }
         manifests
+    }
+
+    /// Returns a bounded number of the resident chunks from a log and an offset, and the position at
+    /// which to go on. Iterate on another thread.
+    pub fn share_chunks_from(
+        &self,
+        (first_id, first_offset): (LogId, i64),
+    ) -> (impl Iterator<Item = Chunk> + Send + use<>, Option<(LogId, i64)>) {
+        let (mut budget, mut pages) = (SHARED_PAGES_PER_CALL, Vec::new());
+        let logs = self.owners.range(first_id.owner_id..).flat_map(|(&owner_id, owner)| {
+            owner.logs.iter().map(move |&(partition, ref log)| (LogId { owner_id, partition }, log))
+        });
+        let mut next_position = None;
+        for (log_id, log) in logs.skip_while(|(log_id, _)| *log_id < first_id) {
+            let mut offsets = if log_id == first_id { first_offset } else { 0 }..i64::MAX;
+            if budget > 0 {
+                budget -= 1;
+                pages.push(log.get_state().chunks.share_chunks(&mut offsets, &mut budget));
+            }
+            if !offsets.is_empty() {
+                next_position = Some((log_id, offsets.start));
+                break;
+            }
+        }
+        (pages.into_iter().flatten(), next_position)
     }
 
     /// The bytes of a topic log's readable chunks and of its base's, from the first that no object holds.

@@ -114,3 +114,18 @@ fn checkpoint_is_due_after_appends_to_many_logs() {
     cluster.flush();
     assert!(!cluster.shards[0][0].shard.is_checkpoint_due());
 }
+
+#[test]
+fn logs_that_have_a_chunk_make_no_checkpoint_due() {
+    let mut cluster = Cluster::new();
+    let topic_id = cluster.create_topic("events", 1500);
+    let target = cluster.get_target(topic_id);
+    for is_due in [true, false] {
+        for partition in (0..1500).step_by(2) {
+            let batch = build_batch(&[0], ProducerStamp::NONE);
+            cluster.append(&target, partition, batch).unwrap().unwrap();
+        }
+        assert_eq!(cluster.shards[0][0].shard.is_checkpoint_due(), is_due);
+        cluster.flush();
+    }
+}

@@ -72,7 +72,7 @@ impl ObjectStore for DirectoryStore {
         self.run_request(key, |store, key| store.delete_object(key)).await
     }
 
-    fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>> {
+    fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<(String, u64)>> {
         let (client, directory) = (self.clone(), directory.to_owned());
         let list = async move {
             let names = client.run_request(&directory, |store, directory| {

@@ -187,13 +187,17 @@ impl ObjectStore for SystemObjectStore {
         }
     }
 
-    fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>> {
+    fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<(String, u64)>> {
         if let Some(root) = &self.1 {
             let names = list_names_with_staged(root.join(directory));
             return names.map_ok(|names| stream::iter(names).map(Ok)).try_flatten_stream().boxed();
         }
         let objects = self.0.list(Some(&directory.into())).map_err(convert_error);
-        objects.map_ok(|object| object.location.filename().unwrap_or_default().to_owned()).boxed()
+        objects
+            .map_ok(|object| {
+                (object.location.filename().unwrap_or_default().to_owned(), object.size)
+            })
+            .boxed()
     }
 
     async fn list_directories(&self, directory: &str) -> io::Result<Vec<String>> {

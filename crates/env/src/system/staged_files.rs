@@ -1,7 +1,7 @@
 //! `LocalFileSystem` writes the object `KEY` to a file `KEY#1`, and renames that. It neither lists nor
 //! deletes the file that a killed process leaves.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -11,14 +11,29 @@ use tokio::task::spawn_blocking;
 /// No key of a shard's object is written twice, so the number is always 1.
 const STAGED_SUFFIX: &str = "#1";
 
-/// Returns the name of each object in `directory`, staged or complete.
-pub(super) async fn list_names_with_staged(directory: PathBuf) -> io::Result<BTreeSet<String>> {
-    let get_name = |entry: io::Result<fs::DirEntry>| {
-        Ok(entry?.file_name().to_string_lossy().trim_end_matches(STAGED_SUFFIX).to_owned())
-    };
-    let list = move || match fs::read_dir(directory) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
-        entries => entries?.map(get_name).collect(),
+/// Returns the name and the length of each object in `directory`. One that is only staged has the length 0.
+pub(super) async fn list_names_with_staged(
+    directory: PathBuf,
+) -> io::Result<BTreeMap<String, u64>> {
+    let list = move || {
+        let mut lengths = BTreeMap::new();
+        let entries = match fs::read_dir(directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(lengths),
+            entries => entries?,
+        };
+        for entry in entries {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if let Some(name) = name.strip_suffix(STAGED_SUFFIX) {
+                lengths.entry(name.to_owned()).or_insert(0);
+                continue;
+            }
+            match fs::metadata(entry.path()) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                metadata => _ = lengths.insert(name, metadata?.len()),
+            }
+        }
+        Ok(lengths)
     };
     spawn_blocking(list).await?
 }

@@ -72,9 +72,12 @@ impl BatchBuilder {
         self.buffer.len()
     }
 
-    /// Whether the delta from the first record's timestamp to `timestamp` fits in an `i64`.
+    /// Whether every client decodes `timestamp` from its delta to the first record's. A negative
+    /// timestamp means that there is none, and clients differ in how they add a delta to it.
     pub fn accepts_timestamp(&self, timestamp: i64) -> bool {
-        self.is_empty() || timestamp.checked_sub(self.base_timestamp).is_some()
+        self.is_empty()
+            || timestamp == self.base_timestamp
+            || timestamp.min(self.base_timestamp) >= 0
     }
 
     /// Leaves `count` offsets without a record before the next one. A broker refuses a produced batch
@@ -93,7 +96,7 @@ impl BatchBuilder {
         self.last_offset_delta != self.record_count - 1
     }
 
-    /// A broker refuses the batch unless it [accepts](Self::accepts_timestamp) `timestamp`.
+    /// A broker can refuse the batch unless it [accepts](Self::accepts_timestamp) `timestamp`.
     pub fn append_record(
         &mut self,
         timestamp: i64,

@@ -14,6 +14,8 @@ use super::{BatchError, MAX_DECOMPRESSED_BATCH_SIZE, lz4};
 
 /// A thread frees a buffer or zstd context that has grown beyond this size.
 const MAX_RETAINED_SIZE: usize = 8 << 20;
+/// Half of a topic's highest `max.message.bytes`.
+const MAX_SHORT_WINDOW_INPUT_SIZE: usize = 8 << 20;
 /// Least output space that a streaming decoder gets for each call.
 const STREAM_STEP_SIZE: usize = 64 << 10;
 /// snappy-java's stream header: an 8-byte magic, then two version numbers.
@@ -65,7 +67,7 @@ impl Compression {
             }
             Self::Lz4 => lz4::compress_frame(records, output).expect(INFALLIBLE),
             // The one-shot API writes the content size, without which kafka-python stops at 1 MiB.
-            Self::Zstd => output.extend(zstd::bulk::compress(records, 0).expect(INFALLIBLE)),
+            Self::Zstd => output.extend(compress_zstd(records).expect(INFALLIBLE)),
         }
     }
 
@@ -118,6 +120,16 @@ impl Compression {
         }
         result
     }
+}
+
+/// The default level has a window of 2 MiB, so it can multiply the size of records that a producer has
+/// compressed with a larger one. Decoders accept windows of 128 MiB by default.
+fn compress_zstd(records: &[u8]) -> std::io::Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(0)?;
+    if records.len() > MAX_SHORT_WINDOW_INPUT_SIZE {
+        compressor.long_distance_matching(true)?;
+    }
+    compressor.compress(records)
 }
 
 impl fmt::Display for Compression {

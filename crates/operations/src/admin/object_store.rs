@@ -10,7 +10,7 @@ use forklog_cluster::protocol::{
 use forklog_cluster::{Cluster, ClusterView, RequestError, Result, TrafficClass, commit_change};
 use forklog_core::catalog::CatalogCommand;
 use forklog_core::{Feature, NodeId};
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::problems::{Problem, QUERY_TIMEOUT, format_items};
@@ -50,22 +50,17 @@ pub(crate) async fn describe_object_store(
     if cluster.config.object_store_url.is_none() && cluster.map.load().object_store.is_none() {
         return None;
     }
+    // A sweep that ends between the two calls is then reported as pending, and not as without a loss.
     let query_node = async |node_id: NodeId| {
-        let call = cluster.call(node_id, TrafficClass::Production, GetObjectStatus);
-        Some((node_id, timeout(QUERY_TIMEOUT, call).await.ok()?.ok()?))
+        let problems = cluster.call(node_id, TrafficClass::Production, ListObjectProblems).await;
+        let status = cluster.call(node_id, TrafficClass::Production, GetObjectStatus).await;
+        Some(((node_id, status.ok()?), problems.ok()?))
     };
-    let node_ids = Vec::from_iter(view.live_nodes.keys().copied());
-    let list_problems = async |node_id: NodeId| {
-        let call = cluster.call(node_id, TrafficClass::Production, ListObjectProblems);
-        timeout(QUERY_TIMEOUT, call).await.ok()?.ok()
-    };
-    let (statuses, problem_lists) = join(
-        join_all(node_ids.iter().copied().map(query_node)),
-        join_all(node_ids.iter().copied().map(list_problems)),
-    )
-    .await;
+    let queries = view.live_nodes.keys().map(|&id| timeout(QUERY_TIMEOUT, query_node(id)));
+    let (statuses, problem_lists): (Vec<_>, Vec<_>) =
+        join_all(queries).await.into_iter().flatten().flatten().unzip();
     let (mut total, mut affected) = (ObjectStoreStatus::default(), BTreeMap::new());
-    for (node_id, status) in statuses.into_iter().flatten() {
+    for (node_id, status) in statuses {
         total.upload_lag_ms = total.upload_lag_ms.max(status.progress.upload_lag_ms);
         total.pending_bytes += status.progress.led_pending_bytes;
         total.stored_bytes += status.progress.uploaded_bytes;
@@ -93,7 +88,7 @@ pub(crate) async fn describe_object_store(
             total.missing_object_count
         )
     }));
-    messages.extend(problem_lists.into_iter().flatten().flatten());
+    messages.extend(problem_lists.into_iter().flatten());
     Some((total, messages.into_iter().map(|message| (Health::Degraded, message)).collect()))
 }
 

@@ -100,7 +100,8 @@ impl<M: StateMachine> Host<M> {
     ) -> io::Result<impl FnOnce(&mut Replicas<M>) + Send + use<M>> {
         let environment = self.0.options.dialer.environment.clone();
         let path = self.get_checkpoint_path(group_id);
-        let (mut file, recovery) = CheckpointFile::open(&environment, path).await?;
+        let (mut file, recovery) =
+            CheckpointFile::open_replica(&environment, path, !self.0.options.is_only_node).await?;
         if self.0.options.is_only_node && group_id < MAX_OPEN_CHECKPOINTS {
             file.retain_handle().await?;
         }

@@ -1,5 +1,6 @@
 //! Compacts the topic partitions that this node leads. See `docs/internals/compaction.md`.
 
+mod aborts;
 mod collection;
 mod input;
 mod key_map;
@@ -10,6 +11,7 @@ mod rewriter;
 mod scheduler;
 mod selection;
 
+pub(crate) use self::aborts::abort_passes;
 pub(crate) use self::collection::collect_bases;
 pub(crate) use self::scheduler::{CompactionStatus, compact_logs};
 

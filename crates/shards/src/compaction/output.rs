@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_admission::check_replica_capacity;
-use forklog_cluster::{Result, TrafficClass};
+use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::shard::{CompactionCommand, PassCompletion, ShardCommand, encode_with_batches};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
-use forklog_logs::{MAX_FORK_ENTRY_SIZE, wait_for_results};
+use forklog_logs::{MAX_BATCH_BYTES, MAX_FORK_ENTRY_SIZE, wait_for_results};
 use forklog_replication::Priority;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -32,6 +32,8 @@ pub(super) struct BaseWriter<'a> {
     /// Those of the next entry.
     batches: TimedBatches,
     byte_count: usize,
+    /// Of the proposed entries.
+    written_bytes: u64,
     commits: VecDeque<BoxFuture<'static, Result<()>>>,
 }
 
@@ -43,12 +45,29 @@ impl<'a> BaseWriter<'a> {
         base_id: TopicId,
     ) -> Self {
         let (batches, commits) = Default::default();
-        Self { service, shard_id, log_id, base_id, batches, byte_count: 0, commits }
+        Self {
+            service,
+            shard_id,
+            log_id,
+            base_id,
+            batches,
+            byte_count: 0,
+            written_bytes: 0,
+            commits,
+        }
     }
 
     /// The last batch stays buffered for [`Self::complete_base`].
     pub async fn write_batches(&mut self, batches: TimedBatches) -> Result<()> {
         for (batch, append_time_ms) in batches {
+            if batch.bytes.len() > MAX_BATCH_BYTES as usize {
+                return Err(RequestError::refused(format!(
+                    "the record at offset {} would take {} bytes after its recompression, above the \
+                     limit of {MAX_BATCH_BYTES}; overwrite or delete its key",
+                    batch.get_end_offset() - 1,
+                    batch.bytes.len()
+                )));
+            }
             if self.byte_count > 0 && self.byte_count + batch.bytes.len() > MAX_FORK_ENTRY_SIZE {
                 self.propose_batches(None).await?;
             }
@@ -80,6 +99,11 @@ impl<'a> BaseWriter<'a> {
         let command =
             CompactionCommand::AppendToBase { base_id, offset, append_times_ms, completion };
         let entry = encode_with_batches(&ShardCommand::Compaction { log_id, command }, &batches);
+        let replicas = service.cluster.map.load().topology.get_replicas(shard_id).to_vec();
+        self.written_bytes += byte_count as u64;
+        (service.background_writes)
+            .admit_write(&service.cluster, &replicas, byte_count as u64, self.written_bytes)
+            .await?;
         let (output, permit) = loop {
             // A pass frees space, so it goes on when the budget of forks is used up.
             check_replica_capacity(&service.cluster, TrafficClass::Production, shard_id)?;

@@ -1,23 +1,26 @@
 //! One pass: selects the survivors, and writes them into a new base.
 
+use std::ops::Range;
+use std::sync::Arc;
+
+use forklog_admission::check_background_space;
 use forklog_cluster::{Freshness, RequestError, Result, TrafficClass, convert_batch_error};
 use forklog_core::ShardId;
 use forklog_core::catalog::TopicConfig;
 use forklog_core::fork::Base;
 use forklog_core::shard::{CompactionCommand, PassCompletion, ShardCommand};
+use forklog_kafka::records::StoredBatch;
 use forklog_replication::Priority;
 
-use super::input::PassInput;
+use super::input::{PassInput, TimedBatches};
 use super::output::BaseWriter;
 use super::planning::PassPlan;
 use super::rewriter::Rewriter;
-use super::selection::{BatchSource, DECODED_BYTES_PER_STEP, Selector, Survivors};
+use super::selection::{BatchSource, DECODED_BYTES_PER_STEP, Selector};
 use crate::service::ShardService;
 
 /// The key map's share of `memory_limit_mb`.
 const KEY_MAP_PERCENT: u64 = 5;
-/// No base may fill the disk beyond this.
-const MAX_DISK_PERCENT: u64 = 90;
 
 /// Fails unless the topic still has `config`. A node with an old map must remove no record.
 async fn confirm_config(
@@ -32,18 +35,42 @@ async fn confirm_config(
     }
 }
 
-fn check_disk_space(service: &ShardService, plan: PassPlan, survivors: &Survivors) -> Result<()> {
-    let share = survivors.offsets.len() as f64 / survivors.input_record_count.max(1) as f64;
-    let (byte_count, disk) = ((plan.input_bytes as f64 * share) as u64, service.disk_report.load());
-    let free_bytes = (disk.limit_bytes / 100 * MAX_DISK_PERCENT).saturating_sub(disk.used_bytes);
-    // A base of under 1% is no risk, and its pass can free the disk. The store takes a large one.
-    if byte_count <= free_bytes.max(disk.limit_bytes / 100) || service.cluster.has_object_store() {
-        return Ok(());
+/// Reads the input, and yields the batches of the new base.
+struct BaseBatches<'a, I: Iterator<Item = u64>> {
+    source: &'a PassInput<'a>,
+    rewriter: Rewriter<I>,
+    unread: Range<i64>,
+    input: std::vec::IntoIter<(StoredBatch, i64)>,
+    /// Since the task last yielded.
+    decoded_bytes: usize,
+    is_finished: bool,
+}
+
+impl<'a, I: Iterator<Item = u64>> BaseBatches<'a, I> {
+    fn new(source: &'a PassInput<'a>, survivors: I, plan: PassPlan, config: &TopicConfig) -> Self {
+        let rewriter = Rewriter::new(survivors, plan.start_offset, config);
+        let (unread, input) = (plan.start_offset..plan.horizon, Default::default());
+        Self { source, rewriter, unread, input, decoded_bytes: 0, is_finished: false }
     }
-    Err(RequestError::refused(format!(
-        "its surviving records need about {byte_count} bytes, but {free_bytes} are free below \
-         {MAX_DISK_PERCENT}% of the disk; add space, or drop forks"
-    )))
+
+    /// Returns `None` after the horizon.
+    async fn read_next(&mut self) -> Result<Option<TimedBatches>> {
+        if let Some((batch, time_ms)) = self.input.next() {
+            self.decoded_bytes +=
+                self.rewriter.add_batch(batch, time_ms).map_err(convert_batch_error)?;
+            if self.decoded_bytes >= DECODED_BYTES_PER_STEP {
+                self.decoded_bytes = 0;
+                tokio::task::yield_now().await;
+            }
+        } else if !self.unread.is_empty() {
+            self.input = self.source.read_next(&mut self.unread).await?.1.into_iter();
+        } else if !std::mem::replace(&mut self.is_finished, true) {
+            self.rewriter.flush_to(self.unread.end);
+        } else {
+            return Ok(None);
+        }
+        Ok(Some(std::mem::take(&mut self.rewriter.output)))
+    }
 }
 
 pub(super) async fn run_pass(
@@ -58,29 +85,33 @@ pub(super) async fn run_pass(
     let max_bytes = ((cluster.config.memory_limit_mb << 20) * KEY_MAP_PERCENT / 100) as usize;
     let hash_seed = cluster.environment.generate_random_u64();
     let survivors = Selector { source, plan, max_bytes, hash_seed }.select_survivors().await?;
-    check_disk_space(service, plan, &survivors)?;
+    let create_batches = || BaseBatches::new(source, survivors.offsets.iter(), plan, config);
+    let replicas = cluster.map.load().topology.get_replicas(shard_id).to_vec();
+    let check_space =
+        |byte_count| check_background_space(cluster, &replicas, byte_count, byte_count);
+    // Each write is admitted too, but a base that cannot fit would take the space of forks until then.
+    // With an object store, a base need not fit.
+    if !cluster.has_object_store() && check_space(plan.input_bytes).is_err() {
+        let (mut output, mut byte_count) = (create_batches(), 0);
+        while let Some(batches) = output.read_next().await? {
+            byte_count += batches.iter().map(|(batch, _)| batch.bytes.len() as u64).sum::<u64>();
+        }
+        check_space(byte_count)?;
+    }
 
     let base_id = Base::create_id(previous_id, cluster.environment.generate_random_u64() as u32);
-    let mut unread = start_offset..horizon;
+    service.compaction.last_pass.store(Some(Arc::new((base_id, config.kafka_configs.clone()))));
     // If the shard refuses this command, it refuses the first append too.
-    let command = CompactionCommand::StartBase { previous_id, base_id, offsets: unread.clone() };
+    let command =
+        CompactionCommand::StartBase { previous_id, base_id, offsets: start_offset..horizon };
     let command = ShardCommand::Compaction { log_id, command };
     service.commit_to_shard(Priority::Low, shard_id, &command).await?;
-    let mut writer = BaseWriter::new(service, shard_id, log_id, base_id);
-    let mut rewriter = Rewriter::new(survivors.offsets.into_iter(), start_offset, config);
-    while !unread.is_empty() {
-        let mut decoded_bytes = 0;
-        for (batch, time_ms) in source.read_next(&mut unread).await?.1 {
-            decoded_bytes += rewriter.add_batch(batch, time_ms).map_err(convert_batch_error)?;
-            writer.write_batches(std::mem::take(&mut rewriter.output)).await?;
-            if decoded_bytes >= DECODED_BYTES_PER_STEP {
-                decoded_bytes = 0;
-                tokio::task::yield_now().await;
-            }
-        }
+    let (mut writer, mut output) =
+        (BaseWriter::new(service, shard_id, log_id, base_id), create_batches());
+    while let Some(batches) = output.read_next().await? {
+        writer.write_batches(batches).await?;
     }
-    rewriter.flush_to(horizon);
-    writer.write_batches(std::mem::take(&mut rewriter.output)).await?;
+    // A later change of the configs aborts the base.
     confirm_config(service, plan, config).await?;
     let time_ms = cluster.gossip.get_view().clock.get_append_time_ms();
     let has_new_tombstones = survivors.has_new_tombstones;

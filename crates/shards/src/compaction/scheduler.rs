@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use forklog_cluster::Result;
 use forklog_core::catalog::{ClusterMap, Topic};
 use forklog_core::shard::{CompactionCommand, ShardCommand};
-use forklog_core::{LogId, ShardId};
+use forklog_core::{LogId, ShardId, TopicId};
 use forklog_replication::Priority;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
@@ -32,6 +32,8 @@ pub(crate) struct CompactionStatus {
     pass_count: Counter,
     input_bytes: Counter,
     pub(super) written_bytes: Counter,
+    /// The base ID and the topic's `kafka_configs` of the pass that this node started last.
+    pub(super) last_pass: ArcSwapOption<(TopicId, BTreeMap<String, String>)>,
     /// One message for each partition whose last pass was refused.
     pub problems: ArcSwap<Vec<String>>,
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use forklog_admission::check_background_space;
 use forklog_cluster::protocol::{
     CheckLocalCopies, CopyParentSegment, END_LEASE, ExportSplit, ListSegmentFiles, PeerRequest,
     ShardRequest,
@@ -10,7 +11,8 @@ use forklog_cluster::protocol::{
 use forklog_cluster::{Freshness, RequestError, Result, TrafficClass, change_topology};
 use forklog_core::membership::{TERM_AND_VERSION_STEP, TopologyCommand};
 use forklog_core::shard::{Chunk, ImportPage, ShardCommand, SplitCommand, SplitExport};
-use forklog_core::{NodeId, ShardId, ShardSplit, encode};
+use forklog_core::{Feature, NodeId, ShardId, ShardSplit, encode};
+use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{Priority, ReplicaError};
 use forklog_storage::{Checkpoint, SegmentError, TransferClass};
 use futures::stream::FuturesUnordered;
@@ -31,6 +33,10 @@ const IMPORT_PAGE_BYTES: usize = 128 << 10;
 /// Each round makes the parent write a segment.
 const FAILED_ROUND_DELAY: Duration = Duration::from_secs(1);
 
+fn count_bytes<'a>(chunks: impl IntoIterator<Item = &'a Chunk>) -> u64 {
+    chunks.into_iter().map(|chunk| u64::from(chunk.byte_count)).sum()
+}
+
 pub(super) struct SplitDriver<'a> {
     service: &'a ShardService,
     child_id: ShardId,
@@ -39,11 +45,20 @@ pub(super) struct SplitDriver<'a> {
     copied_chunks: Mutex<BTreeMap<(NodeId, u64), Vec<Chunk>>>,
     /// The parent may be frozen, so its clients wait for this leader.
     is_urgent: bool,
+    /// The copies do not fit, so the split moves nothing unless the parent is already frozen.
+    is_abandoned: bool,
 }
 
 impl<'a> SplitDriver<'a> {
     pub fn new(service: &'a ShardService, child_id: ShardId, term: u64) -> Self {
-        Self { service, child_id, term, copied_chunks: Mutex::default(), is_urgent: false }
+        Self {
+            service,
+            child_id,
+            term,
+            copied_chunks: Mutex::default(),
+            is_urgent: false,
+            is_abandoned: false,
+        }
     }
 
     pub async fn run_split(&mut self) -> Result<()> {
@@ -60,12 +75,24 @@ impl<'a> SplitDriver<'a> {
             };
             if !self.is_urgent {
                 let export = self.fetch_export(parent_id, split, false).await?;
-                if let Err(error) = self.copy_ahead(parent_id, split, export).await {
-                    sleep(FAILED_ROUND_DELAY).await;
-                    return Err(error);
+                match self.copy_ahead(parent_id, split, export).await {
+                    Ok(()) => {}
+                    Err(error)
+                        if error.is(ResponseError::PolicyViolation)
+                            && map.supports(Feature::AbandonedSplits) =>
+                    {
+                        tracing::warn!(parent_id, "abandoning a split: {}", error.message);
+                        self.check_controller().await?;
+                        self.is_abandoned = true;
+                    }
+                    Err(error) => {
+                        sleep(FAILED_ROUND_DELAY).await;
+                        return Err(error);
+                    }
                 }
             }
             self.is_urgent = true;
+            let split = if self.is_abandoned { split.abandon() } else { split };
             let export = self.fetch_export(parent_id, split, true).await?;
             if !export.is_final {
                 return Err(RequestError::timed_out(
@@ -146,7 +173,13 @@ impl<'a> SplitDriver<'a> {
         Ok(statuses.get(&self.child_id).ok_or(ReplicaError::NotLeader)?.configuration.clone())
     }
 
-    /// Copies segments to all replicas while the parent still serves, until few bytes are left.
+    /// Fails while the controller is unavailable, since only it can end a freeze.
+    async fn check_controller(&self) -> Result<()> {
+        let freshness = Freshness::Linearizable(TrafficClass::Production);
+        self.service.cluster.read_map(freshness).await.map(drop)
+    }
+
+    /// Copies segments to the live replicas while the parent still serves, until few bytes are left.
     async fn copy_ahead(
         &self,
         parent_id: ShardId,
@@ -158,7 +191,11 @@ impl<'a> SplitDriver<'a> {
             if export.is_final {
                 return Ok(());
             }
-            let members = Vec::from_iter(self.get_configuration()?.iter_members());
+            // Retention frees no copy before the split ends, so a round that cannot end it must not start.
+            self.check_controller().await?;
+            let view = self.service.cluster.gossip.get_view().clone();
+            let mut members = Vec::from_iter(self.get_configuration()?.iter_members());
+            members.retain(|node_id| view.live_nodes.contains_key(node_id));
             let copies = members.into_iter().map(|id| self.copy_to_node(id, &export, class));
             let byte_counts = futures::future::join_all(copies).await;
             let byte_count = byte_counts
@@ -180,12 +217,7 @@ impl<'a> SplitDriver<'a> {
         {
             sleep(RETRY_DELAY).await;
         }
-        // Only the controller can end a freeze.
-        self.service
-            .cluster
-            .read_map(Freshness::Linearizable(TrafficClass::Production))
-            .await
-            .map(drop)
+        self.check_controller().await
     }
 
     /// Returns the bytes that `node_id` lacked. Before the freeze, a segment that has lost a chunk is
@@ -204,7 +236,22 @@ impl<'a> SplitDriver<'a> {
             stored.binary_search(seal_index).is_err()
                 || !chunks.iter().all(|chunk| copied.any(|other| other == chunk))
         };
+        let missing = Vec::from_iter(export.segments.clone().into_iter().filter(is_missing));
+        let (cluster, job_bytes) =
+            (&self.service.cluster, count_bytes(export.segments.values().flatten()));
+        // A copy that an earlier leader has made is only verified, and a frozen parent cannot wait.
+        let needs_space =
+            |seal_index| !export.is_final && stored.binary_search(&seal_index).is_err();
+        let new_segments = missing.iter().filter(|(seal_index, _)| needs_space(*seal_index));
+        let new_bytes = count_bytes(new_segments.flat_map(|(_, chunks)| chunks));
+        check_background_space(cluster, &[node_id], new_bytes, job_bytes)?;
+        let needs_space = &needs_space;
         let copy_segment = |(seal_index, chunks): (u64, Vec<Chunk>)| async move {
+            let byte_count = count_bytes(&chunks);
+            if needs_space(seal_index) {
+                let writes = &self.service.background_writes;
+                writes.admit_write(cluster, &[node_id], byte_count, job_bytes).await?;
+            }
             let create_request =
                 || CopyParentSegment { child_id: self.child_id, chunks: chunks.clone(), class };
             let is_copied = loop {
@@ -212,7 +259,6 @@ impl<'a> SplitDriver<'a> {
                     break is_copied;
                 }
             };
-            let byte_count = chunks.iter().map(|chunk| u64::from(chunk.byte_count)).sum::<u64>();
             if is_copied {
                 self.copied_chunks.lock().insert((node_id, seal_index), chunks);
             } else if export.is_final {
@@ -222,7 +268,6 @@ impl<'a> SplitDriver<'a> {
             }
             Ok(byte_count)
         };
-        let missing = Vec::from_iter(export.segments.clone().into_iter().filter(is_missing));
         let copies = stream::iter(missing)
             .map(copy_segment)
             .buffer_unordered(CONCURRENT_COPIES[class as usize]);

@@ -108,7 +108,8 @@ pub(super) async fn delete_unknown_shards(
     let is_unknown = |shard_id| shard_id as usize >= cluster.map.load().topology.shards.len();
     let shard_ids = client.list_shards().await.map_err(SegmentError::Io)?;
     for shard_id in shard_ids.into_iter().filter(|&shard_id| is_unknown(shard_id)) {
-        let mut object_ids = client.list_objects(shard_id).await.map_err(SegmentError::Io)?;
+        let objects = client.list_objects(shard_id).await.map_err(SegmentError::Io)?;
+        let mut object_ids = Vec::from_iter(objects.into_iter().map(|(object_id, _)| object_id));
         object_ids.retain(|object_id| object_id.epoch <= takeover_epoch);
         if object_ids.is_empty() {
             continue;

@@ -65,14 +65,10 @@ impl Evictor {
             })
         };
         self.list_copies(move |machine| {
-            let bases = machine.shard.iter_compactions().flat_map(|(log_id, state)| {
-                state
-                    .pending
-                    .into_iter()
-                    .chain([state.current])
-                    .map(move |base| (base.id, log_id.owner_id))
-            });
-            let topic_ids = BTreeMap::from_iter(bases);
+            let mut topic_ids = machine.shard.map_bases_to_topics();
+            for (_, state) in machine.shard.iter_compactions() {
+                state.retired.iter().for_each(|base| _ = topic_ids.remove(&base.id));
+            }
             let get_cutoff_ms = |id| get_cutoff_ms(topic_ids.get(&id).copied().unwrap_or(id));
             machine.shard.list_expired_copies(get_cutoff_ms, COPIES_PER_SHARD)
         })

@@ -10,7 +10,7 @@ use std::time::Duration;
 use forklog_cluster::Result;
 use forklog_cluster::protocol::UploadChunks;
 use forklog_core::shard::{Chunk, ObjectCommand, PendingChunks, Shard};
-use forklog_core::{LogId, ShardId};
+use forklog_core::{LogId, ShardId, TopicId};
 use forklog_env::Pool;
 use forklog_replication::{Channel, Priority};
 use futures::{StreamExt, future, stream};
@@ -85,7 +85,13 @@ impl ShardLeader {
         Ok(tiering.query_shard(*shard_id, inspect).await?.0.epoch)
     }
 
-    fn plan_round(&self, pending: &PendingChunks, target_bytes: u64) -> Vec<PlannedObject> {
+    /// `topic_ids` has the topic of each base.
+    fn plan_round(
+        &self,
+        pending: &PendingChunks,
+        topic_ids: &BTreeMap<TopicId, TopicId>,
+        target_bytes: u64,
+    ) -> Vec<PlannedObject> {
         let (map, view) = (self.tiering.cluster.map.load(), self.tiering.cluster.gossip.get_view());
         let replicas = map.topology.get_replicas(self.shard_id).iter();
         let mut disks =
@@ -95,15 +101,16 @@ impl ShardLeader {
                 && self.tiering.progress.lock().pending_bytes
                     > self.service.disk_report.load().limit_bytes / 20;
         let now_ms = view.clock.get_append_time_ms();
+        let get_topic_id = |id| topic_ids.get(&id).copied().or(map.get_topic_by_id(id).map(|_| id));
         let is_due = |(log_id, chunk): &(LogId, Chunk)| {
-            let topic = map.get_topic_by_id(log_id.owner_id);
+            let topic = get_topic_id(log_id.owner_id).and_then(|id| map.get_topic_by_id(id));
             let retention_ms = topic.and_then(|topic| {
                 topic.config.get_local_retention_ms(&self.tiering.cluster.config)
             });
             let delay_ms = retention_ms.unwrap_or(i64::MAX).min(UPLOAD_DELAY_MS);
             is_urgent || now_ms.abs_diff(chunk.max_append_time_ms) >= delay_ms as u64
         };
-        plan_objects(&pending.chunks, target_bytes, |id| map.get_topic_by_id(id).is_some(), is_due)
+        plan_objects(&pending.chunks, target_bytes, get_topic_id, is_due)
     }
 
     /// Tries the followers that are in sync, and then this node, whose link also serves the clients.
@@ -131,12 +138,15 @@ impl ShardLeader {
         let UploadState { next_log_id, target_bytes, throttling_delay } = state;
         let (epoch, first_log_id) = (self.fence_if_due().await?, *next_log_id);
         let list_chunks = move |ShardMachine { shard, durable_index, .. }: &mut ShardMachine| {
-            shard.list_pending_chunks(first_log_id, *durable_index, MAX_PLANNED_CHUNKS)
+            let pending =
+                shard.list_pending_chunks(first_log_id, *durable_index, MAX_PLANNED_CHUNKS);
+            (pending, shard.map_bases_to_topics())
         };
-        let pending = self.service.access_shard(Priority::Low, self.shard_id, list_chunks).await?;
+        let (pending, topic_ids) =
+            self.service.access_shard(Priority::Low, self.shard_id, list_chunks).await?;
         *next_log_id = pending.next_log_id.unwrap_or(FIRST_LOG_ID);
         let was_throttled = AtomicBool::new(false);
-        let uploads = stream::iter(self.plan_round(&pending, *target_bytes))
+        let uploads = stream::iter(self.plan_round(&pending, &topic_ids, *target_bytes))
             .take_while(|_| future::ready(!was_throttled.load(Relaxed)))
             .map(|chunks| self.upload_on_any_replica(epoch, chunks))
             .buffer_unordered(CONCURRENT_UPLOADS)
@@ -201,8 +211,12 @@ impl ShardLeader {
             let Err(error) = sweep_objects(&self.service, &self.tiering, self.shard_id).await
             else {
                 delay = PASS_INTERVAL;
+                self.tiering.failing_sweeps.lock().remove(&self.shard_id);
                 continue;
             };
+            if delay > PASS_INTERVAL && self.tiering.failing_sweeps.lock().insert(self.shard_id) {
+                tracing::warn!(self.shard_id, error.message, "cannot sweep objects");
+            }
             self.tiering.record_error(self.shard_id, "sweep objects", error);
             self.is_sweep_due.store(true, Relaxed);
             let interval_ms = get_sweep_interval_ms(&self.tiering.cluster.config, 0);
@@ -240,6 +254,7 @@ pub(crate) async fn lead_shards(service: Arc<ShardService>, tiering: Arc<Tiering
         let shard_ids = service.list_led_shards();
         tasks.retain(|shard_id, _| shard_ids.contains(shard_id));
         tiering.missing_counts.lock().retain(|shard_id, _| shard_ids.contains(shard_id));
+        tiering.failing_sweeps.lock().retain(|shard_id| shard_ids.contains(shard_id));
         for shard_id in shard_ids {
             tasks.entry(shard_id).or_insert_with(|| {
                 let (service, is_sweep_due) = (service.clone(), true.into());

@@ -26,11 +26,11 @@ fn split_chunks(
 }
 
 /// Returns the objects that are full or have a chunk that `is_due`. `chunks` are sorted by log and
-/// offset.
+/// offset. `find_topic_id` returns the topic of a topic's log or of a base, and `None` for a fork.
 pub(super) fn plan_objects(
     chunks: &[(LogId, Chunk)],
     target_bytes: u64,
-    is_topic: impl Fn(TopicId) -> bool,
+    find_topic_id: impl Fn(TopicId) -> Option<TopicId>,
     is_due: impl Fn(&(LogId, Chunk)) -> bool,
 ) -> Vec<PlannedObject> {
     let (mut objects, mut packed) = (Vec::new(), Vec::new());
@@ -42,7 +42,7 @@ pub(super) fn plan_objects(
             }
         }
     }
-    let get_topic_id = |entry: &(LogId, Chunk)| Some(entry.0.owner_id).filter(|&id| is_topic(id));
+    let get_topic_id = |entry: &(LogId, Chunk)| find_topic_id(entry.0.owner_id);
     packed.sort_by_key(get_topic_id);
     let groups = packed.chunk_by(|first, next| get_topic_id(first) == get_topic_id(next));
     objects.extend(groups.flat_map(|group| split_chunks(group, target_bytes)).map(<[_]>::to_vec));
@@ -73,7 +73,7 @@ mod tests {
             };
         let chunks = Vec::from_iter(entries.iter().zip(0..).map(create_chunk));
         let is_due = |(_, chunk): &(LogId, Chunk)| chunk.max_append_time_ms == 0;
-        let objects = plan_objects(&chunks, 16 << 20, |id| id < 10, is_due);
+        let objects = plan_objects(&chunks, 16 << 20, |id| (id < 10).then_some(id), is_due);
         objects.iter().map(|object| object.iter().map(|(_, c)| c.base_offset).collect()).collect()
     }
 

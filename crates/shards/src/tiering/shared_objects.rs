@@ -1,7 +1,7 @@
 //! After a split, the parent and its child refer to the same objects. Only the shard that has uploaded
 //! one deletes it, after its sweep has asked all its descendants.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_cluster::protocol::{ListObjectUses, ObjectUses};
 use forklog_cluster::{RequestError, Result, TrafficClass};
@@ -41,22 +41,22 @@ pub(crate) async fn list_object_uses(
     service.router.host_for(shard_id).read_confirmed(Priority::Low, shard_id, list_uses).await?
 }
 
-/// Returns the stored objects of the ancestors to which `shard_id` can refer.
+/// Returns the lengths of the ancestors' stored objects to which `shard_id` can refer.
 pub(super) async fn list_inherited_objects(
     tiering: &Tiering,
     shard_id: ShardId,
-) -> Result<BTreeSet<ObjectId>> {
-    let (table, mut object_ids) = (tiering.cluster.map.load().shard_table.clone(), BTreeSet::new());
+) -> Result<BTreeMap<ObjectId, u64>> {
+    let (table, mut lengths) = (tiering.cluster.map.load().shard_table.clone(), BTreeMap::new());
     for ancestor_id in Vec::from_iter(table.iter_lineage(shard_id).skip(1)) {
-        let stored_ids =
+        let stored =
             tiering.objects.client.list_objects(ancestor_id).await.map_err(SegmentError::Io)?;
-        object_ids.extend(
-            stored_ids
+        lengths.extend(
+            stored
                 .into_iter()
-                .filter(|id| table.find_uploader(shard_id, id.epoch) == ancestor_id),
+                .filter(|(id, _)| table.find_uploader(shard_id, id.epoch) == ancestor_id),
         );
     }
-    Ok(object_ids)
+    Ok(lengths)
 }
 
 async fn read_listed_objects(

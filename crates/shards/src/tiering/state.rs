@@ -1,6 +1,6 @@
 //! What the tasks that use the object store share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forklog_cluster::protocol::UploadProgress;
@@ -37,6 +37,8 @@ pub(crate) struct Tiering {
     pub(super) progress: Mutex<UploadProgress>,
     /// By shard, as its last sweep has found.
     pub(super) missing_counts: Mutex<BTreeMap<ShardId, u64>>,
+    /// The led shards whose last two sweeps have failed.
+    pub(super) failing_sweeps: Mutex<BTreeSet<ShardId>>,
     /// By shard: how many objects of a lost state its last sweep has kept, and its first epoch.
     pub(super) kept_objects: Mutex<BTreeMap<ShardId, (usize, u32)>>,
     pub(super) move_checks: MoveChecks,
@@ -62,6 +64,7 @@ impl Tiering {
             scan_time: Mutex::new(Instant::now()),
             progress: Mutex::default(),
             missing_counts: Mutex::default(),
+            failing_sweeps: Mutex::default(),
             kept_objects: Mutex::default(),
             move_checks: MoveChecks::default(),
             failed_change_shard_id: Mutex::default(),

@@ -75,7 +75,6 @@ pub(crate) async fn measure_uploads(service: Arc<ShardService>, tiering: Arc<Tie
                 progress.unused_object_count += sample.unused_object_count;
             }
         }
-        progress.missing_object_count = tiering.missing_counts.lock().values().sum();
         *tiering.progress.lock() = progress;
     }
 }
@@ -87,7 +86,10 @@ pub(crate) fn get_object_status(tiering: Option<&Tiering>) -> ObjectStatus {
     };
     let last_error = tiering.last_error.lock().clone();
     ObjectStatus {
-        progress: *tiering.progress.lock(),
+        progress: UploadProgress {
+            missing_object_count: tiering.missing_counts.lock().values().sum(),
+            ..*tiering.progress.lock()
+        },
         last_error: last_error
             .filter(|error| error.0.elapsed() < ERROR_LIFETIME)
             .map(|error| error.1),
@@ -109,6 +111,26 @@ pub(crate) fn list_object_problems(service: &ShardService) -> Vec<String> {
             "shard {shard_id} has {object_count} objects that are older than its state, which it \
              must have lost; restore a backup to read their records, or run `forklog cluster \
              claim-objects` to delete them"
+        )
+    }));
+    let map = service.cluster.map.load();
+    if map.object_store.as_ref().is_some_and(|binding| binding.last_move.is_some()) {
+        let missing_counts = tiering.missing_counts.lock();
+        let unswept_count = led_ids.iter().filter(|id| !missing_counts.contains_key(id)).count();
+        problems.extend((unswept_count > 0).then(|| {
+            format!(
+                "{unswept_count} shards that node {} leads have not compared their objects with the \
+                 moved object store yet, which needs the permission to list it; keep the old prefix",
+                service.cluster.config.node_id
+            )
+        }));
+    }
+    let failing_count = tiering.failing_sweeps.lock().len();
+    problems.extend((failing_count > 0).then(|| {
+        format!(
+            "the sweeps of {failing_count} shards fail on node {}, so lost objects are not counted, and \
+             unused ones can remain; the node's log has the cause",
+            service.cluster.config.node_id
         )
     }));
     let blocked_count = tiering.move_checks.count_blocked_shards();

@@ -11,6 +11,7 @@ use forklog_core::fork::is_base_id;
 use forklog_core::membership::TERM_AND_VERSION_STEP;
 use forklog_core::shard::{Chunk, ObjectCommand, ObjectId, ObjectState, PinnedRanges, Shard};
 use forklog_core::{LogId, ShardId};
+use forklog_objects::get_extent;
 use forklog_storage::SegmentError;
 use futures::{StreamExt, stream};
 
@@ -38,13 +39,41 @@ pub(super) fn get_sweep_interval_ms(config: &NodeConfig, manifest_count: usize) 
         .max(folded_count * INTERVAL_MS_PER_FOLDED_CHUNK)
 }
 
-/// Returns the chunks that a manifest lists, each with its object, or none if the shard has deleted it meanwhile. It fails
-/// unless the store's response matches the shard's summary of the manifest.
+/// Returns the object of an uploaded chunk or a manifest, and the length that the object needs for it.
+fn get_required_length(chunk: &Chunk) -> Option<(ObjectId, u64)> {
+    match chunk.is_manifest() {
+        true => chunk.object.map(|range| (range.object_id, range.header_length.get().into())),
+        false => get_extent(chunk).map(|(object_id, range)| (object_id, range.end)),
+    }
+}
+
+/// Returns the length that each object needs for the shard's resident chunks.
+async fn list_required_lengths(
+    tiering: &Tiering,
+    shard_id: ShardId,
+) -> Result<BTreeMap<ObjectId, u64>> {
+    let (mut lengths, mut cursor) =
+        (BTreeMap::new(), Some((LogId { owner_id: 0, partition: 0 }, 0)));
+    while let Some(position) = cursor {
+        let chunks;
+        (chunks, cursor) =
+            tiering.query_shard(shard_id, move |shard| shard.share_chunks_from(position)).await?;
+        for (object_id, length) in chunks.filter_map(|chunk| get_required_length(&chunk)) {
+            let max_length = lengths.entry(object_id).or_default();
+            *max_length = length.max(*max_length);
+        }
+    }
+    Ok(lengths)
+}
+
+/// Returns the chunks that a manifest lists, each with its object and the length that it needs, or none
+/// if the shard has deleted the manifest meanwhile. It fails unless the store's response matches the
+/// shard's summary of the manifest.
 async fn read_manifest_objects(
     tiering: &Tiering,
     shard_id: ShardId,
     manifest_id: ObjectId,
-) -> Result<Vec<(ObjectId, LogRange)>> {
+) -> Result<Vec<((ObjectId, u64), LogRange)>> {
     let (log_id, chunks) = tiering.objects.client.read_manifest(shard_id, manifest_id).await?;
     let list_objects = move |shard: &Shard| {
         if shard.get_objects().get_state(manifest_id) != Some(ObjectState::Manifest) {
@@ -53,7 +82,7 @@ async fn read_manifest_objects(
         let summary = shard.find_chunk(log_id, chunks.first()?.base_offset)?;
         let range = summary.object.filter(|range| range.object_id == manifest_id)?;
         let locate_chunk = |chunk: &Chunk| {
-            Some((chunk.object?.object_id, (log_id, chunk.base_offset..chunk.end_offset)))
+            Some((get_required_length(chunk)?, (log_id, chunk.base_offset..chunk.end_offset)))
         };
         (Chunk::create_manifest(&chunks, range) == Some(summary))
             .then(|| chunks.iter().filter_map(locate_chunk).collect())
@@ -70,7 +99,7 @@ async fn mark_manifest_objects(
     tiering: &Tiering,
     shard_id: ShardId,
     manifest_ids: Vec<ObjectId>,
-    mut mark_object: impl FnMut(ObjectId, ObjectId, LogRange),
+    mut mark_object: impl FnMut((ObjectId, u64), ObjectId, LogRange),
 ) -> Result<()> {
     let read_with_retries = |manifest_id| async move {
         let mut result = read_manifest_objects(tiering, shard_id, manifest_id).await;
@@ -163,23 +192,34 @@ pub(super) async fn sweep_objects(
         )
     };
     let (first_epoch, fence, table, child_ids) = tiering.query_shard(shard_id, copy_table).await?;
-    let stored_ids =
-        tiering.objects.client.list_objects(shard_id).await.map_err(SegmentError::Io)?;
-    let inherited_ids = list_inherited_objects(tiering, shard_id).await?;
-    // Each missing object, with the entry of the table that needs it, and its records in a manifest.
-    let (mut is_known, mut missing) = (vec![false; stored_ids.len()], Vec::new());
-    let mut mark_object = |object_id, holder_id, range| match stored_ids.binary_search(&object_id) {
-        Ok(index) => is_known[index] = true,
-        Err(_) if inherited_ids.contains(&object_id) => {}
-        Err(_) => missing.push((object_id, holder_id, range)),
+    let required_lengths = list_required_lengths(tiering, shard_id).await?;
+    let stored = tiering.objects.client.list_objects(shard_id).await.map_err(SegmentError::Io)?;
+    let inherited_lengths = list_inherited_objects(tiering, shard_id).await?;
+    // Each missing or truncated object, with the entry of the table that needs it, and its records in
+    // a manifest.
+    let (mut is_known, mut missing) = (vec![false; stored.len()], Vec::new());
+    let mut mark_object = |(object_id, required_length): (ObjectId, u64), holder_id, range| {
+        let length = match stored.binary_search_by_key(&object_id, |(id, _)| *id) {
+            Ok(index) => {
+                is_known[index] = true;
+                Some(stored[index].1)
+            }
+            Err(_) => inherited_lengths.get(&object_id).copied(),
+        };
+        if length.is_none_or(|length| length < required_length) {
+            missing.push((object_id, holder_id, range));
+        }
     };
-    table.iter().for_each(|&(object_id, _)| mark_object(object_id, object_id, None));
+    for &(object_id, _) in &table {
+        let required_length = required_lengths.get(&object_id).copied().unwrap_or(0);
+        mark_object((object_id, required_length), object_id, None);
+    }
     let manifests = table.iter().filter(|(_, state)| *state == ObjectState::Manifest);
     let manifest_ids = Vec::from_iter(manifests.map(|(object_id, _)| *object_id));
     // A sweep of release 0.2 can have queued an object that a manifest lists.
     let mut live_queued_ids = BTreeSet::new();
-    let mark_listed_object = |object_id, manifest_id, range| {
-        mark_object(object_id, manifest_id, Some(range));
+    let mark_listed_object = |object @ (object_id, _), manifest_id, range| {
+        mark_object(object, manifest_id, Some(range));
         let index = table.binary_search_by_key(&object_id, |(id, _)| *id);
         if index.is_ok_and(|index| table[index].1.is_garbage()) {
             live_queued_ids.insert(object_id);
@@ -206,22 +246,24 @@ pub(super) async fn sweep_objects(
             missing_count += 1;
             if missing_count <= MAX_LOGGED_OBJECTS {
                 let key = tiering.objects.client.get_key(shard_id, object_id);
-                tracing::error!(key, "the object store lacks an object");
+                tracing::error!(key, "the object store lacks an object, or its end");
             }
         }
     }
-    tiering.missing_counts.lock().insert(shard_id, missing_count);
+    if result.is_ok() || missing_count > 0 {
+        tiering.missing_counts.lock().insert(shard_id, missing_count);
+    }
     // Without every manifest, a live object would look unused.
     result?;
-    let unknown = stored_ids.iter().zip(is_known).filter(|(_, is_known)| !is_known);
-    let unused_ids = unknown.map(|(id, _)| *id).filter(|id| id.epoch < fence.epoch);
+    let unknown = stored.iter().zip(is_known).filter(|(_, is_known)| !is_known);
+    let unused_ids = unknown.map(|((id, _), _)| *id).filter(|id| id.epoch < fence.epoch);
     let lost_epochs = get_lost_epochs(tiering, shard_id, first_epoch);
     let (kept_ids, mut unused_ids): (BTreeSet<_>, BTreeSet<_>) =
         unused_ids.partition(|id| lost_epochs.contains(&id.epoch));
     tiering.kept_objects.lock().insert(shard_id, (kept_ids.len(), first_epoch));
     if !unused_ids.is_empty() {
         // An abandoned manifest of the same chunks matches the summary too, but can list other objects.
-        let keep_object = |object_id, _, _| _ = unused_ids.remove(&object_id);
+        let keep_object = |(object_id, _), _, _| _ = unused_ids.remove(&object_id);
         mark_manifest_objects(tiering, shard_id, manifest_ids, keep_object).await?;
     }
     keep_objects_of_descendants(tiering, shard_id, child_ids?, &mut unused_ids).await?;

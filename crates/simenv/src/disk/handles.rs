@@ -205,6 +205,12 @@ impl File for OpenFile {
     async fn read_at(&self, position: u64, length: usize) -> io::Result<Bytes> {
         self.check_alignment("position", position as usize)?;
         self.check_alignment("length", length)?;
+        let failure = self.disk.disk.state.lock().unreadable_files.get(&self.inode_id).copied();
+        match failure {
+            Some(true) => std::future::pending().await,
+            Some(false) => return Err(io::Error::other("the sector is unreadable")),
+            None => {}
+        }
         (self.disk)
             .run_operation(|state| Ok(self.get_data(state).visible.read_range(position, length)))
             .await

@@ -16,7 +16,7 @@ use rand::Rng;
 use tokio::sync::Notify;
 
 use self::content::FileData;
-use self::file_system::{FileSystem, create_path_error};
+use self::file_system::{FileSystem, InodeId, create_path_error};
 use crate::context::{Context, Latency};
 use crate::process::Process;
 
@@ -36,6 +36,8 @@ struct DiskState {
     is_hung: bool,
     is_sync_failure_pending: bool,
     write_failure: Option<WriteFailure>,
+    /// By inode: whether its reads hang instead of failing.
+    unreadable_files: BTreeMap<InodeId, bool>,
     are_descriptors_exhausted: bool,
     /// See [`SimulatedDisk::track_write_times`].
     write_times_ms: Option<BTreeMap<PathBuf, i64>>,
@@ -89,6 +91,7 @@ impl SimulatedDisk {
             is_hung: false,
             is_sync_failure_pending: false,
             write_failure: None,
+            unreadable_files: BTreeMap::new(),
             are_descriptors_exhausted: false,
             write_times_ms: None,
             clock_offset_ms: 0,
@@ -153,6 +156,14 @@ impl SimulatedDisk {
     pub fn set_write_failure(&self, directory: PathBuf, kind: io::ErrorKind, count: u64) {
         self.state.lock().write_failure =
             Some(WriteFailure { directory, kind, remaining_count: count });
+    }
+
+    /// Makes all reads of the file that now has `path` fail, or with `is_hung` never return.
+    pub fn set_read_failure(&self, path: &Path, is_hung: bool) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let inode_id = state.file_system.find_file(path)?;
+        state.unreadable_files.insert(inode_id, is_hung);
+        Ok(())
     }
 
     /// While it holds, a file can be neither opened nor a directory synced, as after `EMFILE`.

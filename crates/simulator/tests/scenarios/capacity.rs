@@ -1,5 +1,6 @@
 //! The limits on a node's disk and memory use.
 
+mod background_writes;
 mod disk_account;
 pub mod disk_pressure;
 mod restarts;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use forklog_env::{Environment, File, allocate_aligned};
@@ -15,6 +16,8 @@ use crate::format::{Format, PAGE_SIZE, create_corruption_error, serialize_value}
 const GENERATION: u32 = 1;
 /// A frame of the base ends at the first entry past this many bytes of keys and values.
 const BASE_FRAME_LENGTH: usize = 512 << 10;
+const READ_ATTEMPTS: usize = 3;
+const READ_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MIN_READ_LENGTH: usize = 2 << 20;
 
 /// The metadata and the changes. Each frame of the base but its last has no metadata.
@@ -53,18 +56,25 @@ pub(super) struct FrameReader {
     position: u64,
     /// Later bytes are ignored.
     end_position: u64,
+    /// A peer has the same state, so a range that stays unreadable counts as damage.
+    is_replaceable: bool,
     /// Of the frames so far.
     pub layout: Layout,
 }
 
 impl FrameReader {
-    pub async fn new(file: Arc<dyn File>, max_length: u64) -> io::Result<Self> {
+    pub async fn new(
+        file: Arc<dyn File>,
+        max_length: u64,
+        is_replaceable: bool,
+    ) -> io::Result<Self> {
         let end_position = max_length.min(file.get_length().await?);
         Ok(Self {
             file,
             window: Bytes::new(),
             position: 0,
             end_position,
+            is_replaceable,
             layout: Layout::default(),
         })
     }
@@ -75,14 +85,29 @@ impl FrameReader {
         self.layout = Layout { base_end, end: base_end };
     }
 
+    async fn read_window(&self, length: usize) -> io::Result<Bytes> {
+        let mut result = self.file.read_at(self.position, length).await;
+        if !self.is_replaceable {
+            return result;
+        }
+        for _ in 1..READ_ATTEMPTS {
+            if result.is_err() {
+                tokio::time::sleep(READ_RETRY_DELAY).await;
+                result = self.file.read_at(self.position, length).await;
+            }
+        }
+        result.map_err(|error| {
+            create_corruption_error(format!("position {} is unreadable: {error}", self.position))
+        })
+    }
+
     /// Returns false if the window already reaches `end_position`.
     async fn extend_window(&mut self) -> io::Result<bool> {
         let remaining_length = self.end_position.saturating_sub(self.position) as usize;
         let (old_length, length) =
             (self.window.len(), (2 * self.window.len()).max(MIN_READ_LENGTH).min(remaining_length));
         if length > old_length {
-            self.window =
-                self.file.read_at(self.position, length.next_multiple_of(PAGE_SIZE)).await?;
+            self.window = self.read_window(length.next_multiple_of(PAGE_SIZE)).await?;
             self.window.truncate(length);
         }
         Ok(self.window.len() > old_length)

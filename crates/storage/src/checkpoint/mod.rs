@@ -86,6 +86,7 @@ pub struct CheckpointFile {
     layout: Layout,
     /// Whether damaged bytes follow `layout.end`, so that the next write must replace the file.
     is_damaged: bool,
+    is_replaceable: bool,
     is_handle_retained: bool,
     /// The file that `layout` describes, if `is_handle_retained`.
     retained_handle: Option<Arc<dyn File>>,
@@ -98,13 +99,23 @@ impl CheckpointFile {
         environment: &Environment,
         path: PathBuf,
     ) -> io::Result<(Self, CheckpointRecovery)> {
+        Self::open_replica(environment, path, false).await
+    }
+
+    /// Like [`Self::open`]. With `is_replaceable`, a peer has the same state, and a range that stays
+    /// unreadable is damage instead of an error.
+    pub async fn open_replica(
+        environment: &Environment,
+        path: PathBuf,
+        is_replaceable: bool,
+    ) -> io::Result<(Self, CheckpointRecovery)> {
         let disk = &environment.disk;
         allow_not_found(disk.remove_file(&TemporaryFile::get_path(&path)).await)?;
         let (mut recovery, layout) = match allow_not_found(disk.open(&path, OPEN_DIRECT).await)? {
             Some(file) => {
                 sync_file(environment, &*file, &path).await;
                 sync_parent_directory(environment, &path).await;
-                recover_checkpoint(FrameReader::new(file, u64::MAX).await?)
+                recover_checkpoint(FrameReader::new(file, u64::MAX, is_replaceable).await?)
                     .await
                     .map_err(|error| add_path_to_error(&path, error))?
             }
@@ -117,6 +128,7 @@ impl CheckpointFile {
             path,
             layout,
             is_damaged,
+            is_replaceable,
             is_handle_retained: false,
             retained_handle: None,
         };
@@ -226,7 +238,7 @@ impl CheckpointFile {
             .ok_or_else(|| {
                 add_path_to_error(&self.path, create_corruption_error("the file is missing"))
             })?;
-        FrameReader::new(file, self.layout.end).await.map(Some)
+        FrameReader::new(file, self.layout.end, self.is_replaceable).await.map(Some)
     }
 
     /// Returns `None` only after all frames that this file is known to have.

@@ -1,11 +1,14 @@
 //! Scheduled, verified reads of one segment, from its file and its blobs.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use forklog_env::File;
 use futures::future::try_join_all;
+use tokio::time::timeout;
 
 use super::blob_map::{BlobMap, Piece};
 use super::directory::SegmentDirectory;
@@ -18,6 +21,8 @@ use crate::scheduler::{MAX_READ_LENGTH, Requester};
 
 /// With its alignment, it takes one permit of the scheduler.
 pub(super) const MAX_STEP_LENGTH: usize = MAX_READ_LENGTH - 2 * PAGE_SIZE;
+/// A read that hangs would keep its permit, for which all other reads of its class can wait.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct SegmentFile<'a> {
     pub directory: &'a SegmentDirectory,
@@ -44,8 +49,11 @@ impl SegmentFile<'_> {
             let pieces =
                 self.get_blob_map().split_range(start..end.min(start + MAX_STEP_LENGTH as u64));
             let _permit = self.directory.scheduler.acquire_permit(self.requester).await?;
-            let step_parts =
-                try_join_all(pieces.iter().map(|piece| self.read_piece(piece))).await?;
+            let reads = try_join_all(pieces.iter().map(|piece| self.read_piece(piece)));
+            let step_parts = timeout(STEP_TIMEOUT, reads).await.map_err(|_| {
+                let message = format!("{}: a read did not end within {STEP_TIMEOUT:?}", self.id);
+                io::Error::new(io::ErrorKind::TimedOut, message)
+            })??;
             for (part, Piece { range, .. }) in step_parts.into_iter().zip(pieces) {
                 let is_end_of_file = (part.len() as u64) < range.end - range.start;
                 parts.push(part);

@@ -90,7 +90,8 @@ impl SplitExport {
         let split = ShardSplit {
             last_root_id: frozen.map_or(TopicId::MAX, |split| split.last_root_id),
             first_object_epoch: fence.map_or(0, |fence| fence.epoch + 1),
-            ..pending
+            // Another leader of the child can have frozen an abandoned split, or the reverse.
+            ..frozen.copied().unwrap_or(pending)
         };
         let (entries, segments) = Default::default();
         let mut export = Self { is_final: frozen.is_some(), entries, segments };

@@ -1,5 +1,6 @@
 //! History in an object store.
 
+mod bases;
 mod deletion;
 mod failures;
 mod fork_points;
@@ -9,6 +10,7 @@ mod ownership;
 mod requests;
 mod restores;
 mod stalls;
+mod sweep_reports;
 mod tiering;
 
 use std::ops::Range;

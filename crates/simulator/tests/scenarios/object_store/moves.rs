@@ -39,6 +39,21 @@ impl Scenario {
 }
 
 #[test]
+fn a_copy_that_no_sweep_has_checked_is_a_problem() {
+    run_store_scenario(async |scenario| {
+        scenario.append_evicted_records(0..300).await?;
+        scenario.move_store(NEW_URL).await?;
+        scenario.copy_prefix(OBJECT_STORE_URL, NEW_URL);
+        let faults = ObjectStoreFaults { denies_listings: true, ..ObjectStoreFaults::default() };
+        scenario.get_store().set_faults(faults);
+        scenario.restart_each_node(NEW_URL).await?;
+        scenario.wait_for_problem("have not compared their objects").await?;
+        scenario.get_store().set_faults(ObjectStoreFaults::default());
+        scenario.wait_until_uploaded().await
+    });
+}
+
+#[test]
 fn a_running_cluster_moves_to_another_bucket_and_back() {
     run_store_scenario(async |scenario| {
         scenario.append_evicted_records(0..300).await?;
