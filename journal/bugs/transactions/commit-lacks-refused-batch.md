@@ -15,6 +15,7 @@ Two refusals are not recorded. Java and kafka-python split a batch of several re
 | Client | After an oversized record | After a recreation |
 | --- | --- | --- |
 | librdkafka 2.16 | Aborts and continues | Aborts and continues; it was fenced before |
+| Java 4.3 | Aborts and continues, or splits the batch | Commits, with the new topic |
 | kafka-python 3.0, aiokafka 0.15 | The commit fails. After an abort, the next ones are whole | The commit fails |
 
 **Tests.** `tests/transactions/test_refused_batches.py`, `refused_batch_leaves_only_the_abort_of_its_transaction`.
