@@ -1,6 +1,19 @@
 # Bugs
 
-Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. The [known issues](../../docs/known-issues.md) say which are open.
+Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. The [known issues](../../docs/known-issues.md) describe the open ones for users.
+The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) follows this index.
+
+## Branches
+
+- [A branch aborted output that had committed before its group's offset](branches/branch-cuts-output-below-copied-offset.md)
+- [Branches and reruns skipped input](branches/branch-skips-input.md)
+- [A branch's copied offsets had no metadata](branches/copied-offsets-lose-metadata.md)
+
+## Compaction
+
+- [A base was taken for a fork's tail, or for nothing](compaction/bases-taken-for-tails.md)
+- [A pass removed records after the change to `cleanup.policy=delete` was answered](compaction/pass-ignores-answered-config-change.md)
+- [A pass wrote batches with wrong timestamps for sarama, and above the size limit](compaction/rewritten-batches.md)
 
 ## Forks
 
@@ -26,6 +39,14 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [One node's `object_deletion_delay_ms` ended the grace period early](forks/leader-sets-grace-period.md)
 - [One postdated record cost an `acks=0` producer 10 s of a recreated fork](forks/postdated-record-blocks-fork.md)
 - [Trims far below the fork point refused forks by time](forks/trimming-refuses-timestamp-fork.md)
+- [No fork expired while the only replay node was down](forks/dead-replay-node-stops-expiry.md)
+- [One fast clock set `LogAppendTime` a minute ahead](forks/fast-clock-sets-append-time.md)
+- [A fork by time was created although its point lay among removed records](forks/fork-by-time-among-removed-records.md)
+- [A retry in a fork missed its first attempt after the topic's drop](forks/fork-loses-partitioner-with-topic.md)
+- [A fork that raced a split had a part of a transaction](forks/fork-tears-transaction-in-split.md)
+- [Forks beside many wide transactions took twice the memory limit, or were refused](forks/forks-beside-wide-transactions.md)
+- [A fork at the start of a compacted partition could take no insertion](forks/insertion-into-empty-compacted-fork.md)
+- [One recursive drop stopped all forks for 10 s](forks/recursive-drop-stalls-controller.md)
 
 ## Groups
 
@@ -53,6 +74,11 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [Through a replay node, a rebalance waited for an abandoned member ID](groups/forwarded-join-waits-for-abandoned-member.md)
 - [Waiting group requests of a replay node blocked other requests](groups/replay-node-group-requests-deadlock.md)
 - [Without the controller, a fork's consumer entered production's group](groups/unconfirmed-fork-in-production-group.md)
+- [A member that had lost its partitions still committed offsets in a transaction](groups/evicted-member-commits-transaction.md)
+- [Two members consumed one partition of a recreated topic](groups/recreated-topic-has-two-owners.md)
+- [A running group skipped the first records of a recreated topic](groups/recreated-topic-skips-records.md)
+- [A refused leave stopped a static member's replacement](groups/refused-leave-stops-static-member.md)
+- [After a failover, a replaced static member fenced its successor](groups/replaced-member-fences-successor.md)
 
 ## Interfaces
 
@@ -91,6 +117,18 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [The console skipped records without a mark](interfaces/console-omits-records.md)
 - [The console's page links could show a newer log of the name](interfaces/console-links-cross-logs.md)
 - [The manual promised more records than a diff has](interfaces/diff-omits-large-records.md)
+- [The console showed wrong or stale states](interfaces/console-misreports.md)
+- [`consume --group` committed records that it had not printed](interfaces/consume-commits-unprinted-records.md)
+- [Four ways in which `consume` and a reset chose wrong offsets](interfaces/consume-starts-at-wrong-offsets.md)
+- [`consume` exited with 0 after retention had passed it](interfaces/consume-succeeds-without-records.md)
+- [DeleteRecords removed keys from a compacted topic](interfaces/delete-records-trims-compacted-topic.md)
+- [Diffs and descriptions of forks count offsets as records (open)](interfaces/descriptions-count-offsets.md)
+- [A start at the end split an open transaction](interfaces/end-splits-transaction.md)
+- [An idempotency key of several keys is accepted again for one of them](interfaces/idempotency-key-accepts-other-body.md)
+- [A keyed append that raced a split lost records](interfaces/keyed-append-lost-in-split.md)
+- [The retry of a stored HTTP append got a final refusal](interfaces/retry-refused-before-lookup.md)
+- [`consume` and links made no progress on a slow network](interfaces/slow-network-stalls-client.md)
+- [A retry whose body stalled got a final error](interfaces/stalled-body-gets-final-error.md)
 
 ## Late requests
 
@@ -110,6 +148,19 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [The command repeated a deletion or a reset after a later commit](late-requests/repeated-offset-change.md)
 - [The refusal of a late request failed the client's other requests](late-requests/late-refusal-fails-other-requests.md)
 - [Two admin clients that change one topic in turn are refused](late-requests/admin-clients-take-turns.md)
+
+## Links
+
+- [A link took an absent group offset for a deleted one, or for no conflict](links/absent-offsets.md)
+- [A topic that is added to a link lacks the outputs of copied offsets (open)](links/added-topic-lacks-output.md)
+- [After a failover, a group without an offset skipped copied records](links/failover-skips-copied-records.md)
+- [A link's status hid records behind an open transaction, and a link that had never run](links/hidden-lag.md)
+- [A fork of a linked compacted topic lacked keys](links/linked-fork-lacks-keys.md)
+- [A fork of a linked topic can have a part of a transaction (open)](links/linked-fork-splits-transaction.md)
+- [A link missed purged tombstones after a delayed report or a changed config](links/missed-tombstones.md)
+- [A position below the first offset of a recreated topic was out of range in a copy, and never reached an empty partition's end](links/offsets-below-a-recreated-topic.md)
+- [A change of the source's policy replaced the copy's own retention](links/replaced-local-retention.md)
+- [A link from Kafka before 3.1 could append the records of a recreated topic](links/source-without-topic-ids.md)
 
 ## Membership
 
@@ -158,6 +209,9 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [The first batch of an epoch waited for the object store](object-store/new-epoch-append-needs-store.md)
 - [The store's errors reached agents](object-store/store-error-reaches-agent.md)
 - [With a hung store, a repeated HTTP read fails after 15 s](object-store/hung-store-exceeds-read-timeout.md)
+- [The manual's restart loop never ends a `move-store` (open)](object-store/restart-loop-stalls-store-move.md)
+- [A replay from a slow store discarded nearly all that it downloaded](object-store/slow-store-stalls-replay.md)
+- [The status was healthy although the store lacked records](object-store/sweep-hides-lost-objects.md)
 
 ## Producers
 
@@ -174,6 +228,10 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [The middle of a stored batch was stored again in a new epoch](producers/new-epoch-resend-stored-twice.md)
 - [The retry of a stored batch got a final refusal](producers/quota-refuses-stored-retry.md)
 - [Valid records were refused after a purge](producers/valid-records-refused-after-purge.md)
+- [Stock clients recover slowly from some faults (open)](producers/clients-recover-slowly.md)
+- [A delayed batch was stored after its successor](producers/delayed-batch-follows-successor.md)
+- [A resumed node appended and forked by replaced configs](producers/resumed-node-uses-old-configs.md)
+- [A producer's new epoch was refused for good, and a retry got another record's append time](producers/timestamp-bounds-refuse-new-epoch.md)
 
 ## Promotion
 
@@ -195,6 +253,12 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [The key check missed conflicts, and `refused` could follow a promotion](promotion/promotion-misses-key-conflicts.md)
 - [A limit inside a batch promoted later records](promotion/limit-inside-batch.md)
 - [The retry of a promotion hid a conflict](promotion/resumed-promotion-hides-conflict.md)
+- [A promotion overwrote records that an open transaction had hidden](promotion/check-misses-hidden-records.md)
+- [After a compaction pass, the check took a whole batch for the fork's own, or none of it](promotion/check-skips-compacted-batch.md)
+- [A delayed promotion took records that nobody had reviewed](promotion/delayed-promotion-takes-later-records.md)
+- [Beside transactions, a promotion found conflicts that did not exist](promotion/false-conflicts-beside-transactions.md)
+- [Promotions and edits took offsets for records](promotion/offsets-counted-as-records.md)
+- [A promotion took half of a transaction](promotion/promotion-splits-transaction.md)
 
 ## Python
 
@@ -222,6 +286,12 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [Python: two shapes of header name gave a wrong search result and a `SystemError`](python/python-header-names.md)
 - [The Python client ignored the records that its branches had queued](python/python-skips-branch-queues.md)
 - [The Python package builds batches above `max.message.bytes`](python/python-batch-exceeds-topic-limit.md)
+- [A process exited with 0 after losing its records](python/python-exit-hides-failure.md)
+- [A fork's handle kept a replaced partitioner](python/python-fork-keeps-partitioner.md)
+- [A query cleared another handle's failed record](python/python-query-hides-failure.md)
+- [A refused drop hid the records that it had discarded](python/python-refused-drop-hides-records.md)
+- [A replay ended normally after its topic was recreated](python/python-replay-hides-recreation.md)
+- [A proxy's error counted as a success](python/python-takes-proxy-error-for-success.md)
 
 ## Reads
 
@@ -239,6 +309,14 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [Metadata without partitions made consumers skip or stall](reads/metadata-without-partitions.md)
 - [Running commands never saw added partitions](reads/added-partitions-never-read.md)
 - [Unrelated changes of the map kept retention from advancing](reads/map-changes-delay-retention.md)
+- [Reads ended early and looked complete](reads/bounded-reads-look-complete.md)
+- [One query ended the nodes](reads/query-aborts-nodes.md)
+- [Split queries differed from SQLite](reads/query-differs-from-sqlite.md)
+- [A redirect to a follower stranded its consumer](reads/redirect-strands-consumer.md)
+- [An erased node that restarted again confirmed an old map](reads/restarted-empty-node-confirms-old-map.md)
+- [Searches and queries needed the controller](reads/search-needs-controller.md)
+- [A search with a partitioner missed records](reads/search-trusts-partitioner.md)
+- [With two live nodes, a drifting clock shifts relative times (open)](reads/two-clocks-shift-relative-times.md)
 
 ## Replay nodes
 
@@ -249,6 +327,7 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [A replay node with a hung disk never reached a new storage node](replay-nodes/hung-cache-disk-hides-new-storage-node.md)
 - [Under a replay quota, a search of several partitions got 429 on every retry](replay-nodes/replay-quota-blocks-search.md)
 - [Upgrading the last storage node ended all older replay nodes](replay-nodes/upgrade-ends-replay-nodes.md)
+- [Idle consumers of nested forks took a replay node past its memory limit](replay-nodes/shard-caches-exceed-memory.md)
 
 ## Replication
 
@@ -271,6 +350,8 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [Intact disks were distrusted after one start on empty directories](replication/returned-disks-stay-stalled.md)
 - [One flipped bit rolled a grown cluster back to its first node](replication/corrupt-wal-after-growth.md)
 - [With hung disks, the status was healthy or degraded while no append succeeded](replication/hung-disks-not-unavailable.md)
+- [After 256 failed starts, intact disks counted as rolled back](replication/restart-loop-distrusts-disks.md)
+- [An unreadable checkpoint was never repaired, and one hung read stalled all history](replication/unreadable-files.md)
 
 ## Resources
 
@@ -293,6 +374,13 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [Parallel appends of small records passed the memory limit](resources/http-append-memory.md)
 - [Simultaneous checkpoints of committed offsets exceed the memory limit](resources/simultaneous-checkpoints-exceed-memory.md)
 - [The later stop of continuous forks took production's reserve](resources/later-stop-takes-reserve.md)
+- [Passes and splits filled all disks](resources/background-writes-fill-disks.md)
+- [A shard with over 512 written logs sealed nearly each batch in its own chunk](resources/checkpoints-fragment-logs.md)
+- [The collector took memory in the square of a shard's partitions](resources/collector-exhausts-memory.md)
+- [Small inputs took much memory or time](resources/expansion-exceeds-limits.md)
+- [Some memory has no budget, and one table has a fixed size (open)](resources/memory-without-budget.md)
+- [Forks' pins can fill the disk, and production is refused (open)](resources/pins-block-production.md)
+- [A flood of large batches passed the memory limit](resources/unflushed-large-entries.md)
 
 ## Restores
 
@@ -325,6 +413,13 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [Segments of an abandoned history were served as acknowledged records](restores/abandoned-segments.md)
 - [A newly formed shard started again after an erasure](restores/recovery-races-after-erasure.md)
 - [A recovered controller reused IDs that only unapplied entries named](restores/recovery-misses-unapplied-ids.md)
+- [A drill sent its agents to the original's replay node](restores/drill-routes-agents-to-original.md)
+- [A later backup of a drained node gave the restored cluster a map from its future](restores/late-part-of-drained-node.md)
+- [A node that was restored without a backup could not change its address](restores/node-without-backup-cannot-move.md)
+- [Old nodes acknowledged records after a restored cluster had claimed their store](restores/old-cluster-acknowledges-after-claim.md)
+- [A forced recovery after a split deleted partitions that the survivor had](restores/recovery-empties-split-partitions.md)
+- [A forced recovery succeeded, and left the parent of a new split frozen](restores/recovery-freezes-split-parent.md)
+- [A restore did not fence a producer that had started in a burst](restores/untagged-producer-survives-restore.md)
 
 ## Reused names
 
@@ -361,6 +456,15 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [Resetting one's own password lost the new credential](security/own-password-reset-locks-out.md)
 - [The controller's forced recovery revived shares and branch credentials](security/recovery-revives-credentials.md)
 - [Unaccepted shares used up an agent's list of 10,000 forks](security/unaccepted-shares-fill-list.md)
+- [Clients without a credential could hold all Kafka connections](security/anonymous-clients-hold-connections.md)
+- [An anonymous agent's forks kept following a secured topic](security/anonymous-forks-outlive-open-access.md)
+- [A peer's open connection outlived its removed authority](security/connection-outlives-authority.md)
+- [Nodes that were cut off served a dropped user without a time bound](security/cut-off-nodes-serve-dropped-user.md)
+- [Dropped records can outlive their deadline, and a restore revives credentials (open)](security/erasure-and-revocation-gaps.md)
+- [A node on an old disk still accepted a dropped user](security/old-disk-accepts-dropped-login.md)
+- [An administrator's query read an unaccepted fork](security/query-skips-acceptance.md)
+- [A forced recovery revoked branch credentials, but left their Kafka connections open](security/recovery-keeps-branch-connection.md)
+- [A power loss after `security init` removed its files](security/security-init-syncs-no-directory.md)
 
 ## Testing
 
@@ -369,3 +473,318 @@ Each entry has a bug's symptom, cause, fix or failed attempts, test and cost. Th
 - [The recorded history omits a read that gave a position](testing/history-omits-empty-read.md)
 - [The workload refreshed the routes of another role](testing/workload-route-of-other-role.md)
 - [Wrong answers that were seen, but not traced](testing/untraced-wrong-answers.md)
+- [A test's seventh node used another worker's ports](testing/seven-nodes-share-ports.md)
+- [Observations that were not reproduced (open)](testing/unreproduced-observations.md)
+- [Tests that were relaxed or removed, or lack cases (open)](testing/weakened-tests.md)
+
+## Transactions
+
+- [An agent's transactions stalled production, and took its memory and disk](transactions/agent-transactions-bypass-admission.md)
+- [A commit succeeded without a refused batch](transactions/commit-lacks-refused-batch.md)
+- [Delayed requests reached the next transaction, and kafkajs could not commit after a reconnection](transactions/delayed-requests-reach-next-transaction.md)
+- [An evicted abort or transactional ID counted as one that never existed](transactions/forgotten-state-counts-as-absent.md)
+- [A copy on a fork fences production, and kafkajs stores an unkeyed retry twice](transactions/indistinguishable-producers.md)
+- [A node that was cut off from its peers ended aiokafka's transactional producers](transactions/isolated-node-stops-aiokafka.md)
+- [After an abort, kafkajs committed some records twice and others never](transactions/kafkajs-loses-records-after-abort.md)
+- [librdkafka's transactions can block or fail after one fault (open)](transactions/librdkafka-transaction-stalls.md)
+- [After a forced recovery, a restarted transactional producer got a used epoch](transactions/recovery-repeats-epoch.md)
+
+## State of the bugs of release 0.4.0
+
+Model-written testers showed each bug of the three sets, and most later finds, with a script on real processes. A name in the first column is that script's.
+The audit, also model-written, read the manual, the tests and the code.
+
+| Source | Bugs | Fixed | Partly fixed | Open | Proven unfixable |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 37 | 6 | 1 | 0 |
+| [Set `wrong_answers`](#set-wrong_answers) | 47 | 43 | 3 | 1 | 0 |
+| [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 32 | 6 | 8 | 0 |
+| [Later finds](#later-finds) | 32 | 28 | 1 | 3 | 0 |
+| [Other reports](#other-reports), without a script | 7 | 3 | 1 | 3 | 0 |
+| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 14 | 6 | 50 | 11 |
+
+- A bug is partly fixed if its symptom remains in a case that its entry names.
+- It is proven unfixable only once someone other than the proof's author has checked the proof.
+- Many fixes apply only at protocol version 7. Costs are reasoned and not measured, unless the entry has figures.
+
+### Set `worst`
+
+| Bug | State | Entry | Test | Cost |
+| --- | --- | --- | --- | --- |
+| `kafkajs_unkeyed_retry_stored_twice` | Open: its proof is unchecked | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
+| `recreated_topic_skips_records` | Partly fixed: not in a branch | [recreated-topic-skips-records](groups/recreated-topic-skips-records.md) | `test_running_group_starts_at_the_first_record_of_a_recreated_topic` | One more entry in each shard for a deletion |
+| `evicted_aiokafka_undoes_reset` | Partly fixed: not on a new connection | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset` | An evicted member gets its uncommitted records again |
+| `old_cluster_acknowledges_after_claim` | Partly fixed: not for 15 s, nor without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner` | `claim-objects` in a drill stops the original |
+| `recovery_empties_split_partitions` | Partly fixed: not after two missed splits | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent` | A second copy |
+| `cut_off_nodes_serve_dropped_user` | Partly fixed: not for services and administrators | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [Expected failure](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Authenticated agents need the controller to read topics |
+| `kafkajs_commit_after_abort_loses_records` | Partly fixed: not with a further fault | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort` | After an abort, a lost connection can cost kafkajs its transaction |
+| `dropped_topic_stays_in_store` | Fixed | [bases-taken-for-tails](compaction/bases-taken-for-tails.md) | `the_base_of_a_dropped_topic_leaves_the_store` | One object for each compacted topic in a round of uploads |
+| `rejoined_member_commits_old_epoch`, `evicted_static_member_commits_transaction` | Fixed | [evicted-member-commits-transaction](groups/evicted-member-commits-transaction.md) | [`evicted_members.rs`](../../crates/groups/tests/coordinator/evicted_members.rs) | 12 bytes for each write of members |
+| `recreated_topic_has_two_owners` | Fixed | [recreated-topic-has-two-owners](groups/recreated-topic-has-two-owners.md) | `partition_of_a_recreated_log_waits_for_the_owner_of_its_name_and_index` | The partition waits for its old owner |
+| `delete_records_trims_compacted_topic` | Fixed | [delete-records-trims-compacted-topic](interfaces/delete-records-trims-compacted-topic.md) | `test_delete_records_needs_the_policy_delete` | Such a request is refused |
+| `keyed_append_lost_in_split` | Fixed | [keyed-append-lost-in-split](interfaces/keyed-append-lost-in-split.md) | `split_during_the_grouping_divides_no_shard` | None |
+| `keyed_retry_misses_first_attempt`, `http_retry_refused_by_record_rules` | Fixed | [retry-refused-before-lookup](interfaces/retry-refused-before-lookup.md) | [`test_append_retries.py`](../../tests/http_api/test_append_retries.py) | A topic's first partitioner counts as a change |
+| `stalled_body_gets_final_error` | Fixed | [stalled-body-gets-final-error](interfaces/stalled-body-gets-final-error.md) | `body_times_out_only_without_progress_and_retriably` | A slow client holds memory for 20 s for each 64 KiB |
+| `revoked_group_grant_erases_copied_offsets`, `moved_group_loses_copied_offsets` | Fixed | [absent-offsets](links/absent-offsets.md) | `test_offset_stays_after_the_source_has_stopped_listing_its_group` | A group that the source has dropped stays in the copy |
+| `cutover_accepts_trial_offset` | Fixed | [absent-offsets](links/absent-offsets.md) | `test_cutover_refuses_an_offset_that_only_the_target_has` | More cut-overs need `--keep-offsets` |
+| `open_transaction_hides_link_lag` | Fixed | [hidden-lag](links/hidden-lag.md) | `test_lag_counts_the_records_behind_an_open_transaction` | A partition can stop needlessly |
+| `cutover_skips_records_of_recreated_topic` | Fixed | [offsets-below-a-recreated-topic](links/offsets-below-a-recreated-topic.md) | `test_offset_of_an_earlier_source_topic_becomes_the_first_offset` | Not measured |
+| `link_replaces_local_retention` | Fixed | [replaced-local-retention](links/replaced-local-retention.md) | `test_local_retention_outlasts_a_change_of_the_source_policy` | Not measured |
+| `resumed_node_refuses_keyed_retry` | Fixed | [resumed-node-uses-old-configs](producers/resumed-node-uses-old-configs.md) | [`test_resumed_nodes.py`](../../tests/consistency/test_resumed_nodes.py) | Appends need the map lease: a peer round every 225 ms |
+| `promotion_misses_purged_tombstone` | Fixed | [check-misses-hidden-records](promotion/check-misses-hidden-records.md) | `test_purged_tombstone_below_the_fork_point_refuses_the_promotion` | None |
+| `continuous_promotion_ignores_open_transaction` | Fixed | [check-misses-hidden-records](promotion/check-misses-hidden-records.md) | `test_continuous_fork_has_not_seen_records_behind_an_open_transaction` | More reads in the check |
+| `narrow_fork_promotes_over_open_transaction` | Fixed | [check-misses-hidden-records](promotion/check-misses-hidden-records.md) | `test_fork_without_the_records_of_an_open_transaction_conflicts_with_it` | More reads in the check |
+| `second_promotion_overwrites_conflict`, `own_promotion_counts_as_conflict` | Fixed | [check-skips-compacted-batch](promotion/check-skips-compacted-batch.md) | `test_check_compares_each_record_of_a_compacted_batch` | None |
+| `python_exit_hides_failed_records` | Fixed | [python-exit-hides-failure](python/python-exit-hides-failure.md) | `test_unseen_failure_sets_the_exit_status` | The exit status is 120 |
+| `python_query_hides_failed_record` | Fixed | [python-query-hides-failure](python/python-query-hides-failure.md) | `test_query_leaves_a_failure_to_flush_and_close` | None |
+| `query_aborts_nodes` | Fixed | [query-aborts-nodes](reads/query-aborts-nodes.md) | `each_failed_allocation_gives_the_result_or_a_refusal`, `test_queries_that_ended_nodes_get_a_result_or_an_error` | A budget can be exceeded by one value |
+| `drill_routes_agents_to_original` | Fixed | [drill-routes-agents-to-original](restores/drill-routes-agents-to-original.md) | `test_restored_cluster_names_no_replay_node_of_its_original` | A restore sets protocol version 7 |
+| `untagged_producer_survives_restore` | Fixed | [untagged-producer-survives-restore](restores/untagged-producer-survives-restore.md) | `burst_continues_with_the_tagged_ids_of_later_seconds` | IDs run ahead of the clock in a burst |
+| `dropped_admin_recovers_old_disk`, `one_node_copy_authorizes_dropped_user` | Fixed | [old-disk-accepts-dropped-login](security/old-disk-accepts-dropped-login.md) | `test_old_disk_alone_serves_no_dropped_user` | Only `admin` logs in to a restarted node without a lease |
+| `query_skips_acceptance` | Fixed | [query-skips-acceptance](security/query-skips-acceptance.md) | `test_administrator_queries_only_an_accepted_fork` | An administrator must accept the fork |
+| `agent_aborts_stall_production` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | None: it would assert a speed | Agents' transactions are paced |
+| `agent_transactions_fill_disk` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `agent_ends_its_transaction_but_adds_nothing_while_forks_lack_disk_space` | Agents' transactions can be refused |
+| `agent_transactions_exceed_memory` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `long_names_count_against_the_participants_of_agents` | Long names count against the limit |
+| `commit_succeeds_after_sequence_gap`, `recreated_topic_loses_committed_records` | Fixed | [commit-lacks-refused-batch](transactions/commit-lacks-refused-batch.md) | [`test_refused_batches.py`](../../tests/transactions/test_refused_batches.py) | One commit for each refused request |
+| `delayed_offsets_join_next_transaction` | Fixed | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_offsets_of_an_abort_do_not_join_the_next_transaction` | One retriable error after an abort |
+| `evicted_id_unfences_producer` | Fixed | [forgotten-state-counts-as-absent](transactions/forgotten-state-counts-as-absent.md) | `agent_with_many_ids_evicts_only_its_own_idle_ones` | An evicted producer must be replaced |
+| `forgotten_abort_commits_delayed_batch` | Fixed | [forgotten-state-counts-as-absent](transactions/forgotten-state-counts-as-absent.md) | `delayed_batch_does_not_commit_after_the_eviction_of_its_abort` | A retriable error after an eviction |
+
+### Set `wrong_answers`
+
+| Bug | State | Entry | Test | Cost |
+| --- | --- | --- | --- | --- |
+| `linked_fork_splits_transaction` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | [Expected failure](../../tests/known_bugs/linked_fork_splits_transaction.py) |  |
+| `fork_by_time_lacks_deleted_key` | Partly fixed: not for an old base, or timestamps out of order | [fork-by-time-among-removed-records](forks/fork-by-time-among-removed-records.md) | `test_fork_at_a_time_before_a_transactional_tombstone_is_refused` | One more tombstone stays |
+| `link_misses_tombstone_after_config_change` | Partly fixed: not if the config is changed back | [missed-tombstones](links/missed-tombstones.md) | `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs` | DescribeConfigs after a fetch with holes |
+| `promotion_counts_skipped_offsets` | Partly fixed: `pending_record_count` counts offsets | [offsets-counted-as-records](promotion/offsets-counted-as-records.md) | `test_report_counts_only_offsets_with_records` | None |
+| `branch_cuts_output_below_copied_offset` | Fixed | [branch-cuts-output-below-copied-offset](branches/branch-cuts-output-below-copied-offset.md) | `test_branch_has_the_output_of_each_input_below_a_plain_commit` | None |
+| `rerun_skips_input_of_uncommitted_partition`, `rerun_skips_topic_without_offsets`, `rerun_skips_intermediate_partition` | Fixed | [branch-skips-input](branches/branch-skips-input.md) | `test_rerun_reads_each_partition_without_an_offset_from_its_start` | More refusals |
+| `branch_skips_compacted_input` | Fixed | [branch-skips-input](branches/branch-skips-input.md) | `test_branch_point_is_refused_once_its_input_is_compacted` | More refusals |
+| `branch_drops_offset_metadata` | Fixed | [copied-offsets-lose-metadata](branches/copied-offsets-lose-metadata.md) | `test_copied_offset_keeps_its_metadata` | Larger branch points |
+| `base_outlives_retention` | Fixed | [bases-taken-for-tails](compaction/bases-taken-for-tails.md) | `retention_passes_the_expired_records_of_an_evicted_base` | Reads of the store |
+| `usage_omits_current_base` | Fixed | [bases-taken-for-tails](compaction/bases-taken-for-tails.md) | `a_fork_that_alone_holds_the_current_base_is_charged_for_it` | None |
+| `pass_changes_timestamps_for_sarama` | Fixed | [rewritten-batches](compaction/rewritten-batches.md) | `a_base_has_no_batch_that_adds_a_delta_to_a_missing_timestamp` | None |
+| `fast_clock_cuts_fork_by_time` | Fixed | [fast-clock-sets-append-time](forks/fast-clock-sets-append-time.md) | `test_one_fast_clock_does_not_set_the_log_append_time` | None |
+| `fork_before_retention_is_empty` | Fixed | [fork-by-time-among-removed-records](forks/fork-by-time-among-removed-records.md) | `test_fork_at_a_time_among_deleted_records_is_refused` | A time just before the first record can be refused |
+| `fork_tears_transaction_in_split` | Fixed | [fork-tears-transaction-in-split](forks/fork-tears-transaction-in-split.md) | `test_fork_during_a_split_has_no_record_of_an_open_transaction` | None |
+| `consume_succeeds_without_records` | Fixed | [consume-succeeds-without-records](interfaces/consume-succeeds-without-records.md) | `test_until_end_continues_after_deleted_records_and_fails` | None |
+| `unread_link_is_not_a_problem` | Fixed | [hidden-lag](links/hidden-lag.md) | `unread_partition_counts_from_its_creation` | Not measured |
+| `linked_fork_lacks_keys` | Fixed | [linked-fork-lacks-keys](links/linked-fork-lacks-keys.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused` | Some exact fork points are refused |
+| `delayed_report_hides_missed_tombstone` | Fixed | [missed-tombstones](links/missed-tombstones.md) | `link_stops_at_a_hole_after_a_delayed_report_or_a_raised_tombstone_retention` | A read of the target every 2 s |
+| `resumed_node_uses_old_partitioner`, `resumed_node_ignores_record_rules`, `resumed_node_forks_with_old_configs` | Fixed | [resumed-node-uses-old-configs](producers/resumed-node-uses-old-configs.md) | [`test_resumed_nodes.py`](../../tests/consistency/test_resumed_nodes.py) | Appends need the map lease: a peer round every 225 ms |
+| `archived_retry_has_wrong_append_time` | Fixed | [timestamp-bounds-refuse-new-epoch](producers/timestamp-bounds-refuse-new-epoch.md) | [`timestamp_bounds.rs`](../../crates/simulator/tests/scenarios/timestamp_bounds.rs) | 8 bytes for each recent batch; an archived retry gets no append time |
+| `insertion_gets_present_timestamp` | Fixed | [offsets-counted-as-records](promotion/offsets-counted-as-records.md) | `test_insertion_after_offsets_without_records_gets_the_previous_timestamp` | A short read |
+| `unchanged_check_counts_aborted_records` | Fixed | [offsets-counted-as-records](promotion/offsets-counted-as-records.md) | `test_check_unchanged_ignores_an_aborted_transaction` | A short read |
+| `partial_promotion_splits_transaction` | Fixed | [promotion-splits-transaction](promotion/promotion-splits-transaction.md) | `test_late_conflict_splits_no_transaction` | The rest of a transaction follows a late conflict, which is reported |
+| `skipped_conflict_splits_transaction` | Fixed | [promotion-splits-transaction](promotion/promotion-splits-transaction.md) | `test_skip_conflicts_takes_no_part_of_a_transaction` | `skip_conflicts` is refused beside transactions |
+| `python_fork_keeps_old_partitioner` | Fixed | [python-fork-keeps-partitioner](python/python-fork-keeps-partitioner.md) | `test_fork_handle_follows_the_partitioner_of_its_topic` | DescribeConfigs every 5 s |
+| `continuous_diff_invents_differences` | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | `test_untouched_continuous_fork_equals_its_growing_parent` | Not measured |
+| `query_omits_acknowledged_records`, `page_reports_false_end_offset` | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | [`test_complete_reads.py`](../../tests/http_api/test_complete_reads.py) | A stream waits up to 20 s for an open transaction |
+| `mcp_omits_last_records` | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | `test_negative_offset_counts_records` | A negative offset reads twice |
+| `reader_misses_compacted_key` | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | `test_readers_fail_after_compaction_has_passed_their_end` | The read fails if a pass goes beyond its end |
+| `query_regroups_operators`, `query_groups_before_filter`, `query_orders_by_shadowed_column`, `query_decimal_cast_becomes_integer`, `query_key_bound_ignores_collation`, `query_jsonb_extraction_is_null`, `query_fails_on_invalid_json`, `query_join_misses_numeric_keys` | Fixed | [query-differs-from-sqlite](reads/query-differs-from-sqlite.md) | [`differential.rs`](../../crates/query/tests/differential.rs) | Rarer forms hold their rows in memory; `->>` nests about six deep |
+| `query_now_differs_between_pages`, `query_merges_binary_headers` | Fixed | [query-differs-from-sqlite](reads/query-differs-from-sqlite.md) | [`engine.rs`](../../crates/query/tests/engine.rs) | None |
+| `query_changes_floats`, `query_returns_null_for_infinity` | Fixed | [query-differs-from-sqlite](reads/query-differs-from-sqlite.md) | `test_floats_are_exact` | None |
+| `restarted_empty_node_confirms_old_map` | Fixed | [restarted-empty-node-confirms-old-map](reads/restarted-empty-node-confirms-old-map.md) | `test_restart_does_not_confirm_an_old_map` | None |
+
+### Set `outages`
+
+| Bug | State | Entry | Test | Cost |
+| --- | --- | --- | --- | --- |
+| `fork_tails_prolong_split`, `split_needs_controller` | Open | None | None |  |
+| `pins_block_production` | Open | [pins-block-production](resources/pins-block-production.md) | [Expected failure](../../tests/known_bugs/pins_block_production.py) |  |
+| `copy_on_fork_fences_production` | Open: its proof is unchecked | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
+| `rack_consumer_stalls_on_silent_node` | Partly fixed: not with one partition on each leader | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_leader_keeps_one_of_several_partitions_that_one_follower_would_get` | One partition on each leader can cross racks |
+| `search_needs_controller` | Partly fixed: only for named partitions | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
+| `forks_fragment_production` | Partly fixed: not beside a stream of new tails | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `logs_that_have_a_chunk_make_no_checkpoint_due` | A checkpoint can take 16 ms of the replication thread |
+| `wide_shard_exhausts_memory` | Partly fixed: up to 16,384 written logs in a shard | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `logs_that_have_a_chunk_make_no_checkpoint_due` | A checkpoint can take 16 ms of the replication thread |
+| `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction` | One more peer call through a replay node |
+| `kafkajs_cannot_commit_after_reconnection` | Partly fixed: not after the coordinator has moved | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_commit_succeeds_on_a_new_connection` | Not measured |
+| `pass_exceeds_batch_limit` | Fixed | [rewritten-batches](compaction/rewritten-batches.md) | `a_large_zstd_batch_keeps_its_distant_repetitions_compressed` | A partition whose batch would exceed 16 MiB stays uncompacted |
+| `dead_replay_node_stops_expiry` | Fixed | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | `only_forks_of_waiting_agents_stay_while_no_replay_node_serves` | Not measured |
+| `open_transactions_refuse_forks` | Fixed | [forks-beside-wide-transactions](forks/forks-beside-wide-transactions.md) | `compact_cuts_of_wide_transactions_fit_a_descriptor` | Not measured |
+| `forks_beside_transactions_exceed_memory` | Fixed | [forks-beside-wide-transactions](forks/forks-beside-wide-transactions.md) | `observation_lists_only_the_writes_to_its_partitions` | Not measured |
+| `recursive_drop_stalls_controller` | Fixed | [recursive-drop-stalls-controller](forks/recursive-drop-stalls-controller.md) | `descendants_of_a_chain_share_its_entries` | Not measured |
+| `refused_leave_stops_static_member` | Fixed | [refused-leave-stops-static-member](groups/refused-leave-stops-static-member.md) | `static_consumer_departs_on_a_connection_from_before_the_term` | None |
+| `slow_network_stalls_link`, `slow_network_stalls_consume` | Fixed | [slow-network-stalls-client](interfaces/slow-network-stalls-client.md) | `response_that_keeps_arriving_outlasts_the_request_timeout` | A copier starts with fetches of 256 KiB |
+| `recreated_partition_has_no_end` | Fixed | [offsets-below-a-recreated-topic](links/offsets-below-a-recreated-topic.md) | `test_consumer_below_the_first_offset_reaches_the_end_of_an_empty_partition` | Not measured |
+| `slow_store_stalls_replay` | Fixed | [slow-store-stalls-replay](object-store/slow-store-stalls-replay.md) | `reads_adapt_to_a_slow_link_and_to_its_recovery` | Three reads at a time after an outage |
+| `log_append_time_blocks_producer`, `archived_producer_refused_forever` | Fixed | [timestamp-bounds-refuse-new-epoch](producers/timestamp-bounds-refuse-new-epoch.md) | [`timestamp_bounds.rs`](../../crates/simulator/tests/scenarios/timestamp_bounds.rs) | 8 bytes for each recent batch; an archived retry gets no append time |
+| `kafkajs_rack_consumer_stalls_after_restart` | Fixed | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_client_that_names_no_software_is_not_redirected_in_version_11` | kafkajs reads from leaders |
+| `shard_caches_exceed_memory` | Fixed | [shard-caches-exceed-memory](replay-nodes/shard-caches-exceed-memory.md) | `a_replay_node_refuses_the_tails_that_exceed_its_budget_until_others_are_idle` | Nested forks beyond the budget get a retriable error |
+| `hung_segment_write_stops_leader` | Open | None | None |  |
+| `hung_wal_write_blocks_replication` | Open | None | None |  |
+| `restart_loop_distrusts_disks` | Fixed | [restart-loop-distrusts-disks](replication/restart-loop-distrusts-disks.md) | `failed_starts_leave_the_last_working_boot_and_its_end` | None |
+| `saturated_link_blocks_elections` | Open | None | None |  |
+| `slow_link_keeps_leadership` | Open | None | None |  |
+| `hung_read_stalls_all_history`, `unreadable_checkpoint_is_never_repaired` | Fixed | [unreadable-files](replication/unreadable-files.md) | [`unreadable_files.rs`](../../crates/simulator/tests/scenarios/unreadable_files.rs) | A timer for each read of a segment |
+| `pass_fills_disks`, `pass_fills_disks_without_store` | Fixed | [background-writes-fill-disks](resources/background-writes-fill-disks.md) | [`background_writes.rs`](../../crates/simulator/tests/scenarios/capacity/background_writes.rs) | On a nearly full disk, a pass reads its input once more |
+| `split_fills_disks`, `stalled_split_fills_disks` | Fixed | [background-writes-fill-disks](resources/background-writes-fill-disks.md) | [`background_writes.rs`](../../crates/simulator/tests/scenarios/capacity/background_writes.rs) | An abandoned split leaves an empty shard |
+| `collector_exhausts_memory` | Fixed | [collector-exhausts-memory](resources/collector-exhausts-memory.md) | `the_pins_of_a_wide_owner_are_split_in_linear_space` | Twice as many ranges in an entry |
+| `compressed_batches_exceed_memory` | Fixed | [expansion-exceeds-limits](resources/expansion-exceeds-limits.md) | [`large_batches.rs`](../../crates/kafka/tests/large_batches.rs) | Fork threads share one lock for batches above 4 MiB |
+| `json_escapes_exceed_memory` | Fixed | [expansion-exceeds-limits](resources/expansion-exceeds-limits.md) | `test_text_with_long_escapes_is_base64` | Text with thousands of control characters can be Base64 |
+| `query_expands_headers`, `query_outlives_time_limit` | Fixed | [expansion-exceeds-limits](resources/expansion-exceeds-limits.md) | [`engine.rs`](../../crates/query/tests/engine.rs) | None |
+| `edits_decompress_batch_repeatedly` | Fixed | [expansion-exceeds-limits](resources/expansion-exceeds-limits.md) | `test_close_edits_share_their_reads` | Edits read 256 offsets ahead |
+| `late_part_of_drained_node_is_accepted` | Fixed | [late-part-of-drained-node](restores/late-part-of-drained-node.md) | `test_later_part_of_a_node_without_replicas_is_restored_empty` | None |
+| `node_without_backup_cannot_move` | Fixed | [node-without-backup-cannot-move](restores/node-without-backup-cannot-move.md) | `test_node_without_a_backup_joins_at_another_address` | None |
+| `transaction_listings_exceed_memory` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | None | Agents' listings run one at a time |
+| `delayed_initialization_fences_its_producer` | Fixed | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_initialization_does_not_fence_its_producer` | One more peer call through a replay node |
+| `isolated_node_stops_aiokafka_producer` | Fixed | [isolated-node-stops-aiokafka](transactions/isolated-node-stops-aiokafka.md) | `isolated_node_answers_the_coordinator_lookup_of_aiokafka` | None |
+
+### Later finds
+
+| Bug | State | Entry | Test | Cost |
+| --- | --- | --- | --- | --- |
+| `idempotency_key_accepts_other_body` | Open | [idempotency-key-accepts-other-body](interfaces/idempotency-key-accepts-other-body.md) | [Expected failure](../../tests/known_bugs/idempotency_key_accepts_other_body.py) |  |
+| `added_topic_lacks_output_of_copied_offset` | Open | [added-topic-lacks-output](links/added-topic-lacks-output.md) | [Expected failure](../../tests/known_bugs/added_topic_lacks_output_of_copied_offset.py) |  |
+| `restart_loop_stalls_store_move` | Open | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | [Expected failure](../../tests/known_bugs/restart_loop_stalls_store_move.py) |  |
+| `anonymous_fork_ignores_owner_grant` | Partly fixed: not below a dropped parent | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | Lookups of ancestors |
+| `pass_ignores_answered_config_change` | Fixed | [pass-ignores-answered-config-change](compaction/pass-ignores-answered-config-change.md) | [`test_config_changes.py`](../../tests/compaction/test_config_changes.py) | Such a change needs the topic's shards |
+| `fork_loses_partitioner_with_topic` | Fixed | [fork-loses-partitioner-with-topic](forks/fork-loses-partitioner-with-topic.md) | `test_keyed_retry_in_a_fork_outlives_the_partitioner_of_its_topic` | Two more commits; new appends must name a partitioner |
+| `insertion_at_start_of_compacted_topic_never_ends` | Fixed | [insertion-into-empty-compacted-fork](forks/insertion-into-empty-compacted-fork.md) | `test_fork_at_the_start_of_a_compacted_partition_takes_an_insertion` | None |
+| `replaced_member_fences_successor` | Fixed | [replaced-member-fences-successor](groups/replaced-member-fences-successor.md) | `replaced_static_member_is_fenced_after_a_failover` | A static member's ID is 41 bytes longer |
+| `consume_commits_unprinted_records` | Fixed | [consume-commits-unprinted-records](interfaces/consume-commits-unprinted-records.md) | `test_signal_commits_no_unprinted_record` | None |
+| `consume_ignores_pending_offsets`, `consume_accepts_offset_above_end`, `consume_misses_added_partition`, `relative_time_uses_client_clock` | Fixed | [consume-starts-at-wrong-offsets](interfaces/consume-starts-at-wrong-offsets.md) | [`test_consume_positions.py`](../../tests/operations/test_consume_positions.py) | A status request for a relative time |
+| `reset_to_end_splits_transaction` | Fixed | [end-splits-transaction](interfaces/end-splits-transaction.md) | `test_reset_to_the_end_keeps_the_whole_transaction` | None |
+| `keyed_retry_refused_after_growth` | Fixed | [retry-refused-before-lookup](interfaces/retry-refused-before-lookup.md) | [`test_append_retries.py`](../../tests/http_api/test_append_retries.py) | A topic's first partitioner counts as a change |
+| `failover_skips_copied_records` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_failover_starts_a_group_in_each_partition_without_a_copied_offset` | A failover needs the target's group coordinators |
+| `store_copy_reported_complete` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `a_truncated_object_counts_as_missing` | After a move, the status is `degraded` during a leader's first sweep |
+| `failing_sweep_hides_lost_object` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `failing_sweeps_are_a_problem` | None |
+| `dry_run_keeps_aborted_conflict` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_conflict_of_a_dry_run_ends_with_its_abort` | The cut range is read twice |
+| `pass_turns_seen_record_into_conflict` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_inherited_record_behind_a_cut_is_no_conflict_after_a_pass` | The cut range is read twice |
+| `earlier_transaction_counts_as_cut` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_earlier_transaction_of_a_cut_producer_is_no_conflict_in_an_edited_parent` | The cut range is read twice |
+| A refused `Fork.drop()` hid the records that it had discarded | Fixed | [python-refused-drop-hides-records](python/python-refused-drop-hides-records.md) | `test_refused_drop_keeps_the_failures_of_its_fork` | None |
+| `python_replay_hides_recreation` | Fixed | [python-replay-hides-recreation](python/python-replay-hides-recreation.md) | `test_replay_does_not_end_at_the_end_of_a_recreated_topic` | One request |
+| `python_append_ignores_proxy_error` | Fixed | [python-takes-proxy-error-for-success](python/python-takes-proxy-error-for-success.md) | `test_response_of_a_proxy_is_no_success` | None |
+| A query of `pragma_table_info` with invalid UTF-8 ended a node | Fixed | [query-aborts-nodes](reads/query-aborts-nodes.md) | `test_queries_that_ended_nodes_get_a_result_or_an_error` | None |
+| `linked_search_misses_key` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_from_before_the_source_grew` | Such a search reads all partitions |
+| `search_ignores_partitioner_config` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_that_another_has_placed` | Such a search reads all partitions |
+| `recovery_freezes_split_parent` | Fixed | [recovery-freezes-split-parent](restores/recovery-freezes-split-parent.md) | `one_recovery_finishes_a_split_whose_child_has_no_surviving_replica_yet` | Not measured |
+| `anonymous_branch_follows_secured_topic` | Fixed | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | Such a branch needs a new credential |
+| `recovery_keeps_branch_connection` | Fixed | [recovery-keeps-branch-connection](security/recovery-keeps-branch-connection.md) | `test_recovery_closes_the_connections_of_a_branch` | None |
+| `security_files_lost_after_power_loss` | Fixed | [security-init-syncs-no-directory](security/security-init-syncs-no-directory.md) | [`test_durable_files.py`](../../tests/security/test_durable_files.py) | A few syncs |
+| `recovery_repeats_transaction_epoch` | Fixed | [recovery-repeats-epoch](transactions/recovery-repeats-epoch.md) | `first_epoch_after_a_forced_recovery_takes_a_new_producer_id` | Not measured |
+
+### Other reports
+
+| Bug | State | Entry | Test | Cost |
+| --- | --- | --- | --- | --- |
+| `consume --from end` started inside an open transaction | Fixed | [end-splits-transaction](interfaces/end-splits-transaction.md) | `test_consume_prints_the_whole_transaction` | None |
+| The console showed 12 wrong or stale states | Partly fixed: "Held by forks" still lags, and says so | [console-misreports](interfaces/console-misreports.md) | [`test_console.py`](../../tests/http_api/test_console.py) | None |
+| Diffs and descriptions of forks count offsets as records | Open | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | None |  |
+| A flood of large batches passed the memory limit | Fixed | [unflushed-large-entries](resources/unflushed-large-entries.md) | `test_flood_of_large_batches` | A large append waits for a flush earlier |
+| A test's seventh node used another worker's ports | Fixed | [seven-nodes-share-ports](testing/seven-nodes-share-ports.md) | `test_paused_link_stops_after_a_forced_recovery_of_its_source` | None |
+| In simulator seed 910095, a move did not end within 120 s | Open | [unreproduced-observations](testing/unreproduced-observations.md) | None |  |
+| Agents that reuse names through shared admin clients are refused | Open | [active-admin-refused-after-reuse](reused-names/active-admin-refused-after-reuse.md) | [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
+
+### Audit: losses
+
+| Bug | State | Entry | Test | Cost |
+| --- | --- | --- | --- | --- |
+| kafkajs stores a retry twice if sends overlap or span partitions | Proven unfixable | [kafkajs-resequenced-retry](producers/kafkajs-resequenced-retry.md) | [`kafkajs_stores_retry_twice`](../../tests/known_bugs/kafkajs_stores_retry_twice.py) |  |
+| So does one awaited record without a key or partition | Open: its proof is unchecked | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [`kafkajs_unkeyed_retry_stored_twice`](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
+| A delayed deletion of a group erases a later commit | Open | [late-group-requests](late-requests/late-group-requests.md) | [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py) |  |
+| A delayed pipelined request counts as recent | Open | [late-requests-still-run](late-requests/late-requests-still-run.md) | `test_request_after_a_response_counts_as_recent` |  |
+| A node votes on a rolled-back block snapshot | Proven unfixable | [disk-rollback](restores/disk-rollback.md) | [`disk_rollback_loses_records`](../../tests/known_bugs/disk_rollback_loses_records.py) |  |
+| A snapshot from before the cluster grew leads alone | Proven unfixable | [restored-first-node-leads-alone](restores/restored-first-node-leads-alone.md) | [`restored_first_node_leads_alone`](../../tests/known_bugs/restored_first_node_leads_alone.py) |  |
+| Snapshots of all nodes repeat IDs, and suspend the original's uploads | Proven unfixable | [restore-reuses-log-ids](restores/restore-reuses-log-ids.md) | [`volume_restore_reuses_ids`](../../tests/known_bugs/volume_restore_reuses_ids.py), [`snapshot_suspends_original`](../../tests/known_bugs/snapshot_suspends_original.py) |  |
+| Old nodes acknowledge records after a restore | Partly fixed: not for 15 s, nor without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner` | `claim-objects` in a drill stops the original |
+| aiokafka commits its old position after a restore or an eviction | Partly fixed: not on a new connection | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset` | An evicted member gets its uncommitted records again |
+| A repeated `cluster init` forms a second cluster | Proven unfixable | [second-cluster-after-erasure](membership/second-cluster-after-erasure.md) | [`init_forms_second_cluster`](../../tests/known_bugs/init_forms_second_cluster.py) |  |
+| Another cluster on a node's address serves its clients | Open | [reused-kafka-address](membership/reused-kafka-address.md) | [`reused_kafka_address`](../../tests/known_bugs/reused_kafka_address.py) |  |
+| With `name.reuse`, an old consumer skips records | Proven unfixable | [reused-name-skips-records](reused-names/reused-name-skips-records.md) | [`test_reused_names.py`](../../tests/consistency/test_reused_names.py) |  |
+| A running group skips the first records of a recreated topic | Partly fixed: not in a branch | [recreated-topic-skips-records](groups/recreated-topic-skips-records.md) | `test_running_group_starts_at_the_first_record_of_a_recreated_topic` | One more entry in each shard for a deletion |
+| A producer ID from a burst has no cluster tag | Fixed | [untagged-producer-survives-restore](restores/untagged-producer-survives-restore.md) | `burst_continues_with_the_tagged_ids_of_later_seconds` | IDs run ahead of the clock in a burst |
+
+### Audit: wrong answers
+
+| Bug | State | Entry | Test | Cost |
+| --- | --- | --- | --- | --- |
+| A delayed batch commits after its abort is forgotten | Fixed | [forgotten-state-counts-as-absent](transactions/forgotten-state-counts-as-absent.md) | `delayed_batch_does_not_commit_after_the_eviction_of_its_abort` | A retriable error after an eviction |
+| A fork of a linked compacted topic lacks keys | Fixed | [linked-fork-lacks-keys](links/linked-fork-lacks-keys.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused` | Some exact fork points are refused |
+| A bounded read misses a key that a pass has replaced | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | `test_readers_fail_after_compaction_has_passed_their_end` | The read fails if a pass goes beyond its end |
+| A delayed batch is stored after its successor | Fixed | [delayed-batch-follows-successor](producers/delayed-batch-follows-successor.md) | `skipped_sequence_is_accepted_only_in_the_session_that_skipped_it` | 4 bytes for each batch; the delayed batch is refused |
+| A delayed promotion takes later records | Fixed | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | `test_delayed_promotion_takes_no_later_record` | An idle connection can need a second request |
+| A list of groups omits those of a coordinator that moves | Open | [incomplete-group-list](groups/incomplete-group-list.md) | [`group_list_retries_one_node`](../../tests/known_bugs/group_list_retries_one_node.py) |  |
+| One late timestamp ends a fork by time early | Proven unfixable | [fork-by-time-outlier](forks/fork-by-time-outlier.md) | [`fork_by_time_truncated_by_outlier`](../../tests/known_bugs/fork_by_time_truncated_by_outlier.py) |  |
+| A pause that no clock shows outlasts leases | Proven unfixable | [hidden-pause](reads/hidden-pause.md) | [`frozen_node_serves_stale_reads`](../../tests/known_bugs/frozen_node_serves_stale_reads.py) |  |
+| With two live nodes, a drifting clock shifts relative times | Open | [two-clocks-shift-relative-times](reads/two-clocks-shift-relative-times.md) | None |  |
+| librdkafka's new records fail beside a resent one | Proven unfixable | [new-records-fail-with-resent-one](producers/new-records-fail-with-resent-one.md) | `test_new_records_do_not_fail_with_a_resent_one` |  |
+| Under a reused name, another log's position is refused | Proven unfixable | [new-name-counts-as-reused](reused-names/new-name-counts-as-reused.md) | `test_position_with_an_earlier_epoch_is_refused_only_under_a_reused_name` |  |
+| A fork of a linked topic has a part of a transaction | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | [`linked_fork_splits_transaction`](../../tests/known_bugs/linked_fork_splits_transaction.py) |  |
+| A link from Kafka before 3.1 appends the records of a recreated topic | Fixed | [source-without-topic-ids](links/source-without-topic-ids.md) | `test_source_that_cannot_fetch_by_topic_id_is_refused` | Such a source is refused |
+| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: not for transactions, nor after two missed splits | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent` | A second copy |
+| kafka-python reports a stopped fork early | Proven unfixable | [stopped-fork-ends](forks/stopped-fork-ends.md) | [`stopped_fork_interrupts_kafka_python`](../../tests/known_bugs/stopped_fork_interrupts_kafka_python.py) |  |
+| An erased node that restarts again confirms an old map | Fixed | [restarted-empty-node-confirms-old-map](reads/restarted-empty-node-confirms-old-map.md) | `test_restart_does_not_confirm_an_old_map` | None |
+
+### Audit: security
+
+| Bug | State | Entry | Test | Cost |
+| --- | --- | --- | --- | --- |
+| A revoked credential works on nodes that are cut off | Partly fixed: not for services and administrators | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [`cut_off_nodes_serve_dropped_user`](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Authenticated agents need the controller to read topics |
+| Revocation on an old disk was untested for logins and appends | Fixed | [old-disk-accepts-dropped-login](security/old-disk-accepts-dropped-login.md) | `test_old_disk_alone_serves_no_dropped_user` | Only `admin` logs in to a restarted node without a lease |
+| Clients without a credential hold all Kafka connections | Fixed | [anonymous-clients-hold-connections](security/anonymous-clients-hold-connections.md) | `test_full_listener_closes_its_oldest_anonymous_connection` | A lock in each handshake |
+| Dropped records outlive the deadline in blob files and shared objects | Open | [erasure-and-revocation-gaps](security/erasure-and-revocation-gaps.md) | None |  |
+| Open connections outlive a removed authority | Fixed | [connection-outlives-authority](security/connection-outlives-authority.md) | `open_peer_connection_ends_exactly_if_its_authority_is_removed` | An atomic load for each read and write |
+| A restore revives revoked credentials | Open | [erasure-and-revocation-gaps](security/erasure-and-revocation-gaps.md) | None |  |
+
+### Audit: outages
+
+| Bug | State | Entry | Test | Cost |
+| --- | --- | --- | --- | --- |
+| After a zone's loss on saturated links, shards took no append for 88 s | Open | None | None |  |
+| Wide fetches and other work without a budget exceed the memory limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_fetches_exceed_memory`](../../tests/known_bugs/wide_fetches_exceed_memory.py) |  |
+| A power loss in a late WAL write makes intact disks suspect | Open | [late-write-distrusts-disk](replication/late-write-distrusts-disk.md) | [`change_times.rs`](../../crates/simulator/tests/scenarios/change_times.rs) |  |
+| A `chown` after a crash makes an intact disk suspect | Open | [chown-distrusts-disk](replication/chown-distrusts-disk.md) | [`chown_distrusts_disk`](../../tests/known_bugs/chown_distrusts_disk.py) |  |
+| Forks' pins fill the disk, and production is refused | Open | [pins-block-production](resources/pins-block-production.md) | [`pins_block_production`](../../tests/known_bugs/pins_block_production.py) |  |
+| librdkafka's `abort_transaction` blocks until the transaction's timeout | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_delayed_requests.py`](../../tests/transactions/test_delayed_requests.py) |  |
+| Its `send_offsets_to_transaction` hangs | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
+| That call fails with `_DESTROY_BROKER` | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
+| Its abort after a lost AddPartitionsToTxn is fatal | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_delayed_requests.py`](../../tests/transactions/test_delayed_requests.py) |  |
+| Its consumer never fetches after a failed OffsetFetch | Open | [librdkafka-drops-offset-query](groups/librdkafka-drops-offset-query.md) | [`test_offset_fetch.py`](../../tests/groups/test_offset_fetch.py) |  |
+| Without a controller voter, kafka-python and aiokafka stall | Open | [aiokafka-needs-controller](reads/aiokafka-needs-controller.md) | [`aiokafka_needs_controller_voter`](../../tests/known_bugs/aiokafka_needs_controller_voter.py) |  |
+| Written forks of 2,000 partitions exceed a small node's limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_forks_exceed_memory`](../../tests/known_bugs/wide_forks_exceed_memory.py) |  |
+| A corrupt checkpoint stops a one-node cluster | Open | [one-node-loses-checkpoint](replication/one-node-loses-checkpoint.md) | [`one_node_corrupt_checkpoint`](../../tests/known_bugs/one_node_corrupt_checkpoint.py) |  |
+| A follower whose reserve is taken stays full | Open | [pins-block-production](resources/pins-block-production.md) | [`disk_account.rs`](../../crates/simulator/tests/scenarios/capacity/disk_account.rs) |  |
+| With two live nodes, a clock that was ahead pauses retention | Open | [open-disk-and-clock-faults](replication/open-disk-and-clock-faults.md) | [`clock_ahead_pauses_retention`](../../tests/known_bugs/clock_ahead_pauses_retention.py) |  |
+| A promotion without limits never ends while new keys arrive | Partly fixed: the report has the limits to send | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | [`new_keys_restart_promotion_check`](../../tests/known_bugs/new_keys_restart_promotion_check.py) | Not measured |
+| A static member that has moved to another fork is fenced | Fixed | [moved-member-keeps-fork-scope](groups/moved-member-keeps-fork-scope.md) | `member_leaves_the_scope_with_which_it_shares_no_fork` | The member gives up its partitions once |
+| A large batch on a slow link delays other requests | Open | [large-batch-deposes-leaders](replication/large-batch-deposes-leaders.md) | [`large_batch_delays_other_shards`](../../tests/known_bugs/large_batch_delays_other_shards.py) |  |
+| A start with small blobs takes 30 s | Open | [open-disk-and-clock-faults](replication/open-disk-and-clock-faults.md) | [`slow_start_with_blobs`](../../tests/known_bugs/slow_start_with_blobs.py) |  |
+| A fork by time among postdated records needs the store | Open | [fork-by-time-outlier](forks/fork-by-time-outlier.md) | [`postdated_fork_needs_store`](../../tests/known_bugs/postdated_fork_needs_store.py) |  |
+| A trim by release 0.2 refuses the check `keys` | Open | [selective-fork-never-promoted](promotion/selective-fork-never-promoted.md) | [`old_trim_refuses_promotion`](../../tests/known_bugs/old_trim_refuses_promotion.py) |  |
+| sarama fails sends, or abandons a partition | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | [`sarama_producer_stalls`](../../tests/known_bugs/sarama_producer_stalls.py) |  |
+| kafka-python loses its assignment in an interrupted join | Open | [kafka-python-interrupted-join](groups/kafka-python-interrupted-join.md) | [`kafka_python_interrupts_join`](../../tests/known_bugs/kafka_python_interrupts_join.py) |  |
+| Admin clients are refused without a fault | Open | [admin-clients-take-turns](late-requests/admin-clients-take-turns.md) | [`admin_clients_take_turns`](../../tests/known_bugs/admin_clients_take_turns.py), [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
+| A librdkafka admin client times out waiting for the controller | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
+| Clients wait for their request timeout at a silent machine | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
+| After a power loss of all nodes, librdkafka took 63 s | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
+| A stalled client holds production's memory for 2 s | Open | [overload-and-stalled-clients](resources/overload-and-stalled-clients.md) | None |  |
+| Beyond 4,096 transactional IDs in a shard, an idle producer is evicted | Open | [memory-without-budget](resources/memory-without-budget.md) | `agent_with_many_ids_evicts_only_its_own_idle_ones` |  |
+
+### Audit: other promises
+
+| Bug | State | Entry | Test | Cost |
+| --- | --- | --- | --- | --- |
+| Delivery p99 is above 30 ms on separate machines | Open | [twelve-machines](../measurements/twelve-machines.md) | None |  |
+| Forks raise production's p99 | Open | [agents-on-one-host](../measurements/agents-on-one-host.md) | None |  |
+| Forks take hundreds of milliseconds on 60 machines | Open | [sixty-machines](../measurements/sixty-machines.md) | None |  |
+| A producer's fast clock makes a fork scan history | Open | [fast-clock-slows-fork-creation](forks/fast-clock-slows-fork-creation.md) | [`fast_clock_slows_fork_creation`](../../tests/known_bugs/fast_clock_slows_fork_creation.py) |  |
+| Uploads fall behind at 1.5 GB/s | Open | [sixty-machines](../measurements/sixty-machines.md) | None |  |
+| Java consumers fall behind at 25 MB/s a node | Open | [stock-clients-on-machines](../measurements/stock-clients-on-machines.md) | None |  |
+| Release 0.4 is slower than 0.3 in appends, forks, rebuilds and failover | Open | [release-0.4-cost](../measurements/release-0.4-cost.md) | None |  |
+| Ingest, replay and compaction miss their goals | Open | [release-0.4-figures](../measurements/release-0.4-figures.md) | None |  |
+| Kafka Connect's retries can duplicate records | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
+| The guarantees and the known issues omitted known exceptions | Fixed | [unreproduced-observations](testing/unreproduced-observations.md) | None | None |
+| Some outcomes depend on timers, or on a guess at the client | Open | [unreproduced-observations](testing/unreproduced-observations.md) | None |  |
+
+### Audit: observations and tests
+
+| Bug | State | Entry | Test | Cost |
+| --- | --- | --- | --- | --- |
+| Stalls, timeouts and crashes of clients that were seen once or twice (nine reports) | Open | [unreproduced-observations](testing/unreproduced-observations.md) | None |  |
+| `committed_offset` was violated once, in an aborted run | Open | [unreproduced-observations](testing/unreproduced-observations.md) | None |  |
+| Ten records were read twice under a reused name | Open | [untraced-wrong-answers](testing/untraced-wrong-answers.md) | None |  |
+| The derived checker excused refusals, and skipped compacted topics | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | [`test_derived_checker.py`](../../tests/independent/test_derived_checker.py) | None |
+| Tests were relaxed or removed, or lack cases (ten reports) | Open | [weakened-tests](testing/weakened-tests.md) | None |  |

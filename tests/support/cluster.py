@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -91,16 +91,16 @@ class Cluster:
         for node in self.get_all_nodes().values():
             node.update_settings(**settings)
 
-    def enable_security(self) -> None:
+    def enable_security(self, hosts: Sequence[str] = (HOST,)) -> None:
         """Nodes that are created later use authentication, and TLS with one shared certificate."""
         directory = self.directory / "tls"
-        command = [self.binary or get_binary(), "security", "init", "--output-dir", directory, HOST]
-        subprocess.run(command, check=True, capture_output=True)
+        command = [self.binary or get_binary(), "security", "init", "--output-dir", directory]
+        subprocess.run([*command, ",".join(hosts)], check=True, capture_output=True)
         self.ca_file = str(directory / "ca.pem")
         self.admin_token_file = str(directory / "admin.token")
         self.settings |= {
-            "tls_certificate_file": directory / f"node-{HOST}.pem",
-            "tls_key_file": directory / f"node-{HOST}.key",
+            "tls_certificate_file": directory / f"node-{hosts[0]}.pem",
+            "tls_key_file": directory / f"node-{hosts[0]}.key",
             "tls_ca_file": self.ca_file,
             "admin_password_hash": (directory / "admin.hash").read_text().strip(),
         }

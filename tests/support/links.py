@@ -178,6 +178,17 @@ class Link:
         return expected
 
 
+def start_source(target: Cluster) -> Cluster:
+    """Starts a one-node cluster with the settings of `target`, and on its free ports."""
+    directory = target.directory / "source"
+    directory.mkdir()
+    source = Cluster(directory, target.settings)
+    source.free_ports = target.free_ports
+    source.create_nodes(1)
+    source.initialize()
+    return source
+
+
 @contextlib.contextmanager
 def open_link(source: Source, target: Cluster, name: str) -> Iterator[Link]:
     link = Link(source, target, name)

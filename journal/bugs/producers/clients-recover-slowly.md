@@ -1,0 +1,11 @@
+# Stock clients recover slowly from some faults (open)
+
+**Found by** the fault measurements and the independent check, and listed by the audit of 0.4.0. [The decision on failover](../../decisions/client-failover.md) has the figures and attempts.
+
+| Symptom | Cause | Fix to try |
+| --- | --- | --- |
+| With a silent machine, producers other than librdkafka wait 27 to 70 s, and a consumer with one leader waits for its request timeout | They wait for a response that no other node can send | None in the server; lower the client's timeout |
+| After a power loss of all nodes, librdkafka took 63 s to deliver again | Its appends wait for `socket.timeout.ms` on lost connections | The same |
+| 1 of 24 librdkafka admin clients timed out waiting for the controller after `cluster remove`. A silent controller has that effect too | The client refreshes its metadata only on a new connection. The first case is not traced | Trace it |
+| `sarama_producer_stalls`: sarama fails sends for 10 s, and 1.22 abandons a partition | [Its circuit breaker, and its end-of-retries marker](../../testing/client-fault-matrix.md) | Report it upstream |
+| Kafka Connect's retry can store a record twice in its three internal topics | Connect turns idempotence off | None is known |
