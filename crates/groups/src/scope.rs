@@ -67,7 +67,9 @@ pub fn select_scope(
     }
     // Members that share a log must share a scope, or its partitions would have two owners. An
     // agent's namespace has no production group, so its scopes may mix topics and forks.
-    let mut overlapping_scopes = find_consumers(key, scopes, topics, member_id);
+    // The unresolved scope has no partitions, and its members are about to leave it too.
+    let mut overlapping_scopes =
+        find_consumers(key, scopes, topics, member_id).filter(|&scope| scope != Scope::Unresolved);
     let is_alone = |scope| !scopes.get_active(scope).is_some_and(|g| g.has_other_member(member_id));
     match (overlapping_scopes.next(), overlapping_scopes.next(), current_scope) {
         (Some(_), Some(_), _) => Err(ResponseError::InconsistentGroupProtocol),

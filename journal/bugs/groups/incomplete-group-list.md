@@ -33,6 +33,9 @@ In both of these histories, node A lists its groups at 0 s, a shard moves from B
 Up to B's answer, all nodes have received the same requests, so B answers both alike. Refusing for longer than 1 s only moves that bound. Refusing once does not help, since the client of the first history
 asks B again and keeps A's answer. If B also listed the shard that it has lost, the second listing would have those groups twice.
 
+The audit of 0.4.0 proposed that a shard's first live voter lists it, for `group_list_retries_one_node`. That was not built. Each node has its own view of the live nodes, so two can
+disagree on that voter, and a node that returns would list groups before clients know it. Every change of the broker list would then need the refusals above.
+
 **Tests.** `test_group_list_is_complete_if_metadata_lacks_a_coordinator`, `each_node_lists_all_groups_for_java`, `group_list_is_complete_while_its_coordinator_is_replaced` and `stock_client_must_reconnect_to_list_groups_after_an_election`.
 
 **Cost.** A listing by Java takes a request from each node to each coordinator (not measured). No list while such a shard has no leader. With a node killed every 10 s, 442 of librdkafka's 1,272 listings failed, and none of the command's 641.

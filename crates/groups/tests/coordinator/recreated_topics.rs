@@ -74,3 +74,15 @@ async fn partition_of_a_recreated_log_waits_for_the_owner_of_its_name_and_index(
         assert_eq!(reconcile_consumers(&mut [&mut first, &mut second]).await, [2, 2]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn members_of_an_agent_leave_the_unresolved_scope_once_their_name_exists() {
+    let agent = Client::start_coordinator(forklog_env::Pool::Fork);
+    let (mut first, mut second) = (agent.create_peer(&["late"]), agent.create_peer(&["late"]));
+    rebalance_clients(&mut [&mut first, &mut second]).await;
+    agent.backend.create_topic("late", SUCCESSOR_ID, true);
+    assert_eq!(first.send_heartbeat().await, Err(kafka_protocol::ResponseError::UnknownMemberId));
+    first.joined = Default::default();
+    rebalance_clients(&mut [&mut first]).await;
+    assert!(!first.joined.member_id.ends_with(".unresolved"), "{:?}", first.joined.member_id);
+}
