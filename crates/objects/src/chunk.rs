@@ -79,7 +79,7 @@ impl ObjectBuilder {
     pub async fn add_chunk(
         &mut self,
         (log_id, chunk): (LogId, Chunk),
-        (index, blocks): &(ChunkIndex, Vec<VerifiedBlock>),
+        (index, blocks): (&ChunkIndex, &[VerifiedBlock]),
         summaries: &StoredSummaries,
     ) -> Result<(), SegmentError> {
         check_index(&chunk, index)?;

@@ -11,7 +11,7 @@ chunk as a whole, which suits a topic's chunk of 10 minutes, but a base's chunk 
 **Fix.** `Shard::map_bases_to_topics` gives the topic for uploads, eviction and holdings, and a replay node fills bases as it does topics. The holdings list the current base below
 the topic's start. Retention reads the index of a base's boundary chunk from the store in a task of its own, once for each mark that expires.
 
-An object that release 0.4 packed with the bases of several topics stays until each has had a pass. A sweep still counts a missing object of a base's manifest
+A sweep repacks the objects in which release 0.4 has mixed topics. It still counts a missing object of a base's manifest
 as readable, which can only report too much.
 
 **Tests.** `the_base_of_a_dropped_topic_leaves_the_store`, `a_fork_that_alone_holds_the_current_base_is_charged_for_it`, `retention_passes_the_expired_records_of_an_evicted_base`.

@@ -10,5 +10,6 @@
 shard that its leader has not swept yet. The status asks a node for its problems before its count, so a sweep that ends between the two is not hidden.
 
 **Tests.** `a_truncated_object_counts_as_missing`, `failing_sweeps_are_a_problem`, `a_copy_that_no_sweep_has_checked_is_a_problem`.
+The second script now ends in its setup, which waits for a healthy cluster while listings are refused; `failing_sweeps_are_a_problem` replaces it.
 
 **Cost.** A sweep visits all resident chunks, and with `file://` reads each file's length. After a move, the status is `degraded` during each new leader's first sweep. Not measured.

@@ -211,7 +211,7 @@ impl Shard {
     pub fn share_chunks_from(
         &self,
         (first_id, first_offset): (LogId, i64),
-    ) -> (impl Iterator<Item = Chunk> + Send + use<>, Option<(LogId, i64)>) {
+    ) -> (impl Iterator<Item = (LogId, Chunk)> + Send + use<>, Option<(LogId, i64)>) {
         let (mut budget, mut pages) = (SHARED_PAGES_PER_CALL, Vec::new());
         let logs = self.owners.range(first_id.owner_id..).flat_map(|(&owner_id, owner)| {
             owner.logs.iter().map(move |&(partition, ref log)| (LogId { owner_id, partition }, log))
@@ -221,7 +221,8 @@ impl Shard {
             let mut offsets = if log_id == first_id { first_offset } else { 0 }..i64::MAX;
             if budget > 0 {
                 budget -= 1;
-                pages.push(log.get_state().chunks.share_chunks(&mut offsets, &mut budget));
+                let chunks = log.get_state().chunks.share_chunks(&mut offsets, &mut budget);
+                pages.push(std::iter::repeat(log_id).zip(chunks));
             }
             if !offsets.is_empty() {
                 next_position = Some((log_id, offsets.start));

@@ -10,6 +10,7 @@ mod locator;
 mod move_checks;
 mod object_lengths;
 mod planning;
+mod repacking;
 mod replacement;
 mod shared_objects;
 mod state;

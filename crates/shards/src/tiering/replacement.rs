@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use forklog_cluster::protocol::UploadChunks;
+use forklog_cluster::protocol::{CommitUpload, UploadChunks};
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::shard::{Chunk, ObjectId, Shard};
 use forklog_core::{LogId, ShardId};
@@ -41,7 +41,19 @@ pub(super) fn plan_replacement(
     (!chunks.is_empty()).then_some(UploadChunks { shard_id, epoch, chunks })
 }
 
-/// The commit releases the old object, so another node must also miss that, and find the new one.
+/// The commit releases the old object, so another node must find the new one.
+pub(super) async fn commit_replacement(
+    service: &ShardService,
+    request: CommitUpload,
+) -> Result<()> {
+    let extents = request.chunks.iter().filter_map(|&(_, chunk, range)| {
+        get_extent(&Chunk { object: Some(range), ..chunk }).map(|(id, range)| (id, range.end))
+    });
+    service.get_tiering()?.confirm_lengths(request.shard_id, extents.max()).await?;
+    service.cluster.call_shard_leader(TrafficClass::Production, request.shard_id, request).await
+}
+
+/// Another node must also miss the old object.
 pub(super) async fn replace_object(
     service: &ShardService,
     (object_id, object_length): (ObjectId, u64),
@@ -49,12 +61,7 @@ pub(super) async fn replace_object(
 ) -> Result<()> {
     let (tiering, shard_id) = (service.get_tiering()?, upload.shard_id);
     tiering.confirm_lengths(shard_id, [(object_id, object_length)]).await?;
-    let request = write_chunks(service, upload).await?;
-    let extents = request.chunks.iter().filter_map(|&(_, chunk, range)| {
-        get_extent(&Chunk { object: Some(range), ..chunk }).map(|(id, range)| (id, range.end))
-    });
-    tiering.confirm_lengths(shard_id, extents.max()).await?;
-    service.cluster.call_shard_leader(TrafficClass::Production, shard_id, request).await?;
+    commit_replacement(service, write_chunks(service, upload).await?).await?;
     let key = tiering.objects.client.get_key(shard_id, object_id);
     tracing::warn!(key, length = object_length, "replaced a missing or truncated object");
     Ok(())

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use forklog_cluster::protocol::UploadProgress;
 use forklog_cluster::{Cluster, DiskReport, RequestError, Result};
-use forklog_core::shard::{ObjectCommand, Shard, ShardCommand};
-use forklog_core::{ShardId, encode};
+use forklog_core::shard::{Chunk, ObjectCommand, Shard, ShardCommand};
+use forklog_core::{LogId, ShardId, encode};
 use forklog_objects::ObjectService;
 use forklog_replication::Priority;
 use parking_lot::Mutex;
@@ -105,6 +105,22 @@ impl Tiering {
             Ok(query(&replicas.get_mut(shard_id)?.get_machine().shard))
         });
         call.await
+    }
+
+    /// Visits the shard's resident chunks in pages, between which the shard can change.
+    pub(super) async fn visit_chunks(
+        &self,
+        shard_id: ShardId,
+        mut visit: impl FnMut(LogId, Chunk),
+    ) -> Result<()> {
+        let mut cursor = Some((LogId { owner_id: 0, partition: 0 }, 0));
+        while let Some(position) = cursor {
+            let chunks;
+            (chunks, cursor) =
+                self.query_shard(shard_id, move |shard| shard.share_chunks_from(position)).await?;
+            chunks.for_each(|(log_id, chunk)| visit(log_id, chunk));
+        }
+        Ok(())
     }
 
     pub(super) async fn commit_command(

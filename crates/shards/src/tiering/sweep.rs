@@ -16,6 +16,7 @@ use forklog_storage::SegmentError;
 use futures::{StreamExt, stream};
 
 use super::deletion::queue_objects;
+use super::repacking::repack_objects;
 use super::shared_objects::{keep_objects_of_descendants, list_child_ids, list_inherited_objects};
 use super::state::Tiering;
 use crate::collector::fetch_pins;
@@ -52,17 +53,14 @@ async fn list_required_lengths(
     tiering: &Tiering,
     shard_id: ShardId,
 ) -> Result<BTreeMap<ObjectId, u64>> {
-    let (mut lengths, mut cursor) =
-        (BTreeMap::new(), Some((LogId { owner_id: 0, partition: 0 }, 0)));
-    while let Some(position) = cursor {
-        let chunks;
-        (chunks, cursor) =
-            tiering.query_shard(shard_id, move |shard| shard.share_chunks_from(position)).await?;
-        for (object_id, length) in chunks.filter_map(|chunk| get_required_length(&chunk)) {
+    let mut lengths = BTreeMap::new();
+    let add_chunk = |_, chunk| {
+        if let Some((object_id, length)) = get_required_length(&chunk) {
             let max_length = lengths.entry(object_id).or_default();
             *max_length = length.max(*max_length);
         }
-    }
+    };
+    tiering.visit_chunks(shard_id, add_chunk).await?;
     Ok(lengths)
 }
 
@@ -267,5 +265,7 @@ pub(super) async fn sweep_objects(
         mark_manifest_objects(tiering, shard_id, manifest_ids, keep_object).await?;
     }
     keep_objects_of_descendants(tiering, shard_id, child_ids?, &mut unused_ids).await?;
-    queue_objects(tiering, shard_id, &Vec::from_iter(unused_ids)).await
+    queue_objects(tiering, shard_id, &Vec::from_iter(unused_ids)).await?;
+    let lengths = BTreeMap::from_iter(stored.into_iter().chain(inherited_lengths));
+    repack_objects(service, shard_id, &lengths).await
 }

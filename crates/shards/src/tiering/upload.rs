@@ -16,6 +16,7 @@ use forklog_storage::{ChunkIndex, SegmentError, SegmentId, StoredSummaries, Veri
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::planning::count_bytes;
+use super::state::Tiering;
 use crate::reclamation::get_live_chunks;
 use crate::service::ShardService;
 
@@ -93,11 +94,24 @@ async fn build_object(
             summaries = timeout_at(deadline, build).await.unwrap_or_default();
         }
         let segment_id = SegmentId { shard_id, seal_index: chunk.seal_index };
-        if let Err(error) = builder.add_chunk((log_id, chunk), content, &summaries).await {
+        if let Err(error) =
+            builder.add_chunk((log_id, chunk), (&content.0, &content.1), &summaries).await
+        {
             return Err(report_export_error(service, segment_id, error).await);
         }
     }
     Ok(builder)
+}
+
+pub(super) async fn reserve_upload_memory<'a>(
+    tiering: &'a Tiering,
+    chunks: &[(LogId, Chunk)],
+) -> Result<impl Send + use<'a>> {
+    let limit_bytes = tiering.upload_memory_bytes;
+    let weight = count_bytes(chunks).clamp(limit_bytes / MAX_CONCURRENT_UPLOADS, limit_bytes);
+    timeout(MEMORY_TIMEOUT, tiering.upload_memory.acquire_many(weight as u32))
+        .await
+        .map_err(|_| RequestError::timed_out("the store is slower than the uploads that are due"))
 }
 
 /// Writes the object, and returns the request that commits it.
@@ -107,12 +121,7 @@ pub(super) async fn write_chunks(
 ) -> Result<CommitUpload> {
     let tiering = service.get_tiering()?;
     tiering.check_ownership()?;
-    let limit_bytes = tiering.upload_memory_bytes;
-    let weight = count_bytes(&chunks).clamp(limit_bytes / MAX_CONCURRENT_UPLOADS, limit_bytes);
-    let _memory =
-        timeout(MEMORY_TIMEOUT, tiering.upload_memory.acquire_many(weight as u32)).await.map_err(
-            |_| RequestError::timed_out("the store is slower than the uploads that are due"),
-        )?;
+    let _memory = reserve_upload_memory(tiering, &chunks).await?;
     let builder = build_object(service, shard_id, chunks).await?;
     let chunks = builder.upload_object(&tiering.objects.client, shard_id, epoch).await;
     Ok(CommitUpload { shard_id, chunks: chunks.map_err(convert_upload_error)? })

@@ -7,6 +7,15 @@ use tokio::time::sleep;
 
 use super::*;
 
+impl Scenario {
+    /// The first occurrence of a key is literal in a compressed block too.
+    pub(super) fn find_object_with_key(&self, record_id: i64) -> Option<String> {
+        let (objects, key) = (self.get_store().list_objects(), record_id.to_string());
+        let has_key = |content: &[u8]| content.windows(key.len()).any(|w| w == key.as_bytes());
+        objects.into_iter().find(|(_, content)| has_key(content)).map(|(url, _)| url)
+    }
+}
+
 #[test]
 fn the_base_of_a_dropped_topic_leaves_the_store() {
     let settings = create_settings(|config| {
@@ -21,13 +30,7 @@ fn the_base_of_a_dropped_topic_leaves_the_store() {
         scenario.wait_for_passes(2).await?;
         scenario.append_distinct_keys(TOPIC, 0..3000).await?;
         scenario.wait_until_uploaded().await?;
-        let is_stored = |record_id: i64| {
-            // The first occurrence of a key is literal in a compressed block too.
-            let (objects, key) = (scenario.get_store().list_objects(), record_id.to_string());
-            let has_key =
-                |content: &bytes::Bytes| content.windows(key.len()).any(|w| w == key.as_bytes());
-            objects.values().any(has_key)
-        };
+        let is_stored = |record_id| scenario.find_object_with_key(record_id).is_some();
         ensure!(is_stored(7_654_321), "the base was not uploaded");
         scenario.client.delete_topic("customers").await?;
         sleep(TIMEOUT).await;

@@ -7,6 +7,7 @@ mod fork_points;
 mod lost_objects;
 mod moves;
 mod ownership;
+mod repacking;
 mod requests;
 mod restores;
 mod stalls;

@@ -1,0 +1,30 @@
+//! Objects that the tails of several forks share.
+
+use tokio::time::sleep;
+
+use super::*;
+
+#[test]
+fn the_tail_of_a_dropped_fork_leaves_an_object_that_it_shares() {
+    const DROPPED_ID: i64 = 7_654_321;
+    const KEPT_ID: i64 = 8_765_439;
+    let settings = create_settings(|config| config.segment_size_kb = Some(256));
+    run_scenario_with(&settings, async |scenario| {
+        for (name, record_id) in [("dropped", DROPPED_ID), ("kept", KEPT_ID)] {
+            scenario.create_fork(name, TOPIC).await?;
+            scenario.append_distinct_keys(name, record_id..record_id + 1).await?;
+        }
+        scenario.append_distinct_keys(TOPIC, 0..6000).await?;
+        scenario.wait_until_uploaded().await?;
+        let shared_url = scenario.find_object_with_key(DROPPED_ID);
+        ensure!(shared_url.is_some() && shared_url == scenario.find_object_with_key(KEPT_ID));
+        scenario.client.delete_topic("dropped").await?;
+        sleep(TIMEOUT).await;
+        ensure!(scenario.find_object_with_key(DROPPED_ID).is_none());
+        let expected = scenario.cluster.list_objects();
+        scenario.restart_cluster().await?;
+        sleep(TIMEOUT / 4).await;
+        ensure!(scenario.cluster.list_objects() == expected, "an object was repacked again");
+        scenario.check_records("kept", [KEPT_ID]).await
+    });
+}
