@@ -79,6 +79,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A running group skipped the first records of a recreated topic](groups/recreated-topic-skips-records.md)
 - [A refused leave stopped a static member's replacement](groups/refused-leave-stops-static-member.md)
 - [After a failover, a replaced static member fenced its successor](groups/replaced-member-fences-successor.md)
+- [An agent's members kept each other in the unresolved scope](groups/agent-members-stay-unresolved.md)
 
 ## Interfaces
 
@@ -148,6 +149,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [The command repeated a deletion or a reset after a later commit](late-requests/repeated-offset-change.md)
 - [The refusal of a late request failed the client's other requests](late-requests/late-refusal-fails-other-requests.md)
 - [Two admin clients that change one topic in turn are refused](late-requests/admin-clients-take-turns.md)
+- [Stricter rules for late requests refuse admin clients without a fault](late-requests/strict-rules-refuse-admin-clients.md)
 
 ## Links
 
@@ -465,6 +467,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [An administrator's query read an unaccepted fork](security/query-skips-acceptance.md)
 - [A forced recovery revoked branch credentials, but left their Kafka connections open](security/recovery-keeps-branch-connection.md)
 - [A power loss after `security init` removed its files](security/security-init-syncs-no-directory.md)
+- [A dropped fork's records stayed in an object that another fork shares](security/dropped-tail-stays-in-shared-object.md)
 
 ## Testing
 
@@ -499,9 +502,9 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 37 | 6 | 1 | 0 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 43 | 3 | 1 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 32 | 6 | 8 | 0 |
-| [Later finds](#later-finds) | 32 | 28 | 1 | 3 | 0 |
+| [Later finds](#later-finds) | 33 | 29 | 1 | 3 | 0 |
 | [Other reports](#other-reports), without a script | 7 | 3 | 1 | 3 | 0 |
-| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 14 | 6 | 50 | 11 |
+| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 14 | 7 | 49 | 11 |
 
 - A bug is partly fixed if its symptom remains in a case that its entry names.
 - It is proven unfixable only once someone other than the proof's author has checked the proof.
@@ -643,6 +646,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `pass_ignores_answered_config_change` | Fixed | [pass-ignores-answered-config-change](compaction/pass-ignores-answered-config-change.md) | [`test_config_changes.py`](../../tests/compaction/test_config_changes.py) | Such a change needs the topic's shards |
 | `fork_loses_partitioner_with_topic` | Fixed | [fork-loses-partitioner-with-topic](forks/fork-loses-partitioner-with-topic.md) | `test_keyed_retry_in_a_fork_outlives_the_partitioner_of_its_topic` | Two more commits; new appends must name a partitioner |
 | `insertion_at_start_of_compacted_topic_never_ends` | Fixed | [insertion-into-empty-compacted-fork](forks/insertion-into-empty-compacted-fork.md) | `test_fork_at_the_start_of_a_compacted_partition_takes_an_insertion` | None |
+| An agent's members kept each other in the unresolved scope | Fixed | [agent-members-stay-unresolved](groups/agent-members-stay-unresolved.md) | `members_of_an_agent_leave_the_unresolved_scope_once_their_name_exists` | None |
 | `replaced_member_fences_successor` | Fixed | [replaced-member-fences-successor](groups/replaced-member-fences-successor.md) | `replaced_static_member_is_fenced_after_a_failover` | A static member's ID is 41 bytes longer |
 | `consume_commits_unprinted_records` | Fixed | [consume-commits-unprinted-records](interfaces/consume-commits-unprinted-records.md) | `test_signal_commits_no_unprinted_record` | None |
 | `consume_ignores_pending_offsets`, `consume_accepts_offset_above_end`, `consume_misses_added_partition`, `relative_time_uses_client_clock` | Fixed | [consume-starts-at-wrong-offsets](interfaces/consume-starts-at-wrong-offsets.md) | [`test_consume_positions.py`](../../tests/operations/test_consume_positions.py) | A status request for a relative time |
@@ -684,8 +688,8 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | --- | --- | --- | --- |
 | kafkajs stores a retry twice if sends overlap or span partitions | Proven unfixable | [kafkajs-resequenced-retry](producers/kafkajs-resequenced-retry.md) | [`kafkajs_stores_retry_twice`](../../tests/known_bugs/kafkajs_stores_retry_twice.py) |  |
 | So does one awaited record without a key or partition | Open: its proof is unchecked | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [`kafkajs_unkeyed_retry_stored_twice`](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
-| A delayed deletion of a group erases a later commit | Open | [late-group-requests](late-requests/late-group-requests.md) | [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py) |  |
-| A delayed pipelined request counts as recent | Open | [late-requests-still-run](late-requests/late-requests-still-run.md) | `test_request_after_a_response_counts_as_recent` |  |
+| A delayed deletion of a group erases a later commit | Open | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py) |  |
+| A delayed pipelined request counts as recent | Open | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_request_after_a_response_counts_as_recent` |  |
 | A node votes on a rolled-back block snapshot | Proven unfixable | [disk-rollback](restores/disk-rollback.md) | [`disk_rollback_loses_records`](../../tests/known_bugs/disk_rollback_loses_records.py) |  |
 | A snapshot from before the cluster grew leads alone | Proven unfixable | [restored-first-node-leads-alone](restores/restored-first-node-leads-alone.md) | [`restored_first_node_leads_alone`](../../tests/known_bugs/restored_first_node_leads_alone.py) |  |
 | Snapshots of all nodes repeat IDs, and suspend the original's uploads | Proven unfixable | [restore-reuses-log-ids](restores/restore-reuses-log-ids.md) | [`volume_restore_reuses_ids`](../../tests/known_bugs/volume_restore_reuses_ids.py), [`snapshot_suspends_original`](../../tests/known_bugs/snapshot_suspends_original.py) |  |
@@ -725,7 +729,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | A revoked credential works on nodes that are cut off | Partly fixed: not for services and administrators | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [`cut_off_nodes_serve_dropped_user`](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Authenticated agents need the controller to read topics |
 | Revocation on an old disk was untested for logins and appends | Fixed | [old-disk-accepts-dropped-login](security/old-disk-accepts-dropped-login.md) | `test_old_disk_alone_serves_no_dropped_user` | Only `admin` logs in to a restarted node without a lease |
 | Clients without a credential hold all Kafka connections | Fixed | [anonymous-clients-hold-connections](security/anonymous-clients-hold-connections.md) | `test_full_listener_closes_its_oldest_anonymous_connection` | A lock in each handshake |
-| Dropped records outlive the deadline in blob files and shared objects | Open | [erasure-and-revocation-gaps](security/erasure-and-revocation-gaps.md) | None |  |
+| Dropped records outlive the deadline in blob files and shared objects | Partly fixed: not in blob files | [dropped-tail-stays-in-shared-object](security/dropped-tail-stays-in-shared-object.md) | `the_tail_of_a_dropped_fork_leaves_an_object_that_it_shares` | An object is copied at most once for each sweep |
 | Open connections outlive a removed authority | Fixed | [connection-outlives-authority](security/connection-outlives-authority.md) | `open_peer_connection_ends_exactly_if_its_authority_is_removed` | An atomic load for each read and write |
 | A restore revives revoked credentials | Open | [erasure-and-revocation-gaps](security/erasure-and-revocation-gaps.md) | None |  |
 
@@ -756,7 +760,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | A trim by release 0.2 refuses the check `keys` | Open | [selective-fork-never-promoted](promotion/selective-fork-never-promoted.md) | [`old_trim_refuses_promotion`](../../tests/known_bugs/old_trim_refuses_promotion.py) |  |
 | sarama fails sends, or abandons a partition | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | [`sarama_producer_stalls`](../../tests/known_bugs/sarama_producer_stalls.py) |  |
 | kafka-python loses its assignment in an interrupted join | Open | [kafka-python-interrupted-join](groups/kafka-python-interrupted-join.md) | [`kafka_python_interrupts_join`](../../tests/known_bugs/kafka_python_interrupts_join.py) |  |
-| Admin clients are refused without a fault | Open | [admin-clients-take-turns](late-requests/admin-clients-take-turns.md) | [`admin_clients_take_turns`](../../tests/known_bugs/admin_clients_take_turns.py), [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
+| Admin clients are refused without a fault | Open | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | [`admin_clients_take_turns`](../../tests/known_bugs/admin_clients_take_turns.py), [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
 | A librdkafka admin client times out waiting for the controller | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
 | Clients wait for their request timeout at a silent machine | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
 | After a power loss of all nodes, librdkafka took 63 s | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |

@@ -11,3 +11,5 @@ bisecting at once can miss ordinary records between two runs, which is a wrong a
 **Fix.** None was attempted: it was found shortly before the release.
 
 **Test.** `tests/known_bugs/fast_clock_slows_fork_creation.py`, an expected failure.
+
+**Fix to try.** Store in a chunk's summary whether all its records are postdated, and skip it unread.

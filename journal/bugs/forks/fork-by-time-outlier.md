@@ -48,3 +48,5 @@ It was dropped: a second outlier defeats it, and forks of ordered backfills then
 
 **Cost.** 8 bytes of memory for each log, and a trailing field that older releases ignore. A fork by time in records from before the upgrade reads more often. A segment's append
 times are still up to 4 s late, so a record that is 60 to 64 s ahead can count differently after its seal.
+
+**Still open:** `postdated_fork_needs_store`. Postdated records are read one by one, so a fork by time among evicted ones needs the store. The fix to try is a flag in the chunk's summary that all its records are postdated.

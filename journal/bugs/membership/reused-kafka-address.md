@@ -18,4 +18,6 @@ that sends another cluster's. An error code would make the client ask that node 
 - A request without a producer ID is byte for byte that of a client which was configured with this address, so a refusal would refuse that client too. The same holds for
   a producer that asks the other cluster for a new ID. `tests/known_bugs/reused_kafka_address.py` shows the first case.
 - One pair of clusters in 16,384 has the same tag, and a restored copy has its original's.
-- An ID has no tag if it precedes protocol 5, is beyond a shard's first 128 in one second, or is from a shard above 2,047.
+- An ID has no tag if it precedes protocol 5, or is from a shard above 2,047. Until [protocol 7](../restores/untagged-producer-survives-restore.md), neither had one beyond a shard's first 128 in one second.
+
+**Fix to try.** Every cluster reports the ID `forklog` by default, which disables the check of ApiVersions 5. Report the UID as part of it, in new and restored clusters.

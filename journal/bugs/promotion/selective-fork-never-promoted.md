@@ -14,3 +14,5 @@ Ignoring trimmed records would miss conflicts, and recording fork points would m
 **Test.** `check_passes_if_an_excluded_partition_has_lost_only_records_that_precede_the_fork`.
 
 **Cost.** A trailing field in a log's checkpoint header, which older releases ignore, and one byte for each packed log.
+
+**Fix to try,** for `old_trim_refuses_promotion`. Commit the present as an upper bound of that time, so that later forks pass.

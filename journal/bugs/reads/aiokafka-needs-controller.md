@@ -18,3 +18,5 @@ its own `client_id` whose other connections are idle. Their request equals that 
 **Test.** `scenarios::metadata_without_the_controller_quorum_follows_a_surviving_voter`.
 
 **Cost.** One request of protocol 5, sent only for Java and the two Python clients, after 100 ms without an answer of the controller. Speed was not measured.
+
+**Fix to try,** for `aiokafka_needs_controller_voter`. Since release 0.4, no fork takes a dropped name without `name.reuse`. So keep digests of dropped topics' names in the map, and answer "unknown" for them.

@@ -12,3 +12,5 @@ followed and `ctime` is ignored. No tool sets a birth time, and a directory has 
 **Tests.** `pytest::test_changed_attributes_after_a_clean_stop_need_no_recovery`, `pytest::test_restore_in_place_of_a_clean_stop_is_detected`.
 
 **Cost.** A directory and its sync at each stop and start. Not measured.
+
+**Fix to try.** The [marker directory](late-write-distrusts-disk.md) would cover a crash too.

@@ -13,3 +13,5 @@ election, for at most 60 s after its leader's last message, and a leader counts 
 **Test.** `a_large_batch_on_a_slow_link_deposes_no_leader_and_extends_no_lease`.
 
 **Cost.** Older releases ignore the keepalive's content. Other shards' appends and reads on that node still wait for the frame.
+
+**Still open:** `large_batch_delays_other_shards`. Kafka orders a connection's responses, so later requests wait for the large batch's. No fix is known.

@@ -27,3 +27,5 @@ on a slow disk extend it by a guess of the next stall. A restore within that tim
 clock step fail without the fix. The one with a pause passes either way, since that window lasts only one commit.
 
 **Cost.** 16 bytes and one clock read for each commit. Not measured.
+
+**Fix to try,** from the audit of 0.4.0. Create a marker directory every second, write its birth time to the WAL, and require that marker at a start instead of comparing `ctime`. A restore in place recreates it; a power loss, `chown` or link does not.

@@ -11,3 +11,5 @@ Writing the whole state from memory would also repair corruption. It needs a sec
 **Test.** `scenarios::only_node_writes_its_deleted_checkpoint_again`.
 
 **Cost.** One descriptor for each of the first 256 shards. A restart before the next checkpoint still finds the file missing.
+
+**Still open:** `one_node_corrupt_checkpoint`. The compaction of a checkpoint reads the corrupt file. The fix to try is to write all keys from memory.

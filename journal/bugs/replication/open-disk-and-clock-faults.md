@@ -10,3 +10,5 @@ It needs a `blob_min_batch_bytes` far below the default. Merging adjacent reads 
 Once direct reads used io_uring, its script passed, with starts of 5 s, because strace delayed only `pread64`. With io_uring disabled and `preadv` delayed too, the start took 32 s, against 3 s without blobs.
 
 **Expected failures.** `clock_ahead_pauses_retention`, `chown_distrusts_disk` and `slow_start_with_blobs`.
+
+**Fix to try,** for the clock. Once three clocks agree, commit an entry that lowers future append times to the present.

@@ -4,5 +4,5 @@
 
 | Symptom | Cause | Fix to try |
 | --- | --- | --- |
-| Dropped records stay for over 10 minutes in a blob file after a crash or a repair, or in an object with another fork's tail | Such a file is deleted only with its last live record | Rewrite it at the deadline |
+| Dropped records stay for over 10 minutes in a blob file after a crash or a repair | Such a file is deleted only with its last live record | Rewrite it at the deadline |
 | A credential that was revoked after a backup works in the restored cluster | The backup has the catalog of its time | Revoke all credentials in a restore, as a forced recovery does for branches |
