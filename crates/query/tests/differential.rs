@@ -320,3 +320,32 @@ fn rare_forms_equal_sqlite() {
     assert_eq!(valid_count, queries.len() as u64);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
+
+#[test]
+fn sums_of_both_infinities_equal_sqlite() {
+    let create_query = |(positive, negative)| {
+        let term = format!(
+            "CASE offset WHEN {positive} THEN 9e999 WHEN {negative} THEN -9e999 ELSE 1 END"
+        );
+        format!("SELECT sum({term}), total({term}), avg({term}), count(*) FROM a")
+    };
+    let pairs = (0..=RECORD_COUNT).flat_map(|first| (0..=RECORD_COUNT).map(move |n| (first, n)));
+    let (failures, valid_count) = compare_queries(pairs.map(create_query));
+    assert!(valid_count > 0 && failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn boolean_aliases_equal_sqlite() {
+    let queries = [
+        r#"SELECT offset AS "true" FROM a WHERE true"#,
+        r#"SELECT offset AS "FALSE", true FROM a WHERE false AND true"#,
+        r#"SELECT timestamp, offset AS 'true' FROM a WHERE offset IS true"#,
+        r#"SELECT -timestamp AS "true" FROM a ORDER BY true LIMIT 2"#,
+        r#"SELECT partition AS "false", count(*) FROM a GROUP BY false HAVING false"#,
+        r#"SELECT sum(offset IS TRUE) AS "true", sum(offset IS FALSE) AS "false" FROM a"#,
+        r#"SELECT offset AS "true" FROM a WHERE offset = true"#,
+    ];
+    let (failures, valid_count) = compare_queries(queries.into_iter().map(Into::into));
+    assert_eq!(valid_count, queries.len() as u64);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}

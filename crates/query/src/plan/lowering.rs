@@ -49,6 +49,21 @@ struct Lowering<'a> {
     inputs: Vec<String>,
 }
 
+/// SQLite returns null for NaN, the sum of both infinities. A later sum would skip that, so a text
+/// stands for it.
+fn format_partial_sum(sum: &str, value_count: &str) -> String {
+    format!("coalesce({sum}, iif({value_count}, 'NaN', NULL))")
+}
+
+fn is_sum(function_name: &str) -> bool {
+    matches!(function_name, "sum" | "total")
+}
+
+/// Combines the results of [`format_partial_sum`] in the column `column_name`.
+fn format_final_sum(function_name: &str, column_name: &str) -> String {
+    format!("iif(total({column_name} IS 'NaN'), NULL, {function_name}({column_name}))")
+}
+
 fn format_input_name(index: usize) -> String {
     format!("input{index}")
 }
@@ -142,22 +157,32 @@ impl Lowering<'_> {
             **filter = self.add_input(filter);
         }
         let mut add_partial = |name: &str, merge_function| {
-            let partial = Function { name: vec![Ident::new(name)].into(), ..function.clone() };
-            self.add_column(&Expr::Function(partial), Some(merge_function))
+            let call = |name: &str| {
+                Expr::Function(Function { name: vec![Ident::new(name)].into(), ..function.clone() })
+            };
+            let partial = match is_sum(name) {
+                true => parse_template(
+                    &format_partial_sum("s", "n"),
+                    &[("s", &call(name)), ("n", &call("count"))],
+                ),
+                false => call(name),
+            };
+            self.add_column(&partial, Some(merge_function))
         };
         let name = get_function_name(function);
         let (merge_function, template) = match name.as_str() {
             "avg" => {
                 let (total, count) = (add_partial("total", "total"), add_partial("count", "sum"));
-                return parse_template("(total(x) / sum(n))", &[("x", &total), ("n", &count)]);
+                let template = format!("({} / sum(n))", format_final_sum("total", "x"));
+                return parse_template(&template, &[("x", &total), ("n", &count)]);
             }
-            "count" => ("sum", "coalesce(sum(x), 0)"),
-            "sum" => ("sum", "sum(x)"),
-            "total" => ("total", "total(x)"),
-            "min" => ("min", "min(x)"),
-            _ => ("max", "max(x)"),
+            "count" => ("sum", "coalesce(sum(x), 0)".into()),
+            "sum" => ("sum", format_final_sum("sum", "x")),
+            "total" => ("total", format_final_sum("total", "x")),
+            "min" => ("min", "min(x)".into()),
+            _ => ("max", "max(x)".into()),
         };
-        parse_template(template, &[("x", &add_partial(&name, merge_function))])
+        parse_template(&template, &[("x", &add_partial(&name, merge_function))])
     }
 
     /// Makes `fragment` group by `keys`, or else by all columns that are no aggregates.
@@ -174,9 +199,14 @@ impl Lowering<'_> {
             true => "HAVING count(*) > 0".into(),
             false => format!("GROUP BY {}", keys.join(", ")),
         };
-        let merged = Vec::from_iter(
-            names.map(|(name, c)| format!("{}({name})", c.merge_function.unwrap_or(""))),
-        );
+        let merged =
+            Vec::from_iter(names.map(|(name, column)| match column.merge_function.unwrap_or("") {
+                function if is_sum(function) => {
+                    let sum = format_final_sum(function, &name.to_string());
+                    format_partial_sum(&sum, &format!("count({name})"))
+                }
+                function => format!("{function}({name})"),
+            }));
         fragment.sql += &format!(" {clause}");
         fragment.merge_sql =
             Some(format!("SELECT {} FROM {} {clause}", merged.join(", "), fragment.table_name));

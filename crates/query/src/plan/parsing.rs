@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use rusqlite::Connection;
 use sqlparser::ast::{
-    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, InTarget, Query, Select,
-    SelectItem, Statement, TableFactor, Value, Visit, Visitor, visit_expressions,
+    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, InTarget, Query,
+    Select, SelectItem, Statement, TableFactor, Value, Visit, Visitor, visit_expressions,
     visit_expressions_mut,
 };
 use sqlparser::dialect::SQLiteDialect;
@@ -232,6 +232,8 @@ struct SizeChecker {
     total_depth: i32,
     wildcard_count: usize,
     table_count: usize,
+    /// A result column is named `true` or `false`, so those words can refer to it.
+    has_boolean_alias: bool,
 }
 
 impl Visitor for SizeChecker {
@@ -250,6 +252,10 @@ impl Visitor for SizeChecker {
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
         use SelectItem::{QualifiedWildcard, Wildcard};
         let items = select.projection.iter();
+        self.has_boolean_alias |= items.clone().any(|item| {
+            matches!(item, SelectItem::ExprWithAlias { alias, .. }
+                if alias.value.to_ascii_lowercase().parse::<bool>().is_ok())
+        });
         self.wildcard_count +=
             items.filter(|i| matches!(i, Wildcard(_) | QualifiedWildcard(..))).count();
         ControlFlow::Continue(())
@@ -341,7 +347,7 @@ pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQu
             checker.total_depth
         )));
     }
-    let SizeChecker { wildcard_count, table_count, .. } = checker;
+    let SizeChecker { wildcard_count, table_count, has_boolean_alias, .. } = checker;
     if wildcard_count > MAX_WILDCARD_COUNT || table_count > MAX_TABLE_COUNT {
         return Err(QueryError::Invalid(format!(
             "a query has at most {MAX_WILDCARD_COUNT} wildcards and {MAX_TABLE_COUNT} uses of tables, not {wildcard_count} and {table_count}"
@@ -351,6 +357,11 @@ pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQu
     let mut count = count_expressions(&query);
     check_expression_count(count)?;
     let result = visit_expressions_mut(&mut query, |expression| {
+        if let Expr::Value(literal) = expression
+            && let (Value::Boolean(value), true) = (&literal.value, has_boolean_alias)
+        {
+            *expression = Expr::Identifier(Ident::new(value.to_string()));
+        }
         count += normalize_expression(expression);
         check_expression_count(count).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     });
