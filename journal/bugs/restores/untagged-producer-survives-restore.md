@@ -10,4 +10,4 @@
 
 **Tests.** `burst_continues_with_the_tagged_ids_of_later_seconds`, `initialization_replaces_a_producer_id_without_a_tag`.
 
-**Cost.** Above 128 new producers a second in one shard, the time in their IDs runs ahead. Such a producer counts as newer than a topic that is recreated meanwhile, and gets a sequence error there. A forced recovery before the clock has caught up can issue such IDs again. Not measured.
+**Cost.** A shard issues 128 IDs a second, and [further producers wait](../producers/recovery-repeats-producer-id.md). Not measured.

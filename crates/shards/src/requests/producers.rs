@@ -7,6 +7,7 @@ use forklog_core::shard::{EarlierBatch, ShardCommand, ShardOutput, tag_producer_
 use forklog_kafka::records::BatchHeader;
 
 use crate::machine::ShardMachine;
+use crate::producer_ids::wait_for_allocation_time;
 use crate::service::ShardService;
 
 pub(super) async fn allocate_producer_id(
@@ -19,6 +20,7 @@ pub(super) async fn allocate_producer_id(
     };
     match service.commit_to_shard(class.get_priority(), shard_id, &command).await? {
         ShardOutput::ProducerId(plain_id) => {
+            wait_for_allocation_time(&service.cluster, plain_id).await;
             let cluster_uid = service.cluster.map.load().cluster_uid;
             Ok(if cluster_uid == 0 { plain_id } else { tag_producer_id(plain_id, cluster_uid) })
         }
