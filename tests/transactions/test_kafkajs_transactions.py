@@ -99,9 +99,14 @@ def test_commit_succeeds_on_a_new_connection(
     assert read_committed(cluster, topic) == [b"first"]
 
 
-@pytest.mark.parametrize("next_value", ["aborted", "next"])
-def test_commit_fails_if_a_delayed_batch_has_arrived_first(
-    cluster: Cluster, proxy: HookProxy, topic: str, run_steps: RunSteps, next_value: str
+@pytest.mark.parametrize(("next_value", "expected"), [("aborted", [b"aborted"]), ("next", [])])
+def test_delayed_batch_that_arrives_first_commits_only_if_it_equals_the_own_one(
+    cluster: Cluster,
+    proxy: HookProxy,
+    topic: str,
+    run_steps: RunSteps,
+    next_value: str,
+    expected: list[bytes],
 ) -> None:
     held: queue.SimpleQueue[tuple[str, bytes]] = queue.SimpleQueue()
 
@@ -120,9 +125,29 @@ def test_commit_fails_if_a_delayed_batch_has_arrived_first(
     assert run_steps("begin()", "send('aborted')", "transaction.abort()")[::2] == ["ok", "ok"]
     proxy.hooks = {PRODUCE: send_delayed_first}
     results = run_steps("begin()", f"send('{next_value}')", "transaction.commit()")
-    assert results == ["ok", "INVALID_TXN_STATE", "INVALID_TXN_STATE"]
+    assert results == ["ok", *["ok" if expected else "INVALID_TXN_STATE"] * 2]
     start_producer(cluster, topic)
-    assert read_committed(cluster, topic) == []
+    assert read_committed(cluster, topic) == expected
+
+
+@pytest.mark.parametrize("lost_index", [0, 1])
+def test_lost_response_after_an_abort_fails_no_transaction(
+    cluster: Cluster, proxy: HookProxy, topic: str, run_steps: RunSteps, lost_index: int
+) -> None:
+    def discard_response(link: Link, request: bytes) -> None:
+        proxy.hooks = {}
+        with socket.create_connection(parse_address(link.target_address), TIMEOUT_S) as connection:
+            connection.sendall(add_length(request))
+            connection.recv(4096)
+        link.close()
+
+    assert set(run_steps("begin()", "send('aborted')", "transaction.abort()", "begin()")) == {"ok"}
+    for index in range(3):
+        proxy.hooks = {PRODUCE: discard_response} if index == lost_index else {}
+        assert run_steps(f"send('{index}')") == ["ok"]
+    steps = ["transaction.commit()", "begin()", "send('3')", "transaction.commit()"]
+    assert set(run_steps(*steps)) == {"ok"}
+    assert read_committed(cluster, topic) == [b"0", b"1", b"2", b"3"]
 
 
 def select_group_id(raw: RawClient, name: str) -> str:
@@ -167,3 +192,35 @@ def test_delayed_offsets_of_an_abort_do_not_join_the_next_transaction(
     with contextlib.closing(open_consumer(cluster, group_id)) as consumer:
         committed = consumer.committed([TopicPartition(name, index) for index in [0, 1]], TIMEOUT_S)
     assert [item.offset == 1 for item in committed] == [False, True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_delayed_batch_does_not_commit_after_a_retry_in_another_partition(
+    cluster: Cluster, proxy: HookProxy, name: str, run_steps: RunSteps
+) -> None:
+    cluster.create_topic(name, 2)
+    cluster.wait_until_healthy()
+    held: dict[bytes, tuple[str, bytes]] = {}
+
+    def get_partition_field(request: bytes) -> bytes:
+        return request.rpartition(name.encode())[2][4:8]
+
+    def hold_request(link: Link, request: bytes) -> None:
+        held[get_partition_field(request)] = (link.target_address, request)
+        link.close()
+
+    def replace_request(link: Link, request: bytes) -> None:
+        proxy.hooks, (address, delayed_request) = {}, held[get_partition_field(request)]
+        with socket.create_connection(parse_address(address), TIMEOUT_S) as connection:
+            connection.sendall(add_length(delayed_request))
+            connection.recv(4096)
+        link.close()
+
+    # Each attempt of a send without keys takes the next partition.
+    proxy.hooks = {PRODUCE: hold_request}
+    run_steps("begin()", "send('aborted')", "send('aborted')", "transaction.abort()")
+    proxy.hooks = {PRODUCE: replace_request}
+    results = run_steps("begin()", "send('next')", "transaction.commit()")
+    start_producer(cluster, name)
+    values = [value for _, _, value, _ in read_contents(cluster, name).values()]
+    assert b"aborted" not in values, results

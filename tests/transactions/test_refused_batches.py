@@ -12,15 +12,17 @@ import kafka
 import pytest
 
 from support.cluster import Cluster
+from support.proxy import HookProxy
 from support.transactions import read_committed, start_producer, write_value
 from support.waiting import TIMEOUT_S
 
 CLIENT_ERRORS = (kafka.errors.KafkaError, aiokafka.errors.KafkaError)
+PRODUCE = 0
 LARGE_VALUE = b"x" * 20_000
 
 
 class KafkaPythonProducer:
-    def __init__(self, cluster: Cluster, name: str) -> None:
+    def __init__(self, cluster: Cluster | HookProxy, name: str) -> None:
         self.producer = kafka.KafkaProducer(
             bootstrap_servers=cluster.bootstrap_servers, transactional_id=name
         )
@@ -34,7 +36,7 @@ class KafkaPythonProducer:
 
 
 class AiokafkaProducer:
-    def __init__(self, cluster: Cluster, name: str) -> None:
+    def __init__(self, cluster: Cluster | HookProxy, name: str) -> None:
         async def create_producer() -> aiokafka.AIOKafkaProducer:
             return aiokafka.AIOKafkaProducer(
                 bootstrap_servers=cluster.bootstrap_servers, transactional_id=name
@@ -147,3 +149,23 @@ def test_librdkafka_continues_after_an_abort(
     write_value(producer, limited_topic, b"next")
     producer.commit_transaction(TIMEOUT_S)
     assert cluster.open_failover_http().read_values(limited_topic) == ["next"]
+
+
+@pytest.mark.parametrize("producer_type", [KafkaPythonProducer, AiokafkaProducer])
+def test_batch_that_is_damaged_in_transit_is_repeated(
+    cluster: Cluster, topic: str, producer_type: type[Producer]
+) -> None:
+    def damage_request(_: object, request: bytes) -> bytes:
+        proxy.hooks = {}
+        return request.replace(b"credit-100", b"credit-900")
+
+    with (
+        contextlib.closing(HookProxy(cluster)) as proxy,
+        contextlib.closing(producer_type(proxy, topic)) as producer,
+    ):
+        proxy.hooks = {PRODUCE: damage_request}
+        producer.run_call("begin_transaction")
+        producer.run_call("send", topic, b"credit-100")
+        producer.run_call("commit_transaction")
+        assert not proxy.hooks
+    assert read_committed(cluster, topic) == [b"credit-100"]

@@ -151,6 +151,11 @@ impl ClientProfile {
         self.library == ClientLibrary::Java || self.is_kafka_python
     }
 
+    /// Whether the client can take CORRUPT_MESSAGE for final, as aiokafka and kafka-python do.
+    pub fn drops_corrupt_batches(&self) -> bool {
+        self.library == ClientLibrary::Other
+    }
+
     /// Whether a sequence error makes the client start an epoch, and report the commit of the
     /// transaction that this aborts as successful.
     pub fn hides_sequence_errors(&self) -> bool {

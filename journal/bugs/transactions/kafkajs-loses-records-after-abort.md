@@ -12,6 +12,15 @@
 
 **What remains.** A delayed batch of the aborted transaction can commit if kafkajs adds its partition, and a second fault keeps each of its own batches from that log, and it commits anyway. That takes records without a key or partition, or an application that ignores a failed `send`. A reconnection in the middle of a later transaction still gets the retriable error.
 
-**Tests.** `test_send_to_several_partitions_is_exact_after_an_abort` and `test_commit_fails_if_a_delayed_batch_has_arrived_first` in `tests/transactions/test_kafkajs_transactions.py`.
+`test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` shows it, and is expected to fail. It passes on release 0.4, which has the loss above instead.
+No fix for both was found. A log receives the same request, with the same epoch and sequence, on a connection without an earlier request, in two histories:
 
-**Cost.** After an abort, kafkajs must abort a transaction in which it uses a new connection and then loses it. Not measured.
+1. It is the transaction's own batch. Any retriable error makes kafkajs partition the send again, and any final one fails each transaction after an abort.
+2. It is the aborted transaction's batch. The own one is lost with its connection, and its retry goes to another partition.
+
+In both, kafkajs then sends nothing more to that log, and commits. Only a refusal tells them apart, and kafkajs cannot start a new epoch.
+The connection's age or its closure would show most delayed batches, but none that a proxy holds. That was reasoned, and not built.
+
+**Tests.** `test_send_to_several_partitions_is_exact_after_an_abort` and `test_delayed_batch_that_arrives_first_commits_only_if_it_equals_the_own_one` in `tests/transactions/test_kafkajs_transactions.py`.
+
+**Cost.** After an abort, kafkajs must abort a transaction in which it uses a new connection and then loses it, [unless its batch was stored](kafkajs-stops-after-lost-response.md). Not measured.

@@ -69,6 +69,13 @@ impl TransactionalSender {
     pub async fn record_refusals(&self, access: &Arc<LogAccess>, outcome: &mut ProduceOutcome) {
         let mut last_recording: Option<(ProducerEpoch, Result<bool>)> = None;
         for append in &mut outcome.partitions {
+            // The damage can hide the producer, so this refusal cannot be recorded.
+            if let Err(error) = &mut append.result
+                && error.is(ResponseError::CorruptMessage)
+                && self.profile.drops_corrupt_batches()
+            {
+                error.code = ResponseError::NotEnoughReplicas.code();
+            }
             let target = &outcome.topics[append.topic_index].1;
             let Some(producer) = self.find_refused_producer(append, target) else { continue };
             let recording = match last_recording.take() {

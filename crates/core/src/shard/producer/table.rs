@@ -143,6 +143,14 @@ impl ProducerTable {
             .map(|original| original.verify_retry(&batch))
     }
 
+    /// Whether `produced` is a retry of its producer's last stored batch.
+    pub fn repeats_last_batch(&self, produced: ProducedBatch) -> bool {
+        let producer = self.get_producer(produced.header.producer_id);
+        self.find_original(produced).zip(producer).is_some_and(|(original, producer)| {
+            original.base_offset == producer.get_last_batch().base_offset
+        })
+    }
+
     /// Whether the producer's batches here can have started at another sequence than 0.
     pub fn may_lack_first_batch(&self, id: i64) -> bool {
         self.get_producer(id).is_some_and(|producer| producer.may_lack_first_batch())

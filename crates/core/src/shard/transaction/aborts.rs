@@ -94,10 +94,11 @@ impl Shard {
     ///
     /// With [`AppendItem::presumes_session`], it accepts the transaction's first session instead. The
     /// client writes to each log that it adds, so if that session is an abandoned one, a second follows.
+    /// One that repeats the last batch takes over, since the stored records are then the client's own.
     pub(in crate::shard) fn confirm_session(
         &mut self,
         item: &AppendItem,
-        ProducedBatch { header, evidence, .. }: ProducedBatch,
+        produced @ ProducedBatch { header, evidence, .. }: ProducedBatch,
     ) -> Result<(), AppendError> {
         let key @ (log_id, _) = (item.log_id, header.producer_id);
         let Some((abort, evidence)) = self.find_abort_in_epoch(log_id, header).zip(evidence) else {
@@ -107,9 +108,15 @@ impl Shard {
         let open = &self.transactions.open[&key];
         let is_empty = open.first_offset.is_none();
         if !is_empty && let Some(presumed_id) = open.presumed_session_id {
-            return (presumed_id == session_id)
-                .then_some(())
-                .ok_or(AppendError::AmbiguousAfterAbort);
+            if presumed_id != session_id {
+                let log = self.get_log(log_id);
+                if !log.is_some_and(|log| log.get_state().producers.repeats_last_batch(produced)) {
+                    return Err(AppendError::AmbiguousAfterAbort);
+                }
+                let open = self.transactions.open.get_mut(&key).expect("the transaction is open");
+                open.presumed_session_id = Some(session_id);
+            }
+            return Ok(());
         }
         let is_new = abort.session_id != Some(session_id);
         let is_presumed = is_new && is_empty && item.presumes_session;
