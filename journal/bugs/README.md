@@ -639,7 +639,7 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `idempotency_key_accepts_other_body` | Open | [idempotency-key-accepts-other-body](interfaces/idempotency-key-accepts-other-body.md) | [Expected failure](../../tests/known_bugs/idempotency_key_accepts_other_body.py) |  |
+| `idempotency_key_accepts_other_body` | Fixed | [idempotency-key-accepts-other-body](interfaces/idempotency-key-accepts-other-body.md) | `test_key_cannot_serve_one_partition_and_several` |  |
 | `added_topic_lacks_output_of_copied_offset` | Open | [added-topic-lacks-output](links/added-topic-lacks-output.md) | [Expected failure](../../tests/known_bugs/added_topic_lacks_output_of_copied_offset.py) |  |
 | `restart_loop_stalls_store_move` | Open | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | [Expected failure](../../tests/known_bugs/restart_loop_stalls_store_move.py) |  |
 | `anonymous_fork_ignores_owner_grant` | Partly fixed: not below a dropped parent | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | Lookups of ancestors |

@@ -123,3 +123,21 @@ def test_retries_store_each_record_once_while_nodes_are_killed(tmp_path: Path) -
             expected = sorted(record for future in futures for record in future.result())
             stored = sorted((record["key"], record["value"]) for record in api.search_records(name))
             assert expected and stored == expected
+
+
+@pytest.mark.parametrize("is_single_first", [False, True])
+@pytest.mark.parametrize("partition_count", [4, 600])
+def test_key_cannot_serve_one_partition_and_several(
+    cluster: Cluster,
+    confluent: ConfluentClient,
+    name: str,
+    partition_count: int,
+    is_single_first: bool,
+) -> None:
+    confluent.create_topic(name, partition_count, CONFIGS)
+    api, records = cluster.open_failover_http(), create_records(range(200), "v")
+    first, second = (records[-1:], records) if is_single_first else (records, records[-1:])
+    receipt = append_by_key(api, name, first, "key").parse_json()
+    assert append_by_key(api, name, second, "key").get_error() == (422, "idempotency_key_reused")
+    assert append_by_key(api, name, first, "key").parse_json() == receipt
+    assert len(api.search_records(name)) == len(first)

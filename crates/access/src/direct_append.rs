@@ -40,13 +40,14 @@ impl LogAccess {
         partition: u32,
         batch: Bytes,
         condition: AppendCondition,
+        other_key_digest: Option<[u8; 16]>,
     ) -> Result<AppendResult> {
         let shard_id = target.get_shard_id(&self.cluster, partition);
         let address =
             principal.create_address(target, shard_id, target.get_source(partition).into());
         let PartitionAddress { class, shard_id, .. } = address;
         let byte_count = batch.len() as u64;
-        let append = DirectAppend { address, batch, condition };
+        let append = DirectAppend { address, batch, condition, other_key_digest };
         let result = self.cluster.call_shard_leader(class, shard_id, append).await?;
         let meter = &self.metrics.throughput;
         Ok(result.inspect(|_| {
@@ -59,19 +60,15 @@ pub async fn handle_direct_append(
     access: &LogAccess,
     append: DirectAppend,
 ) -> Result<AppendResult> {
-    let DirectAppend { address, batch, condition } = append;
+    let DirectAppend { address, batch, condition, other_key_digest } = append;
     let start_time = Instant::now();
     let deadline = start_time + FORK_WORK_TIMEOUT;
     let PartitionAddress { class, principal_key, shard_id, source, catalog_index } =
         access.open_partition(address).resolve_source().await?.address;
     let byte_count = batch.len();
+    let item = AppendItem::new(&source, catalog_index, &batch, &access.cluster.map.load());
     let shard_append = ShardAppend {
-        items: smallvec![AppendItem::new(
-            &source,
-            catalog_index,
-            &batch,
-            &access.cluster.map.load()
-        )],
+        items: smallvec![AppendItem { other_key_digest, ..item }],
         batches: smallvec![batch],
         byte_count,
         condition: Some(condition),

@@ -116,6 +116,8 @@ define_features! {
     TransactionGuards since 7,
     /// A log records the sequences that a batch has skipped, and a stamped batch's own timestamps.
     ProducerBounds since 7,
+    /// An idempotency key cannot serve both an append to one partition and one to several.
+    ExclusiveKeyScopes since 7,
     /// Each producer ID has the cluster's tag.
     TaggedProducerIds since 7,
     /// A shard stores the highest epoch of its groups' members.

@@ -99,7 +99,8 @@ impl NodeHandle {
         let partition = target.check_partition(partition)?;
         let condition =
             AppendCondition { expected_offset: Some(expected_offset), idempotency_key: None };
-        let append = access.append_trusted_batch(principal, &target, partition, batch, condition);
+        let append =
+            access.append_trusted_batch(principal, &target, partition, batch, condition, None);
         append.await?.map_err(RequestError::from)?;
         Ok(())
     }

@@ -1,16 +1,15 @@
-# An idempotency key of several keys is accepted again for one of them
+# An idempotency key was accepted for another body
 
-**Found by** a model-written tester, with `idempotency_key_accepts_other_body.py`. It is open.
+**Found by** a model-written tester, in release 0.4.0: `idempotency_key_accepts_other_body.py`.
 
-**Symptom.** A second request with the same idempotency key and only one of the first's records stores that record again, instead of getting 422.
-An unchanged retry is not affected.
+**Symptom.** After an append of ten keys, a request with the same idempotency key and only the last record stored that record again. The reverse order did too.
 
-**Cause.** An append of several keys stores its idempotency key for each shard, and an append of one key for its partition. Neither looks at the other.
+**Cause.** An append to several partitions stores its key for each shard, and an append to one stores it for that partition. Neither looked at the other.
 
-**Options, none built.**
+**Fix.** Each item carries the digest of its key in the other scope, and the shard refuses it if that has appended (protocol 7). An append that spans shards
+first asks all of them, since one shard's refusal would not stop the others. Two such requests that overlap in time can still leave the refused one partly
+appended, but no partition gets both.
 
-| Option | Assessment |
-| --- | --- |
-| Each append without a partition first fixes its mapping, as one of several keys does | It doubles the commits of every keyed append, and makes all of them need the shard of partition 0. |
-| Both kinds use one digest in a shard | The fences of a retry are by partition, and release 0.4's stored keys would no longer match. |
-| The shard also checks the other kind's digests | It needs a new field in both commands, and one digest for each partition of a wide append. This is the one to build. |
+**Test.** `test_key_cannot_serve_one_partition_and_several`.
+
+**Cost.** An append that spans shards takes one more round of commits, without records. Each item with a key has 29 more bytes. Not measured.

@@ -129,6 +129,9 @@ define_requests! {
             address: PartitionAddress,
             batch: Bytes,
             condition: AppendCondition,
+            /// See `AppendItem::other_key_digest`.
+            #[tag(351)]
+            other_key_digest: Option<[u8; 16]>,
         } -> AppendResult = 12;
         StopForks {
             shard_id: ShardId,

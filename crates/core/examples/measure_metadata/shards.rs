@@ -82,6 +82,7 @@ impl Append {
             transaction_key_digest: 0,
             presumes_session: false,
             records_gap: false,
+            other_key_digest: None,
             first_offset: 0,
         };
         let session_id = SessionId([1; 4]);

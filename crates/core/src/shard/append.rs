@@ -64,6 +64,7 @@ impl Shard {
                     ..Appended::default()
                 });
             }
+            self.idempotency_keys.check_other_scope(key, item)?;
         }
         let end_check = expected_offset.map(|offset| self.check_end_offset(item, offset));
         // No attempt can succeed once the log has passed its `expected_offset`.

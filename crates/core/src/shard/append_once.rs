@@ -23,6 +23,7 @@ impl Shard {
             return Ok(true);
         }
         for item in items {
+            self.idempotency_keys.check_other_scope(key, item)?;
             self.check_run_count(item.log_id, self.get_parent_end(item)?)?;
         }
         Ok(false)

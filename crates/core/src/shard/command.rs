@@ -75,6 +75,10 @@ pub struct AppendItem {
     /// aborted transaction. Needs [`Feature::ProducerBounds`].
     #[tag(176)]
     pub records_gap: bool,
+    /// For an append with an idempotency key: the digest of that key in the other scope, the partition's
+    /// or the shard's, which must be unused. Needs [`Feature::ExclusiveKeyScopes`].
+    #[tag(350)]
+    pub other_key_digest: Option<[u8; 16]>,
 }
 
 impl AppendItem {
@@ -104,6 +108,7 @@ impl AppendItem {
             transaction_key_digest: 0,
             presumes_session: false,
             records_gap: false,
+            other_key_digest: None,
         }
     }
 

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
-use super::AppendError;
 use super::checkpoint::Key;
+use super::{AppendError, AppendItem};
 use crate::changes::ChangeList;
 
 /// The keys that one owner can hold in a shard, if no other holds any and there is no overflow slot.
@@ -182,6 +182,21 @@ impl IdempotencyKeys {
                 Err(AppendError::KeyFenced)
             }
             KeyRouting::Selected { .. } | KeyRouting::Named => Ok(None),
+        }
+    }
+
+    /// Fails if another request has appended with the text of `key` in the other scope of `item`.
+    pub fn check_other_scope(
+        &self,
+        key: &IdempotencyKey,
+        item: &AppendItem,
+    ) -> Result<(), AppendError> {
+        let entries = &self.0[usize::from(key.is_fork_work)].entries;
+        match item.other_key_digest.and_then(|digest| entries.get(&digest)) {
+            Some(KeyEntry { state: KeyState::Appended { .. }, .. }) => {
+                Err(AppendError::IdempotencyKeyReused)
+            }
+            _ => Ok(()),
         }
     }
 

@@ -276,6 +276,7 @@ impl Shard {
                 transaction_key_digest: 0,
                 presumes_session: false,
                 records_gap: false,
+                other_key_digest: None,
                 first_offset: 0,
             };
             self.append_batch(&item, (None, false), batch, time_ms, on_change)

@@ -41,6 +41,7 @@ fn append_record(
             transaction_key_digest: 0,
             presumes_session: false,
             records_gap: false,
+            other_key_digest: None,
             first_offset: 0,
         },
         condition: AppendCondition { expected_offset, idempotency_key: None },

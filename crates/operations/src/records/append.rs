@@ -9,14 +9,15 @@ use forklog_api::{
 };
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::catalog::ClusterMap;
-use forklog_core::compute_digest;
 use forklog_core::shard::{AppendCondition, AppendError, IdempotencyKey, KeyOwner, KeyRouting};
+use forklog_core::{Feature, compute_digest};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, RecordHeader};
 use forklog_logs::Target;
 use tokio::time::sleep;
 
 use super::key_routing::KeyRouter;
+use super::keyed_append::SHARD_SCOPE;
 use crate::forks::retry_on_target;
 
 /// A fenced attempt is repeated until its node has learned the new partition count or partitioner.
@@ -129,6 +130,7 @@ async fn append_with_retries(
     (target, partition): (&Target, u32),
     batch: Option<&Bytes>,
     condition: AppendCondition,
+    other_key_digest: Option<[u8; 16]>,
 ) -> Result<Result<i64, AppendError>> {
     let append = |target: Target| async move {
         if is_selection_outdated(&access.cluster, &target, condition) {
@@ -138,7 +140,15 @@ async fn append_with_retries(
             Some(batch) => access.prepare_batch(&target, batch.clone())?,
             None => target.check_writable().map(|()| build_placeholder_batch())?,
         };
-        match access.append_trusted_batch(principal, &target, partition, batch, condition).await {
+        let append = access.append_trusted_batch(
+            principal,
+            &target,
+            partition,
+            batch,
+            condition,
+            other_key_digest,
+        );
+        match append.await {
             // Without a key, a second attempt could report its predecessor as a conflict.
             Err(error)
                 if error.is(ResponseError::RequestTimedOut)
@@ -163,7 +173,8 @@ pub(super) async fn fence_key(
     key: IdempotencyKey,
 ) -> Result<Option<i64>, AdminError> {
     let condition = AppendCondition { expected_offset: None, idempotency_key: Some(key) };
-    match append_with_retries(access, principal, (target, partition), None, condition).await? {
+    match append_with_retries(access, principal, (target, partition), None, condition, None).await?
+    {
         Ok(base_offset) => Ok(Some(base_offset)),
         Err(AppendError::KeyFenced) => Ok(None),
         Err(error) => Err(convert_refusal(error)),
@@ -181,7 +192,7 @@ pub(super) async fn look_up_earlier_attempt(
 ) -> Result<Result<i64, AppendError>> {
     let lookup =
         AppendCondition { expected_offset: Some(AppendCondition::LOOKUP_OFFSET), ..condition };
-    match append_with_retries(access, principal, destination, None, lookup).await? {
+    match append_with_retries(access, principal, destination, None, lookup, None).await? {
         Err(AppendError::UnexpectedOffset { end_offset, .. }) => match condition.expected_offset {
             Some(expected_offset) if expected_offset != end_offset => {
                 Ok(Err(AppendError::UnexpectedOffset { expected_offset, end_offset }))
@@ -256,6 +267,11 @@ pub(super) fn create_idempotency_key(
     }
 }
 
+/// The value of `AppendItem::other_key_digest` for `key`.
+pub(super) fn get_other_key_digest(access: &LogAccess, key: IdempotencyKey) -> Option<[u8; 16]> {
+    access.cluster.supports(Feature::ExclusiveKeyScopes).then_some(key.key_digest)
+}
+
 /// Returns a partition, and the offset of the records there or the shard's refusal.
 async fn attempt_append(
     access: &LogAccess,
@@ -312,7 +328,17 @@ async fn attempt_append(
     let refusal = match access.directory.check_append_limits(target, &batch) {
         Err(refusal) => refusal,
         Ok(()) => {
-            match append_with_retries(access, principal, destination, Some(&batch), condition).await
+            let other_digest =
+                create_key(SHARD_SCOPE, routing).and_then(|key| get_other_key_digest(access, key));
+            match append_with_retries(
+                access,
+                principal,
+                destination,
+                Some(&batch),
+                condition,
+                other_digest,
+            )
+            .await
             {
                 Err(error) if !error.is_retriable() => error,
                 result => return Ok((partition, result?)),

@@ -18,14 +18,15 @@ use futures::future::join_all;
 
 use super::append::{
     append_records, build_batch, build_placeholder_batch, convert_refusal, create_idempotency_key,
-    fence_key, look_up_earlier_attempt, resolve_append_target, select_current_target,
+    fence_key, get_other_key_digest, look_up_earlier_attempt, resolve_append_target,
+    select_current_target,
 };
 use super::key_routing::KeyRouter;
 use crate::forks::{resolve_inherited_offsets, retry_on_target};
 
 /// These stand for the partition in a key's digest. No log has that many partitions.
 const MAPPING_SCOPE: u32 = u32::MAX;
-const SHARD_SCOPE: u32 = u32::MAX - 1;
+pub(super) const SHARD_SCOPE: u32 = u32::MAX - 1;
 
 /// A shard's key stands for all of the request's partitions in that shard, so the groups must come
 /// from one version of `map`. A shard refuses a group that has a partition which it has passed on.
@@ -110,7 +111,18 @@ impl KeyedAppend<'_> {
         Ok(())
     }
 
-    /// Returns once each shard has answered. The inner error is the first refusal.
+    /// Whether an append to one of `partitions` alone has used the key. It appends nothing.
+    async fn is_key_reused(&self, partitions: BTreeSet<u32>) -> Result<bool> {
+        let batch = build_placeholder_batch();
+        let batches = BTreeMap::from_iter(partitions.iter().map(|&index| (index, batch.clone())));
+        let (lookup_offset, pending) =
+            (Some(AppendCondition::LOOKUP_OFFSET), Mutex::new(partitions));
+        let result = self.append_batches(&batches, lookup_offset, &pending).await?;
+        Ok(result == Err(AppendError::IdempotencyKeyReused))
+    }
+
+    /// Returns once each shard has answered. The inner error is a reuse of the key, or else the first
+    /// refusal.
     async fn append_batches(
         &self,
         batches: &BTreeMap<u32, Bytes>,
@@ -130,13 +142,14 @@ impl KeyedAppend<'_> {
                 if !source.prefix.is_resolved() {
                     source.prefix.resolve_to(inherited[partition].clone());
                 }
+                let map = access.cluster.map.load();
+                let item = AppendItem::new(&source, target.get_catalog_index(), &batch, &map);
+                let other_key = self.create_key(*partition, 0, KeyRouting::Named);
                 (
-                    AppendItem::new(
-                        &source,
-                        target.get_catalog_index(),
-                        &batch,
-                        &access.cluster.map.load(),
-                    ),
+                    AppendItem {
+                        other_key_digest: get_other_key_digest(access, other_key),
+                        ..item
+                    },
                     batch,
                 )
             };
@@ -166,7 +179,8 @@ impl KeyedAppend<'_> {
             );
             async move {
                 let results: Vec<_> = appends.await.into_iter().collect::<Result<_>>()?;
-                Ok(results.into_iter().collect())
+                let reuse = Err(AppendError::IdempotencyKeyReused);
+                Ok(if results.contains(&reuse) { reuse } else { results.into_iter().collect() })
             }
         };
         retry_on_target(&access.directory, target, append_pending).await
@@ -203,6 +217,14 @@ pub(crate) async fn append_keyed_records(
         let partition = partitions.into_keys().next();
         let request = AppendRequest { partition, partitioner: None, ..request };
         return append_records(access, principal, request).await.map(Into::into);
+    }
+
+    // One shard's refusal would not stop the others.
+    if access.cluster.supports(Feature::ExclusiveKeyScopes)
+        && append.group_by_shard(partitions.keys().copied()).len() > 1
+        && Box::pin(append.is_key_reused(partitions.keys().copied().collect())).await?
+    {
+        return Err(convert_refusal(AppendError::IdempotencyKeyReused));
     }
 
     let is_undated = request.records.iter().any(|record| record.timestamp_ms.is_none());
