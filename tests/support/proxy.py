@@ -72,6 +72,8 @@ class HookProxy(KafkaProxy):
         super().__init__(cluster)
         # By API key. Each returns the request to forward, if any.
         self.hooks: dict[int, Callable[[Link, bytes], bytes | None]] = {}
+        # Each is closed instead of getting its next response.
+        self.lossy_links: list[Link] = []
         self.is_accepting, self.has_refused = True, threading.Event()
 
     def serve_link(self, link: Link) -> None:
@@ -79,8 +81,11 @@ class HookProxy(KafkaProxy):
             hook = self.hooks.get(int.from_bytes(request[:2], "big"))
             return hook(link, request) if hook else request
 
+        def filter_response(response: bytes) -> bytes | None:
+            return link.close() if link in self.lossy_links else response
+
         if self.is_accepting:
-            self.forward_messages(link, run_hook)
+            self.forward_messages(link, run_hook, filter_response)
         else:
             self.has_refused.set()
 

@@ -134,12 +134,9 @@ def test_delayed_batch_that_arrives_first_commits_only_if_it_equals_the_own_one(
 def test_lost_response_after_an_abort_fails_no_transaction(
     cluster: Cluster, proxy: HookProxy, topic: str, run_steps: RunSteps, lost_index: int
 ) -> None:
-    def discard_response(link: Link, request: bytes) -> None:
-        proxy.hooks = {}
-        with socket.create_connection(parse_address(link.target_address), TIMEOUT_S) as connection:
-            connection.sendall(add_length(request))
-            connection.recv(4096)
-        link.close()
+    def discard_response(link: Link, request: bytes) -> bytes:
+        proxy.hooks, proxy.lossy_links = {}, [link]
+        return request
 
     assert set(run_steps("begin()", "send('aborted')", "transaction.abort()", "begin()")) == {"ok"}
     for index in range(3):
