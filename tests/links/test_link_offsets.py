@@ -48,6 +48,21 @@ def test_offset_stays_after_the_source_has_stopped_listing_its_group(link: Link)
     assert fetch_offset(link.target, name, name) == 4
 
 
+def test_failover_uses_no_offset_from_before_a_group_restarted(link: Link) -> None:
+    source, name = link.source, link.name
+    create_topic(source, name, 2)
+    produce_records(source, name, 10, [0, 1])
+    commit_offsets(source, name, name, {0: 10, 1: 10})
+    link.create()
+    link.start_process()
+    wait_for_offset(link, name, 10)
+    source.run_text_command("group", "drop", name)
+    commit_offsets(source, name, name, {0: 3})
+    wait_for_offset(link, name, 3)
+    link.run_command("cutover", "--accept-data-loss")
+    assert fetch_offset(link.target, name, name, 1) == 0
+
+
 def test_cutover_refuses_an_offset_that_only_the_target_has(link: Link) -> None:
     create_topic(link.source, link.name)
     produce_records(link.source, link.name, 10)

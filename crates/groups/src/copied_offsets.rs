@@ -1,6 +1,6 @@
 //! Offsets that a link copies from its source. They never replace one that a client has committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{CommittedOffset, GroupCommand, GroupKey, GroupStore, PartitionId};
 
@@ -22,8 +22,9 @@ impl GroupStore {
     /// Replaces the copied offsets that a production group has in `topic_ids`, which ascend. Returns
     /// whether the group keeps an offset there that `offsets` does not have.
     ///
-    /// `keeps_absent_offsets` is false only below protocol version 7. A copied offset that `offsets`
-    /// lacks is then deleted, and a client's is no conflict.
+    /// A copied offset that `offsets` lacks is deleted if they have another of its topic, which shows
+    /// that the source does not hide it. `keeps_absent_offsets` is false only below protocol version 7.
+    /// It is then deleted in any case, and a client's is no conflict.
     pub fn copy_offsets(
         &mut self,
         group_id: String,
@@ -35,16 +36,16 @@ impl GroupStore {
         let key = GroupKey { namespace: String::new(), group_id };
         let is_linked = |id: &PartitionId| topic_ids.binary_search(&id.topic_id).is_ok();
         offsets.retain(|id, _| is_linked(id));
+        let listed_topic_ids = BTreeSet::from_iter(offsets.keys().map(|id| id.topic_id));
         let (mut has_conflict, mut partitions) = (false, Vec::new());
         if let Some(group) = self.get_group(&key) {
             for (id, offset) in group.iter_offsets().filter(|(id, _)| is_linked(id)) {
-                if keeps_absent_offsets && !offsets.contains_key(&id) {
+                let is_clients =
+                    group.offsets.get_offset(id).is_some_and(|o| o.leader_epoch != COPIED_EPOCH);
+                let is_deletable = !is_clients && listed_topic_ids.contains(&id.topic_id);
+                if keeps_absent_offsets && !offsets.contains_key(&id) && !is_deletable {
                     has_conflict = true;
-                } else if group
-                    .offsets
-                    .get_offset(id)
-                    .is_some_and(|o| o.leader_epoch != COPIED_EPOCH)
-                {
+                } else if is_clients {
                     has_conflict |= offsets.remove(&id).is_some_and(|copy| copy.offset != offset);
                 } else if !offsets.contains_key(&id) {
                     partitions.push(id);

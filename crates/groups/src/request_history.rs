@@ -242,18 +242,24 @@ impl RequestHistory {
         self.0.lock()[0].insert_entry(effects.changed[0].1, connection_id, Instant::now());
     }
 
-    /// False if that leave is unknown, or precedes `term_start`.
+    /// Whether no other connection has changed what `effects` checks since this one's LeaveGroup. False
+    /// if that leave is unknown, or precedes `term_start`.
     pub(crate) fn is_unchanged_since_leave(
         &self,
         key: &GroupKey,
+        effects: &RequestEffects,
         connection_id: u64,
         term_start: Instant,
     ) -> bool {
-        let effects = RequestEffects::new(key, [], [Subject::Leave(connection_id)], []);
-        let table = &self.0.lock()[0];
-        let change_time = table.find_other_change(effects.any_offset_hash, connection_id);
-        let leave = table.find_entry(effects.checked[0].1);
-        leave.is_some_and(|leave| leave.time >= term_start && change_time < Some(leave.time))
+        let leave_effects = RequestEffects::new(key, [], [Subject::Leave(connection_id)], []);
+        let tables = self.0.lock();
+        let Some(leave) = tables[0].find_entry(leave_effects.checked[0].1) else { return false };
+        let is_unchanged = |&(index, hash): &(usize, u64)| {
+            tables[index].find_other_change(hash, connection_id) < Some(leave.time)
+        };
+        leave.time >= term_start
+            && (is_unchanged(&(0, effects.any_offset_hash))
+                || effects.checked.iter().all(is_unchanged))
     }
 
     /// Records the request, or fails with a retriable error if it may be late. Requests before

@@ -171,9 +171,14 @@ impl<B: GroupBackend> Shard<B> {
     }
 
     /// Whether no other connection has changed the group's offsets since [`Self::record_leave`].
-    pub fn is_unchanged_since_leave(&self, key: &GroupKey, origin: SendOrigin) -> bool {
+    pub fn is_unchanged_since_leave(
+        &self,
+        key: &GroupKey,
+        effects: &RequestEffects,
+        origin: SendOrigin,
+    ) -> bool {
         let history = &self.dependencies.history;
-        history.is_unchanged_since_leave(key, origin.connection_id, self.term_start)
+        history.is_unchanged_since_leave(key, effects, origin.connection_id, self.term_start)
     }
 
     /// Call it in [`Self::lock_table`].

@@ -8,12 +8,17 @@ kept a trial's offsets if the source's group had none.
 **Cause.** The link sent an empty list for each group that the source did not show. Apply deleted the copied offsets that a list lacked, and saw
 a conflict only between two offsets.
 
-**Fix.** Apply deletes nothing. Any offset that the list lacks is a conflict, whether a client or the link wrote it. Only the cut-over asks
+**Fix.** Apply deletes a copied offset only if the list has another of its topic, which proves that no grant hides the topic. Any other offset that the list lacks is a conflict, whether a client or the link wrote it. Only the cut-over asks
 for the groups that the source does not list, so it fails until the operator keeps or drops each.
 
 **Rejected.** Keeping stale copies silently. A group that was dropped in the source in order to start again would then skip its input.
 
-**Tests.** `test_offset_stays_after_the_source_has_stopped_listing_its_group`, `test_cutover_refuses_an_offset_that_only_the_target_has`.
+**Failed attempt.** At first apply deleted nothing. A model-written tester (`failover_uses_offset_of_dropped_group`) dropped a group in the source and let it commit in one
+partition. A failover then used the other partition's old offset, and skipped 100 of 100 records.
+
+**What remains.** A failover cannot ask the source, and still uses the old offsets of a group that was dropped there and has not committed in that topic since.
+
+**Tests.** `test_failover_uses_no_offset_from_before_a_group_restarted`, `test_offset_stays_after_the_source_has_stopped_listing_its_group`, `test_cutover_refuses_an_offset_that_only_the_target_has`.
 
 **Cost.** A tagged field at protocol version 7. A dropped group stays in the copy until it expires, and a group that has only run on the copy
 needs `--keep-offsets`.

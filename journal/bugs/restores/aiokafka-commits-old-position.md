@@ -7,7 +7,8 @@
 **Cause.** After `UNKNOWN_MEMBER_ID`, or after its own LeaveGroup, it commits its position with generation -1, which an empty group accepts.
 
 **Fix.** The connection remembers that its client has lost the membership, and such commits get `UNKNOWN_MEMBER_ID` until it joins or fetches the group's offsets. aiokafka logs that and joins.
-After a LeaveGroup they pass while no other connection has changed the offsets. A replay node keeps that state across a change of coordinator. No format changes.
+After a LeaveGroup they pass while no other connection has changed those offsets. The first version compared all offsets of the group, so one commit of another
+partition refused the client for good (`former_member_cannot_commit`, by a model-written tester; `member_that_has_left_commits_after_a_change_of_other_offsets`). A replay node keeps that state across a change of coordinator. No format changes.
 
 **What remains** is a [limit](../../../docs/reference/limits.md#a-former-member-can-commit-on-a-new-connection): the connection fails between the error and the commit, which aiokafka sends at once.
 Two wider rules were not built. Refusing all such commits after a restore until a member has joined also refuses the reset with a stock tool, just when it is needed.
@@ -17,5 +18,5 @@ Refusing by client ID and host refuses an admin client that has its library's de
 
 **Cost.** An evicted aiokafka member gets the records since its last commit again. A former member that assigns its own partitions at explicit offsets must fetch the group's offsets before it commits.
 
-One run of each client unsubscribed, assigned its own partition, and committed. Java, kafka-python and aiokafka now get `CommitFailed` if another client has committed in between and they
+One run of each client unsubscribed, assigned its own partition, and committed. Java, kafka-python and aiokafka now get `CommitFailed` if another client has committed that partition in between and they
 seek to an explicit offset. They pass without that other commit, or if they start at the group's offset. librdkafka gets `UNKNOWN_MEMBER_ID` in all three cases, as in release 0.4. kafkajs cannot assign its own partitions.

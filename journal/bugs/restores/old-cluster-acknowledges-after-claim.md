@@ -10,6 +10,11 @@
 the claim of an earlier restore for that of a successor, so the catalog records which UID has committed the last claim. One that has never
 claimed, such as a drill, never stops.
 
+The first version also trusted the `owner` of an unfinished copy. After `move-store` to a prefix that a drill had once claimed, a healthy node marked itself as superseded
+(`drill_on_bucket_copy_stops_original_node`, by a model-written tester; `test_move_to_the_prefix_of_a_drill_stops_no_node`). No successor counts now until the move has finished.
+Comparing the claims' generations was tried first, and failed: the drill's can be as high as the move's. By reading, a node whose
+`object_store_url` names such a prefix by mistake, without a move, still stops.
+
 **What remains.** Old nodes acknowledge until their next read of `owner`, up to 15 s, and for ever if they reach neither the store nor a
 restored node. They then receive the same messages as a cluster that nobody has restored and whose store is down. That one must go on,
 since production does not depend on the store.

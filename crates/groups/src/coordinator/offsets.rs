@@ -148,28 +148,28 @@ impl<B: GroupBackend> Coordinator<B> {
         }
 
         let names = Vec::from_iter(request.topics.iter().map(|topic| topic.name.as_str()));
-        let partitions = request.topics.iter().flat_map(|topic| {
-            topic.partitions.iter().map(|entry| (topic.name.as_str(), entry.partition_index))
-        });
+        let create_standalone_effects = |tolerates_refusal| {
+            let partitions = request.topics.iter().flat_map(|topic| {
+                topic.partitions.iter().map(|entry| (topic.name.as_str(), entry.partition_index))
+            });
+            RequestEffects::for_standalone_commit(&key, &names, partitions, tolerates_refusal)
+        };
+        // aiokafka commits its old position in this form before it joins again.
+        let former_member_effects = (generation < 0
+            && producer.is_none()
+            && context.connection_flags.is_former_member(&key.group_id))
+        .then(|| create_standalone_effects(true));
         let effects = match (&producer, generation) {
             (Some(producer), _) => {
                 RequestEffects::for_member_commit(&key, &producer.transactional_id, &names)
             }
-            (None, ..0) => RequestEffects::for_standalone_commit(
-                &key,
-                &names,
-                partitions,
-                context.tolerates_refusal(),
-            ),
+            (None, ..0) => create_standalone_effects(context.tolerates_refusal()),
             _ => RequestEffects::for_member_commit(&key, member_id, &names),
         };
         let mut results = Vec::new();
         let commit = shard.lock_table(|table, now| {
-            // aiokafka commits its old position in this form before it joins again.
-            if generation < 0
-                && producer.is_none()
-                && context.connection_flags.is_former_member(&key.group_id)
-                && !shard.is_unchanged_since_leave(&key, context.origin)
+            if let Some(effects) = &former_member_effects
+                && !shard.is_unchanged_since_leave(&key, effects, context.origin)
             {
                 return Err(ResponseError::UnknownMemberId);
             }

@@ -54,6 +54,18 @@ async fn member_that_has_left_commits_until_another_client_does() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn member_that_has_left_commits_after_a_change_of_other_offsets() {
+    let mut member = Client::start_production();
+    rebalance_clients(&mut [&mut member]).await;
+    member.leave_group().await.unwrap();
+    sleep_ms(1).await;
+    let other = Client { delayed_origin: Some(create_origin(1)), ..member.create_peer(&[]) };
+    other.commit_offset("sensors", 7).await.unwrap();
+    sleep_ms(1).await;
+    assert_eq!(commit_without_generation(&member, 2).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn replaced_static_member_is_fenced_after_a_failover() {
     for has_expired in [false, true] {
         let mut old = Client::start_production().with_instance_id("worker");

@@ -81,10 +81,14 @@ impl Ownership {
     }
 
     /// Returns the UID of a restored cluster that has taken the prefix from this one. A restored
-    /// cluster that has never claimed it, such as a drill, has no successor.
+    /// cluster that has never claimed it, such as a drill, has no successor, and neither has a
+    /// cluster before its first claim at a move's destination, whose marker can be of any history.
     fn find_successor(&self) -> Option<u64> {
         let (marker, map) = (self.get_marker().ok()?, self.client.cluster.map.load());
         let binding = map.object_store.as_ref()?;
+        if binding.last_move.as_ref().is_some_and(|last| last.claim == binding.claim) {
+            return None;
+        }
         let was_owner = !map.is_restored() || binding.claimant_uid == map.cluster_uid;
         let is_taken = was_owner && !binding.claim.covers(marker.claim);
         let is_later = |uid: &u64| *uid != map.cluster_uid && !map.predecessor_uids.contains(uid);

@@ -1,0 +1,54 @@
+"""A drill's claim of a copy of the prefix does not affect the original cluster."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+from support.backups import run_checked_tool
+from support.cluster import Cluster
+from support.waiting import wait_until
+
+
+def test_move_to_the_prefix_of_a_drill_stops_no_node(tmp_path: Path) -> None:
+    store, copy, backup = (tmp_path / name for name in ("store", "copy", "backup"))
+    for name in ("store", "original", "drill"):
+        (tmp_path / name).mkdir()
+
+    def open_cluster(name: str, prefix: Path) -> contextlib.closing[Cluster]:
+        settings = {"initial_shard_count": 1, "segment_size_kb": 64}
+        cluster = Cluster(tmp_path / name, settings | {"object_store_url": f"file://{prefix}"})
+        cluster.create_nodes(3)
+        return contextlib.closing(cluster)
+
+    with open_cluster("original", store) as original, open_cluster("drill", copy) as drill:
+        original.initialize()
+        original.create_topic("orders", 1)
+        original.run_command("produce", "orders", input_text=f"{'x' * 1000}\n" * 500)
+        wait_until(lambda: any(store.glob("*/*/*")), "an upload")
+        original.stop_nodes(original.nodes)
+        for node in original.nodes.values():
+            run_checked_tool("backup", "create", "--data-dir", node.data_dir, "--to", backup)
+        shutil.copytree(store, copy)
+
+        arguments = ["--from", backup, "--plan", backup / "drill.plan"]
+        run_checked_tool("restore", "plan", *arguments)
+        for node_id, node in drill.nodes.items():
+            options = ["--node-id", node_id, "--data-dir", node.data_dir]
+            run_checked_tool("restore", "node", *arguments, *options)
+        drill.restart_nodes(drill.nodes)
+        drill.run_command("cluster", "claim-objects")
+        drill.stop_nodes(drill.nodes)
+
+        original.restart_nodes(original.nodes)
+        original.wait_until_healthy()
+        original.run_text_command("cluster", "move-store", f"file://{copy}")
+        original.stop_nodes([1])
+        original.nodes[1].update_settings(object_store_url=f"file://{copy}")
+        original.start_nodes([1])
+
+        def is_copy_refused() -> bool:
+            assert original.nodes[1].is_running()
+            result = original.attempt_command("cluster", "status", "--json", node_ids=[1])
+            return "another copy of it has claimed the prefix" in result.stdout
+
+        wait_until(is_copy_refused, "node 1 to refuse the copy", interval_s=0.2)
