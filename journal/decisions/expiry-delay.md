@@ -37,5 +37,5 @@ Only the last was built. The others were reasoned about, not measured.
 A second index entry and 16 more bytes for each lease. The controller commits its four ticks a second during stalls too. While a node
 is dead and not removed, each new leader of the controller stalls the clock for `rebuild_timeout_ms` again, within the same bound.
 
-A cluster whose replay nodes are all down expired nothing up to release 0.4. Its agents get no leader from Metadata, so they send no other request that
-would show which forks they use. [That request now counts](../bugs/forks/dead-replay-node-stops-expiry.md).
+A cluster whose replay nodes are all down still expires nothing. Its agents get no leader from Metadata, so they send no request that
+would show which forks they use.

@@ -10,9 +10,9 @@ from confluent_kafka import Consumer, TopicPartition
 
 from support.clients import ConfluentClient
 from support.clocks import get_time_ms
-from support.cluster import Cluster
+from support.cluster import Cluster, run_cluster
 from support.http import HttpClient, Response, get_records_path
-from support.transactions import open_consumer, start_producer
+from support.transactions import open_consumer, start_producer, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
 
@@ -78,6 +78,9 @@ def test_rerun_reads_each_partition_without_an_offset_from_its_start(
     offsets = [fetch_commit(branch, name, topic, i).offset for topic in topics for i in range(2)]
     assert offsets == [1, 0, 0, 0, 0, 0]
     assert fetch_commit(branch, "not-copied", name).offset < 0
+    for _ in range(2):
+        branch = create_branch(api, name, topics=topics, parent=branch["name"]).parse_json()
+        assert [fetch_commit(branch, name, topic).offset for topic in topics] == [1, 0, 0]
     response = create_branch(api, name, copy_groups=[name, "missing"], **fields)
     assert_refusal(response, "no group that matches missing")
     cluster.run_command("topic", "delete-records", name, "--before=1:1")
@@ -106,6 +109,22 @@ def test_copied_offset_keeps_its_metadata(cluster: Cluster, api: HttpClient, top
     assert [(commit.offset, commit.metadata) for commit in commits] == expected
 
 
+def test_large_metadata_of_one_group_stops_no_branch_point(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, node_count=1) as cluster:
+        api, client = cluster.open_http(1), ConfluentClient(cluster.bootstrap_servers)
+        client.create_topic("wide", 1100)
+        client.create_topic("orders", 1)
+        with contextlib.closing(open_consumer(cluster, "wide")) as consumer:
+            for first in range(0, 1100, 100):
+                offsets = [TopicPartition("wide", first + i, 0, "x" * 4000) for i in range(100)]
+                consumer.commit(offsets=offsets, asynchronous=False)
+        commit_offset(cluster, "orders", 0, "small")
+        timestamp = wait_for_branch_point(api, "orders")
+        branch = create_branch(api, "orders", timestamp=timestamp).parse_json()
+        assert fetch_commit(branch, "orders", "orders").metadata == "small"
+        assert b"too much metadata" in create_branch(api, "wide", timestamp=timestamp).body
+
+
 def attempt_fork(api: HttpClient, topic: str, time_ms: int) -> Response:
     return api.send_request("POST", "/v1/forks", {"parent": topic, "timestamp": str(time_ms)})
 
@@ -116,6 +135,20 @@ def get_separating_time_ms() -> int:
     time_ms = get_time_ms()
     time.sleep(0.3)
     return time_ms
+
+
+def test_fork_at_a_time_before_a_retained_marker_is_refused(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    producer, times_ms = start_producer(cluster, topic), []
+    for value in (b"before", b"after", b"retained"):
+        times_ms.append(get_separating_time_ms())
+        write_value(producer, topic, value)
+        producer.commit_transaction(TIMEOUT_S)
+    # The offset 3 is the second marker.
+    cluster.run_command("topic", "delete-records", topic, "--before=0:3")
+    assert_refusal(attempt_fork(api, topic, times_ms[1]), "has deleted its records")
+    assert attempt_fork(api, topic, get_separating_time_ms()).status == 201
 
 
 @pytest.mark.parametrize("start_offset", [3, 4])

@@ -229,6 +229,70 @@ def test_late_conflict_splits_no_transaction(
             assert status == "promoted_with_conflict"
 
 
+def test_transaction_of_an_earlier_promotion_excuses_no_conflict(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str
+) -> None:
+    confluent.create_topic(name, 2, PROMOTABLE)
+    for delay_ms in range(0, 40, 2):
+        api.create_fork(fork := f"{name}-{delay_ms}", name)
+        producer = open_transaction(cluster, fork, *[(i, f"{fork}-old-{i}", "") for i in range(2)])
+        producer.commit_transaction(TIMEOUT_S)
+        wait_until(lambda f=fork: promote_fork(api, f)["status"] == "promoted", "the promotion")
+        for partition in range(2):
+            append_pair(api, fork, f"{fork}-{partition}", fork, partition)
+        writer = threading.Timer(delay_ms / 1000, append_pair, [api, name, f"{fork}-1", "late", 1])
+        writer.start()
+        report = promote_fork(api, fork)
+        writer.join()
+        assert api.read_values(name, 1)[-1] == "late"
+        assert not any(partition["has_transactions"] for partition in report["partitions"])
+
+
+@pytest.mark.parametrize("mode", ["severed", "continuous"])
+@pytest.mark.parametrize("is_open", [False, True])
+def test_deleted_transaction_refuses_a_narrow_fork_only_if_it_was_open(
+    cluster: Cluster,
+    confluent: ConfluentClient,
+    api: HttpClient,
+    name: str,
+    fork: str,
+    mode: str,
+    is_open: bool,
+) -> None:
+    confluent.create_topic(name, 1, PROMOTABLE)
+    producer = open_transaction(cluster, name, (0, "key", "deleted"), timestamp=1000)
+    if not is_open:
+        end_transaction(api, name, producer.commit_transaction)
+    append_pair(api, name, "plain", "retained")
+    api.create_fork(fork, name, mode=mode, history_ms=3_600_000)
+    append_pair(api, fork, "key", "fork")
+    if is_open:
+        end_transaction(api, name, producer.commit_transaction)
+    producer = open_transaction(cluster, name, (0, "unrelated", "later"))
+    end_transaction(api, name, producer.commit_transaction)
+    cluster.run_command("topic", "delete-records", name, "--before=0:1")
+    assert promote_fork(api, fork)["status"] == ("refused" if is_open else "promoted")
+
+
+def test_continuous_fork_equals_its_busy_parent_after_a_promotion(
+    confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, PROMOTABLE)
+    api.create_fork(fork, name, mode="continuous")
+    api.append_values(fork, [f"own-{index}" for index in range(100)])
+    assert promote_fork(api, fork)["status"] == "promoted"
+
+    def append_values() -> None:
+        for index in range(300):
+            api.append_values(name, [str(index)])
+
+    writer = threading.Thread(target=append_values)
+    writer.start()
+    while writer.is_alive():
+        diff = api.fetch_json("GET", f"/v1/forks/{fork}/diff", compare="content")
+        assert diff["differences"] == []
+
+
 def test_insertion_after_offsets_without_records_gets_the_previous_timestamp(
     cluster: Cluster, api: HttpClient, topic: str, fork: str
 ) -> None:

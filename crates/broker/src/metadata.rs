@@ -231,10 +231,6 @@ pub(crate) async fn describe_metadata(
         topic.error_code == 0
     });
     let routes = client.create_routes();
-    // A client that gets no leader sends no other request that would show which forks it uses.
-    if routes.are_to_replay_nodes() && routes.map.replay.is_out_of_service() {
-        client.access.directory.uses.record_use(client.principal.create_fork_use(None));
-    }
     let mut response = MetadataResponse::default()
         .with_brokers(describe_brokers!(routes, MetadataResponseBroker, with_node_id))
         .with_cluster_id(Some(client.access.cluster.config.cluster_id.clone().into()))

@@ -22,6 +22,8 @@ const RECORDING_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A point is one Raft entry.
 const MAX_POINT_BYTES: u64 = 4 << 20;
+/// The offsets' metadata in one point. No branch can copy more.
+const MAX_METADATA_BYTES: u64 = 1 << 20;
 /// Bounds one call on the controller's task.
 const SWEPT_BYTES_PER_ROUND: u64 = 1 << 20;
 
@@ -72,6 +74,7 @@ async fn query_end_offsets(
 fn encode_topics(
     mut offsets_by_topic: BTreeMap<TopicId, TopicOffsets>,
     groups: &GroupOffsets,
+    max_bytes: u64,
 ) -> EncodedTopics {
     for (group_id, offsets) in groups {
         for CopiedOffset { partition: PartitionId { topic_id, index }, offset, metadata } in offsets
@@ -91,11 +94,39 @@ fn encode_topics(
             }
         }
     }
-    offsets_by_topic.into_iter().map(|(id, offsets)| (id, offsets.encode())).collect()
+    let encode_all = |topics: &BTreeMap<TopicId, TopicOffsets>| -> EncodedTopics {
+        topics.iter().map(|(id, offsets)| (*id, offsets.encode())).collect()
+    };
+    let point = BranchPoint { time_ms: 0, topics: encode_all(&offsets_by_topic) };
+    let excess_bytes = point.count_bytes().saturating_sub(max_bytes);
+    match omit_largest_metadata(&mut offsets_by_topic, excess_bytes) {
+        true => encode_all(&offsets_by_topic),
+        false => point.topics,
+    }
+}
+
+/// Omits at least `excess_bytes`, and all above [`MAX_METADATA_BYTES`], so that one group's metadata
+/// does not stop the points of all. Returns whether it has omitted any.
+fn omit_largest_metadata(topics: &mut BTreeMap<TopicId, TopicOffsets>, excess_bytes: u64) -> bool {
+    let groups = topics.values_mut().flat_map(|topic| topic.metadata.values_mut());
+    let mut groups = Vec::from_iter(
+        groups.map(|group| (group.values().map(|text| text.len() as u64).sum::<u64>(), group)),
+    );
+    groups.sort_by_key(|(byte_count, _)| *byte_count);
+    let total_bytes: u64 = groups.iter().map(|(byte_count, _)| byte_count).sum();
+    let max_bytes = total_bytes.saturating_sub(excess_bytes).min(MAX_METADATA_BYTES);
+    let mut cumulative_bytes = 0;
+    for (byte_count, group) in groups {
+        cumulative_bytes += byte_count;
+        if cumulative_bytes > max_bytes {
+            group.clear();
+        }
+    }
+    total_bytes > max_bytes
 }
 
 /// Returns `None` if no offset has changed since the latest point.
-async fn read_new_point(replica: &CatalogReplica) -> Result<Option<BranchPoint>> {
+async fn read_new_point(replica: &CatalogReplica, max_bytes: u64) -> Result<Option<BranchPoint>> {
     let cluster = &*replica.cluster;
     let topic_ids =
         BTreeSet::from_iter(cluster.map.load().iter_topics().map(|topic| topic.placement.root_id));
@@ -127,7 +158,7 @@ async fn read_new_point(replica: &CatalogReplica) -> Result<Option<BranchPoint>>
     // An idle cluster takes no quorum round.
     let (topics, latest_point) = replica.read_local(read_catalog.clone()).await;
     let unconfirmed_topics =
-        encode_topics(query_end_offsets(cluster, &topics, false).await?, &groups);
+        encode_topics(query_end_offsets(cluster, &topics, false).await?, &groups, max_bytes);
     if latest_point.as_ref().is_some_and(|point| point.topics == unconfirmed_topics) {
         return Ok(None);
     }
@@ -138,7 +169,7 @@ async fn read_new_point(replica: &CatalogReplica) -> Result<Option<BranchPoint>>
         selection.correct_offsets("", &mut groups);
         topics.iter_mut().for_each(|(&id, offsets)| offsets.add_cuts(id, &selection));
     }
-    let topics = encode_topics(topics, &groups);
+    let topics = encode_topics(topics, &groups, max_bytes);
     let is_new = latest_point.is_none_or(|point| point.topics != topics);
     Ok(is_new.then(|| BranchPoint { time_ms: cluster.get_current_time_ms(), topics }))
 }
@@ -178,8 +209,9 @@ impl Sweep {
 async fn update_points(replica: &CatalogReplica, sweep: &mut Sweep, budget: u64) -> Result<()> {
     // First, so that a deletion or trim that the new point misses starts another sweep.
     let pruned_times_ms = sweep.list_prunable_times(replica).await;
-    let mut added_point = read_new_point(replica).await?.filter(|point| !point.topics.is_empty());
     let max_bytes = MAX_POINT_BYTES.min(budget / 2);
+    let mut added_point =
+        read_new_point(replica, max_bytes).await?.filter(|point| !point.topics.is_empty());
     if let Some(point) = added_point.take_if(|point| point.count_bytes() > max_bytes) {
         let byte_count = point.count_bytes();
         tracing::warn!(byte_count, max_bytes, "a branch point is too large to be recorded");

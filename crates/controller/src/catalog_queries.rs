@@ -185,7 +185,7 @@ fn get_copied_offsets(
         copied.partition.topic_id = forks.get(&copied.partition.topic_id)?.id;
         Some((copied.partition, copied))
     };
-    let includes_missing = includes_missing && !entry.branch.rerun_topics.is_empty();
+    let includes_missing = includes_missing && entry.branch.reads_missing_partitions();
     let partitions = forks.values().filter(|_| includes_missing).flat_map(|fork| {
         (0..fork.placement.partition_count).map(|index| PartitionId { topic_id: fork.id, index })
     });

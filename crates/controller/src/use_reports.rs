@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use forklog_cluster::Cluster;
 use forklog_cluster::protocol::UseReport;
-use forklog_core::{Feature, NodeId};
+use forklog_core::NodeId;
 
 const MAX_REPORT_AGE_MS: u64 = 5000;
 
@@ -38,14 +38,14 @@ impl ReportTable {
         self.0.get(&node_id).filter(|node| node.silence_ms < MAX_REPORT_AGE_MS)?.reported_ms
     }
 
-    /// Whether clients can use all forks: each shard has a leader, and those and all serving replay
-    /// nodes report.
+    /// Whether clients can use all forks: each shard has a leader, a replay node serves if the
+    /// cluster has any, and all those nodes report.
     pub fn are_forks_served(&self, cluster: &Cluster) -> bool {
         let (map, view) = (cluster.map.load(), cluster.gossip.get_view());
         let is_reporting = |node_id| self.get_recent_report_ms(node_id).is_some();
         let has_leader = |shard_id| view.get_shard(shard_id).leader.is_some_and(is_reporting);
         map.iter_shards_in_use().all(has_leader)
-            && (!map.replay.is_out_of_service() || map.supports(Feature::WaitingAgentUses))
+            && (!map.replay.is_in_use() || map.replay.iter_serving_ids().next().is_some())
             && map.replay.iter_serving_ids().all(is_reporting)
     }
 

@@ -127,8 +127,10 @@ define_features! {
     CompleteCopiedOffsets since 7,
     /// A descriptor names each cut producer once, and a fork observes only its own partitions.
     WideTransactionForks since 7,
-    /// While no replay node serves, an agent's Metadata request renews its forks, so others can expire.
-    WaitingAgentUses since 7,
+    /// A shard records that a promotion has finished its transactions after a conflict.
+    RecordedOverwrites since 7,
+    /// The end of a continuous fork comes with the number of its promoted offsets.
+    PromotedOffsetCounts since 7,
     /// A base's fence does not refuse a fork that has only inserted records.
     UnfencedInsertions since 7,
     /// A running group starts a recreated topic at its first record.

@@ -1,15 +1,16 @@
 //! Answers which records of a partition lie before a point. It writes nothing to a shard, and reads
 //! blocks only for a time that cannot be left to the first use.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use forklog_admission::CallMeter;
 use forklog_api::MIN_COMPACTION_LAG_MS;
 use forklog_cluster::protocol::{PartitionAddress, PartitionQuery, PointRequest, QueryPoints};
 use forklog_cluster::{RequestError, Result, TrafficClass};
-use forklog_core::ShardId;
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{Log, LogSource, Shard};
+use forklog_core::{Feature, ShardId};
 use forklog_logs::{PartitionReader, ShardAccess};
 use futures::future::try_join_all;
 
@@ -18,22 +19,22 @@ use crate::service::ShardService;
 use crate::time_search::TimeSearch;
 use crate::transaction_cuts::find_cuts;
 
-/// Whether the topic `source` can have deleted a record from `time_ms` or later. `contents` are its
-/// records. The start of a fork never moves.
+/// Whether the topic `source` can have deleted a record from `time_ms` or later. It has records in
+/// `offsets`. The start of a fork never moves.
 fn may_have_trimmed_time(
     shard: &Shard,
     source: &LogSource,
-    contents: &Prefix,
+    offsets: Range<i64>,
     time_ms: i64,
 ) -> bool {
     !source.is_fork()
-        && contents.start > source.first_offset
+        && offsets.start > source.first_offset
         && shard.get_log(source.log_id).is_some_and(|log| {
             let logs = [log].into_iter().chain(shard.get_base_log(source.log_id));
             match logs.filter_map(Log::get_max_trimmed_time_ms).max() {
                 Some(trimmed_time_ms) => trimmed_time_ms >= time_ms,
                 // An idle partition would otherwise refuse all times for good.
-                None => contents.start < contents.end,
+                None => !offsets.is_empty(),
             }
         })
 }
@@ -76,7 +77,8 @@ impl Cut {
         };
         let mut prefix = contents.clone();
         if let Some(time_ms) = end_time_ms {
-            let is_trimmed = may_have_trimmed_time(shard, source, contents, time_ms);
+            let is_trimmed =
+                may_have_trimmed_time(shard, source, contents.start..contents.end, time_ms);
             if contents.base.id != 0 || is_trimmed {
                 let candidate =
                     shard.find_timestamp_candidate(source, contents, contents.start, time_ms)?;
@@ -109,11 +111,22 @@ impl Cut {
         let mut search = TimeSearch::new(reader, &prefix);
         let (end_offset, point_time_ms) = match self.point {
             PointRequest::Timestamp(time_ms) | PointRequest::ResolvedTimestamp(time_ms) => {
-                let (offset, contents) = (search.find_offset(time_ms).await?, prefix.clone());
-                let is_trimmed = move |access: ShardAccess, log: &PartitionAddress| {
-                    Ok(may_have_trimmed_time(access.shard, &log.source, &contents, time_ms))
+                let offset = search.find_offset(time_ms).await?;
+                let query_is_trimmed = |offsets: Range<i64>| {
+                    let check = move |access: ShardAccess, log: &PartitionAddress| {
+                        Ok(may_have_trimmed_time(access.shard, &log.source, offsets, time_ms))
+                    };
+                    reader.logs.query_shard(&reader.address, check)
                 };
-                if offset == start && reader.logs.query_shard(&reader.address, is_trimmed).await? {
+                // Markers and holes can precede the first record.
+                if query_is_trimmed(start..end).await?
+                    && let first_offset = match offset == start {
+                        true => start,
+                        false => search.find_first_record().await?,
+                    }
+                    && offset <= first_offset
+                    && query_is_trimmed(first_offset..end).await?
+                {
                     return Err(RequestError::invalid_config(format!(
                         "the fork point of partition {partition} can be below {start}, up to which the parent has deleted its records; choose a later time"
                     )));
@@ -167,11 +180,7 @@ impl Cut {
 }
 
 /// See [`Shard::get_source_compacted_offsets`] for `compacted`.
-fn check_linked_point(
-    partition: u32,
-    prefix: &Prefix,
-    compacted: std::ops::Range<i64>,
-) -> Result<()> {
+fn check_linked_point(partition: u32, prefix: &Prefix, compacted: Range<i64>) -> Result<()> {
     if (prefix.start.max(compacted.start) + 1..compacted.end).contains(&prefix.end) {
         return Err(RequestError::invalid_config(format!(
             "the fork point {} of partition {partition} is below {}, up to which the link's source may have been compacted, so the fork would lack keys; choose a later point, or wait until the link has copied that far",
@@ -204,15 +213,24 @@ pub(crate) async fn answer_point_query(
             }
         }
         let meter = CallMeter::new(&service.admission, TrafficClass::Fork, principal_key);
+        let counts_promotions = service.cluster.supports(Feature::PromotedOffsetCounts);
         let read_shard = move |machine: &mut ShardMachine, _term, is_confirmed: bool| {
             let _timer = meter.start_timer();
             let read_partition = |(source, point): &PartitionQuery| {
-                let contents = match point {
+                let mut contents = match point {
                     PointRequest::Continuous => {
                         machine.shard.get_continuous_prefix(source, catalog_index)?
                     }
                     _ => machine.shard.get_contents(source, catalog_index)?,
                 };
+                if counts_promotions
+                    && source.prefix.is_continuous
+                    && matches!(point, PointRequest::ResolvedEnd)
+                {
+                    let promotions = machine.shard.get_promotions(source.log_id).iter();
+                    contents.promoted_offset_count =
+                        promotions.map(|p| p.parent_offsets.end - p.parent_offsets.start).sum();
+                }
                 let (offsets, is_resolved) = (contents.start..contents.end, contents.is_resolved());
                 let cut = Cut { point: *point, history_ms, now_ms };
                 let bounded = cut.bound_prefix(&machine.shard, source, &contents)?;

@@ -87,6 +87,11 @@ impl<'a> TimeSearch<'a> {
         Ok(self.prefix.end)
     }
 
+    /// Returns the offset of the first record that has a timestamp, or the end.
+    pub async fn find_first_record(&self) -> Result<i64> {
+        Ok(self.find_timestamp(self.prefix.start, 0).await?.unwrap_or(self.prefix.end))
+    }
+
     /// Returns the time with which the first record from `offset` that has a timestamp counts.
     pub async fn find_time(&mut self, offset: i64) -> Result<Option<i64>> {
         let Some(offset) = self.find_timestamp(offset, 0).await? else { return Ok(None) };

@@ -1,7 +1,7 @@
 //! Finds the transactions that are open at a fork point in the past. It reads at most one section of
 //! each log. See `docs/internals/committed-reads.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -31,7 +31,8 @@ impl TransactionSpan {
 }
 
 /// Returns the transactions of the boundary's section that start below its end, oldest first. It
-/// reads no batch below the boundary's start.
+/// reads no batch below the boundary's start. If the section has any, the first span stands for
+/// their transactions, and a further one without a producer ends at each marker that can be theirs.
 pub(crate) async fn list_transaction_spans(
     reader: &PartitionReader<'_>,
     LogBoundary { log_id, offsets, open }: &LogBoundary,
@@ -40,8 +41,11 @@ pub(crate) async fn list_transaction_spans(
         producer_id: Some(start.producer_id),
         offsets: start.first_offset..i64::MAX,
     }));
-    if open.scan_offset < offsets.start {
-        let first_offset = spans.first().map_or(open.scan_offset, |span| span.offsets.start);
+    let first_offset = spans.first().map_or(open.scan_offset, |span| span.offsets.start);
+    let is_partial = open.scan_offset < offsets.start;
+    // The producers whose next marker ends no transaction with unread batches.
+    let mut known_ids = BTreeSet::new();
+    if is_partial {
         spans = vec![TransactionSpan { producer_id: None, offsets: first_offset..i64::MAX }];
     }
     let mut open_indexes = BTreeMap::from_iter(spans.iter().map(|s| s.producer_id).zip(0..));
@@ -63,7 +67,12 @@ pub(crate) async fn list_transaction_spans(
                 if let Some(index) = open_indexes.remove(&producer_id) {
                     spans[index].offsets.end = batch.get_end_offset();
                 }
+                if is_partial && known_ids.insert(producer_id) {
+                    let offsets = first_offset..batch.get_end_offset();
+                    spans.push(TransactionSpan { producer_id: None, offsets });
+                }
             } else if header.is_transactional {
+                known_ids.extend((header.base_sequence == 0).then_some(producer_id));
                 open_indexes.entry(producer_id).or_insert_with(|| {
                     let offsets = batch.base_offset..i64::MAX;
                     spans.push(TransactionSpan { producer_id, offsets });

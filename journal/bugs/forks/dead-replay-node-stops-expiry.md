@@ -6,8 +6,8 @@
 
 **Cause.** The lease clock stood still on purpose: an agent that gets no leader sends only Metadata requests, which renewed nothing.
 
-**Fix.** While no replay node serves, an agent's Metadata request renews all its forks. So the clock runs, with the usual bound for a silent node. This needs protocol version 7.
+**Failed attempt.** While no replay node served, an agent's Metadata request renewed all its forks, and the clock ran. A model-written tester then lost a branch that was
+in use, with `replay_outage_expires_used_branch`: a branch's credential and an agent's Metadata list only replay nodes, so its retries reach no node. A lost fork is worse
+than a late expiry, so the change was undone, and the bug is open. A second lease clock for the forks of services was not built.
 
-**Test.** `only_forks_of_waiting_agents_stay_while_no_replay_node_serves`.
-
-**Cost.** An agent that reaches no node at all for `rebuild_timeout_ms` and its lease loses its fork, as with any other outage of its network.
+**Tests.** `no_fork_expires_while_no_replay_node_serves` guards against that loss. `tests/known_bugs/dead_replay_node_stops_expiry.py` is an expected failure.

@@ -135,7 +135,7 @@ pub struct PartitionPromotion {
     /// The offsets of `promoted_ranges` that have no record.
     #[tag(160)]
     pub skipped_record_count: i64,
-    /// The fork has had transactions here, so `pending_record_count` includes markers and aborted records.
+    /// The pending offsets, or else the last promoted ones, have transactions, and so markers and aborted records.
     #[tag(109)]
     pub has_transactions: bool,
 }

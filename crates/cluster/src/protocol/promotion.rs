@@ -61,6 +61,9 @@ pub struct RecordScope {
     /// The request was sent at most this long ago. It asks for `has_later_records`.
     #[tag(220)]
     pub max_request_age: Option<Duration>,
+    /// To store in [`forklog_core::shard::SkippedRecords`].
+    #[tag(228)]
+    pub overwriting_count: Option<i64>,
 }
 
 /// The keys that all searches of a query look for.
@@ -98,6 +101,9 @@ pub struct PartitionResult {
     /// Whether a pending record can have been appended after the request was sent.
     #[tag(221)]
     pub has_later_records: bool,
+    /// That of the [`forklog_core::shard::SkippedRecords`] of the partition's last promotion.
+    #[tag(229)]
+    pub overwriting_count: Option<i64>,
 }
 
 /// `None` if the fork has no own record there. Only REQUEST_TIMED_OUT leaves the outcome unknown.

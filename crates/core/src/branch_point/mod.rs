@@ -40,7 +40,8 @@ pub struct TopicOffsets {
     pub groups: BTreeMap<String, Vec<(u32, i64)>>,
     /// Ascending by partition: the transactions below the end offsets that the point lacks.
     pub cuts: Vec<(u32, TransactionCut)>,
-    /// By group ID and partition: each offset's metadata, unless that is empty.
+    /// By group ID and partition: each offset's metadata, unless that is empty. A group without
+    /// any entry had too much to record.
     pub metadata: OffsetMetadata,
 }
 

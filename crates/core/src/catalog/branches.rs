@@ -44,6 +44,16 @@ pub struct Branch {
     pub rerun_topics: Vec<String>,
     #[tag(161)]
     pub uncommitted_record_count: Option<i64>,
+    /// Assigned by the catalog. Whether an ancestor, which can be dropped, is a rerun.
+    #[tag(231)]
+    pub descends_from_rerun: bool,
+}
+
+impl Branch {
+    /// Whether a copied group starts at the first record of each partition in which it has no offset.
+    pub fn reads_missing_partitions(&self) -> bool {
+        self.descends_from_rerun || !self.rerun_topics.is_empty()
+    }
 }
 
 /// By group ID: the encoded offsets that the group had committed for the parents of a branch's forks.
@@ -114,6 +124,9 @@ impl Catalog {
         if branch.point_time_ms.is_some() || self.map.supports(crate::Feature::BranchPoints) {
             self.check_offsets_are_retained(&copied_offsets)?;
         }
+        let parent = branch.parent.as_ref().and_then(|(id, _)| self.branches.get(id));
+        branch.descends_from_rerun = self.map.supports(crate::Feature::CompleteCopiedOffsets)
+            && parent.is_some_and(|parent| parent.branch.reads_missing_partitions());
         let branch_id = self.allocate_id();
         branch.id = branch_id;
         self.insert_branch(

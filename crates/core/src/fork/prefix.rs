@@ -47,6 +47,10 @@ pub struct Prefix {
     pub cuts: Vec<TransactionCut>,
     #[tag(106)]
     pub activity: Option<Box<TransactionActivity>>,
+    /// Only in the resolved end of a continuous fork: the offsets that its promotions have taken in
+    /// its parent, which it does not show.
+    #[tag(230)]
+    pub promoted_offset_count: i64,
 }
 
 impl Prefix {

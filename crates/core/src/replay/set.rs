@@ -70,11 +70,6 @@ impl ReplaySet {
         members.map(|(node_id, node)| (*node_id, node))
     }
 
-    /// Whether agents need a replay node, and none serves.
-    pub fn is_out_of_service(&self) -> bool {
-        self.is_in_use() && self.iter_serving_ids().next().is_none()
-    }
-
     pub fn iter_serving_ids(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().filter(|(_, node)| node.is_serving()).map(|(node_id, _)| *node_id)
     }

@@ -39,6 +39,10 @@ pub struct SkippedRecords {
     pub key_count: u64,
     /// The first ones, for the report of a repeated request. Only the last promotion keeps them.
     pub conflicts: Vec<Conflict>,
+    /// Present if the records entered without a check, to finish transactions after a conflict. It is
+    /// the `final_record_count` of that promotion, whose repetition reports the conflict again.
+    #[tag(227)]
+    pub overwriting_count: Option<i64>,
 }
 
 /// Batches that were sent ahead of their promotion, since one large entry would delay production's

@@ -131,6 +131,7 @@ fn creation_fails_if_a_trim_has_passed_a_copied_offset_since_its_preparation() {
             rerun_topics: Vec::new(),
             uncommitted_record_count: None,
             has_reused_name: false,
+            descends_from_rerun: false,
             id: 0,
             name: "rewind".into(),
             owner: "agent-1".into(),

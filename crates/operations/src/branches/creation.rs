@@ -317,6 +317,7 @@ async fn commit_branch(
         let branch = Branch {
             id: 0,
             has_reused_name: false,
+            descends_from_rerun: false,
             name: name.clone(),
             owner: principal.get_owner_name().into(),
             owner_id: principal.get_owner_id(),

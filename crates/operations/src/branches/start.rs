@@ -76,7 +76,13 @@ impl BranchStart {
                 if matches_any_pattern(&options.copy_groups, &group_id)
                     && principal.can_use_group(&group_id)
                 {
-                    let mut metadata = offsets.metadata.remove(&group_id).unwrap_or_default();
+                    let metadata = offsets.metadata.remove(&group_id);
+                    if metadata.as_ref().is_some_and(BTreeMap::is_empty) {
+                        return Err(RequestError::refused(format!(
+                            "{topic}: the offsets of the group {group_id:.249} had too much metadata for the branch point; omit the group from copy_groups"
+                        )));
+                    }
+                    let mut metadata = metadata.unwrap_or_default();
                     let convert = |(index, offset)| CopiedOffset {
                         partition: PartitionId { topic_id, index },
                         offset,

@@ -36,15 +36,13 @@ pub(crate) async fn fence_own_attempts(
 impl Coordinator<'_> {
     /// Call it after the records to promote are chosen. They then precede any answer to a retry.
     pub(crate) async fn start_promotion(&mut self) -> Result<CatalogResult> {
-        let promoted_record_count = self.count_promoted_records();
-        let pending = self.results.values().map(|r| r.report.pending_record_count);
         let counts = self.results.iter().map(|(i, r)| (*i, r.report.promoted_ranges.len()));
         let command = CatalogCommand::RecordPromotionStart(Box::new(PromotionStart {
             fork_id: self.fork.get_id(),
             sender_name: self.principal.name.to_string(),
             request_digest: self.principal.attempt.get_digest(),
-            promoted_record_count,
-            final_record_count: promoted_record_count + pending.sum::<i64>(),
+            promoted_record_count: self.count_promoted_records(),
+            final_record_count: self.count_final_records(),
             promotion_counts: self
                 .has_planned_searches()
                 .then(|| counts.filter(|(_, count)| *count > 0).collect()),

@@ -63,6 +63,8 @@ pub(crate) struct Coordinator<'a> {
     pub earlier_promotion: Option<StartedPromotion>,
     /// The promoted records at that check.
     checked_promoted_count: i64,
+    /// The partitions that had pending records at that check.
+    pub pending_partitions: BTreeSet<u32>,
     key_scope: KeyScope,
     /// Whether the current search sends the hashes of `key_scope`.
     sends_key_hashes: bool,
@@ -168,6 +170,7 @@ pub(crate) async fn promote_fork(
             results_before_repeated_search: None,
             earlier_promotion: None,
             checked_promoted_count: 0,
+            pending_partitions: BTreeSet::new(),
             key_scope: KeyScope::default(),
             sends_key_hashes: false,
             planned_searches: BTreeSet::new(),
@@ -205,9 +208,12 @@ impl Coordinator<'_> {
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
         self.checked_promoted_count = self.count_promoted_records();
+        let pending = self.results.iter().filter(|(_, r)| r.report.pending_record_count > 0);
+        self.pending_partitions = pending.map(|(partition, _)| *partition).collect();
         if self.checked_promoted_count > 0 {
             let query = GetStartedPromotion { fork_id: self.fork.get_id() };
             self.earlier_promotion = self.access.cluster.query_catalog(query).await?;
+            self.restore_overwritten_conflicts();
         }
         let refusal =
             find_refusal(self.request, &self.results).or_else(|| self.find_quota_refusal());
@@ -242,6 +248,8 @@ impl Coordinator<'_> {
             skips_conflicts: self.request.skips_conflicts && !self.skips_checks,
             max_request_age: min_send_time
                 .map(|time| cluster.environment.get_time_since_boot().saturating_sub(time)),
+            overwriting_count: (self.skips_checks && cluster.supports(Feature::RecordedOverwrites))
+                .then(|| self.count_final_records()),
         }
     }
 
@@ -329,6 +337,12 @@ impl Coordinator<'_> {
         self.results.values().map(|result| result.report.count_promoted_records()).sum()
     }
 
+    /// The promoted records once this attempt has finished.
+    pub(super) fn count_final_records(&self) -> i64 {
+        let pending = self.results.values().map(|result| result.report.pending_record_count);
+        self.count_promoted_records() + pending.sum::<i64>()
+    }
+
     /// Whether an earlier request has left its promotion partial.
     pub(super) fn is_resumption(&self) -> bool {
         self.earlier_promotion.as_ref().is_some_and(|p| p.is_partial(self.checked_promoted_count))
@@ -384,6 +398,7 @@ impl Coordinator<'_> {
 
     async fn run(&mut self) -> Result<PromotionReport> {
         let wait_deadline = Instant::now() + CONCURRENT_REQUEST_TIMEOUT;
+        let mut has_fenced = false;
         loop {
             let refusal = self.check_partitions().await?;
             if self.request.is_dry_run {
@@ -394,6 +409,10 @@ impl Coordinator<'_> {
                 ready.map(|r| (r.report.partition, Some(r.own_end))).collect();
             let is_stopped = self.is_stopped() || selection.is_empty();
             if refusal.is_some() || (is_stopped && !self.resumes_split_transactions()) {
+                if !has_fenced && Box::pin(self.fence_unfinished_transactions()).await? {
+                    has_fenced = true;
+                    continue;
+                }
                 let has_searched = self.results_before_repeated_search.is_some();
                 let report = self.finish_request(refusal, None).await?;
                 if has_searched {

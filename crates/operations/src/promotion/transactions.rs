@@ -2,33 +2,70 @@
 //! come from an earlier description. If no leader has seen an open transaction below its end, and no
 //! log with transactions has grown since, each transaction lies wholly below the ends.
 
+use forklog_access::fence_promotion;
 use forklog_api::PartitionState;
-use forklog_cluster::protocol::{PartitionResult, PointRequest};
+use forklog_cluster::protocol::{GetStartedPromotion, PartitionResult, PointRequest};
 use forklog_cluster::{RequestError, Result};
 
 use super::coordinator::{Coordinator, Selection};
 use crate::forks::query_prefixes;
 
 impl Coordinator<'_> {
-    /// If a refusal has stopped the promotion after a partition with transactions has entered the
-    /// parent, returns the other partitions with transactions.
+    /// If a refusal has stopped the promotion after it has put transactions into the parent, returns
+    /// the partitions whose pending records have transactions.
     fn select_split_partitions(&self) -> Selection {
         let results = self.results.values().filter(|result| result.report.has_transactions);
         let is_pending = |result: &&PartitionResult| result.report.pending_record_count > 0;
-        let is_split = self.has_appended()
-            && self.results.values().any(|result| result.report.reason.is_some())
-            && !results.clone().all(|result| is_pending(&result));
+        let has_entered = |result: &PartitionResult| {
+            !is_pending(&result)
+                && (self.is_resumption()
+                    || self.pending_partitions.contains(&result.report.partition))
+        };
+        let is_split = self.results.values().any(|result| result.report.reason.is_some())
+            && results.clone().any(has_entered);
         let pending = results.filter(is_pending).filter(|_| is_split);
         pending.map(|result| (result.report.partition, Some(result.own_end))).collect()
     }
 
     /// Whether an earlier request has left transactions split, and this one has no further records.
     pub(super) fn resumes_split_transactions(&self) -> bool {
-        let pending = self.results.values().map(|result| result.report.pending_record_count);
-        let record_count = self.count_promoted_records() + pending.sum::<i64>();
+        let record_count = self.count_final_records();
         self.is_resumption()
             && self.earlier_promotion.as_ref().is_some_and(|p| p.get_final_count() == record_count)
             && !self.select_split_partitions().is_empty()
+    }
+
+    /// Call it before a refusal. An unfinished attempt can still append a part of a transaction, so
+    /// this stops the principal's last one. Returns whether the partitions need another check.
+    pub(super) async fn fence_unfinished_transactions(&self) -> Result<bool> {
+        let mut reports = self.results.values().map(|result| &result.report);
+        if reports.clone().all(|report| report.reason.is_none())
+            || !reports.any(|report| report.has_transactions && report.pending_record_count > 0)
+        {
+            return Ok(false);
+        }
+        let (cluster, fork_id) = (&self.access.cluster, self.fork.get_id());
+        if let Some(promotion) = cluster.query_catalog(GetStartedPromotion { fork_id }).await?
+            && promotion.get_final_count() > self.count_promoted_records()
+            && let Some(start_index) = promotion.find_start_index(&self.principal.name)
+        {
+            fence_promotion(cluster, &promotion, start_index).await?;
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// If this request repeats or resumes a promotion that has finished transactions after a conflict,
+    /// its report has that conflict too.
+    pub(super) fn restore_overwritten_conflicts(&mut self) {
+        let Some(earlier) = &self.earlier_promotion else { return };
+        if self.has_appended() || earlier.is_search_pending {
+            let final_count = Some(earlier.get_final_count());
+            for result in self.results.values_mut().filter(|r| r.overwriting_count == final_count) {
+                let reason = "the rest of a transaction entered the parent after a conflict";
+                result.report.reason.get_or_insert(reason.into());
+            }
+        }
     }
 
     /// Promotes the rest of the transactions that have partly entered the parent, whatever conflicts

@@ -153,8 +153,9 @@ pub(crate) async fn find_divergence(
     let fork_contents = query_fork(PointRequest::ResolvedEnd).await?;
     let compare = |((partition, prefix), (_, contents)): ((u32, Prefix), (u32, Prefix))| {
         let own_record_count = contents.count_own_records(descriptor.id, &prefix);
-        let inherited_end =
-            descriptor.get_parent_offset(partition, contents.end - own_record_count);
+        let inherited_end = descriptor
+            .get_parent_offset(partition, contents.end - own_record_count)
+            + contents.promoted_offset_count;
         let parent = parent_contents.get(&partition);
         let parent_cuts = parent.map_or(&[][..], |parent| &parent.cuts);
         let has_parent_grown = parent.is_some_and(|parent| parent.end < inherited_end);

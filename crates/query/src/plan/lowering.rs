@@ -11,7 +11,7 @@ use std::ops::ControlFlow;
 use sqlparser::ast::{
     Distinct, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
     GroupByExpr, Ident, LimitClause, OrderBy, OrderByExpr, OrderByKind, Query, Select, SelectItem,
-    UnaryOperator, VisitMut, VisitorMut,
+    VisitMut, VisitorMut,
 };
 
 use super::expressions::{
@@ -32,7 +32,7 @@ pub(super) struct Surroundings<'a> {
 
 struct Column {
     sql: String,
-    /// Empty unless it is a column of the log. No type converts a value then.
+    /// Empty unless it is a column of the log or a cast. No type converts a value then.
     type_name: &'static str,
     /// The aggregate that combines its values, if it is a partial aggregate.
     merge_function: Option<&'static str>,
@@ -74,7 +74,7 @@ fn find_generated_name(expression: &Expr) -> Option<Expr> {
         Expr::Identifier(name) if name.value.starts_with(GENERATED_PREFIX) => {
             Some(expression.clone())
         }
-        Expr::UnaryOp { op: UnaryOperator::Plus, expr } | Expr::Cast { expr, .. } => {
+        Expr::Cast { expr, .. } => {
             matches!(**expr, Expr::Identifier(_)).then(|| find_generated_name(expr))?
         }
         _ => None,
@@ -88,6 +88,20 @@ fn remove_parentheses(expression: &Expr) -> &Expr {
     }
 }
 
+/// The affinity of a cast, by SQLite's rules. It omits `NUMERIC`: such a column would store 5.0 as 5.
+fn find_cast_type(expression: &Expr) -> Option<&'static str> {
+    let Expr::Cast { data_type, .. } = remove_parentheses(expression) else { return None };
+    let name = data_type.to_string().to_ascii_uppercase();
+    let rules: [(&[&str], _); 4] = [
+        (&["INT"], "INTEGER"),
+        (&["CHAR", "CLOB", "TEXT"], "TEXT"),
+        (&["BLOB"], "BLOB"),
+        (&["REAL", "FLOA", "DOUB"], "REAL"),
+    ];
+    let rule = rules.iter().find(|(parts, _)| parts.iter().any(|part| name.contains(part)));
+    rule.map(|(_, type_name)| *type_name)
+}
+
 fn is_distinct(function: &Function) -> bool {
     matches!(&function.args, FunctionArguments::List(list)
         if list.duplicate_treatment == Some(DuplicateTreatment::Distinct))
@@ -98,12 +112,11 @@ impl Lowering<'_> {
     fn add_scalar(&mut self, expression: &Expr) -> Expr {
         let column = self.add_column(expression, None);
         match remove_parentheses(expression).clone() {
-            _ if self.log.find_column(expression).is_some() => column,
             // A second cast changes no value.
-            Expr::Cast { kind, data_type, format, .. } => {
+            Expr::Cast { kind, data_type, format, .. } if find_cast_type(expression).is_none() => {
                 Expr::Cast { kind, expr: column.into(), data_type, format }
             }
-            _ => Expr::UnaryOp { op: UnaryOperator::Plus, expr: column.into() },
+            _ => column,
         }
     }
 
@@ -123,7 +136,8 @@ impl Lowering<'_> {
             true => self.add_input(expression).to_string(),
             false => expression.to_string(),
         };
-        let type_name = self.log.find_column(expression).map_or("", |index| COLUMNS[index].1);
+        let type_name = self.log.find_column(expression).map(|index| COLUMNS[index].1);
+        let type_name = type_name.or_else(|| find_cast_type(expression)).unwrap_or("");
         let index = self.columns.iter().position(|column| column.sql == sql);
         let index = index.filter(|_| !is_random(expression)).unwrap_or_else(|| {
             self.columns.push(Column { sql, type_name, merge_function });
@@ -418,6 +432,16 @@ pub(super) fn lower_select(
         let sql = format!("SELECT {} FROM ({} LIMIT -1)", expressions.join(", "), fragment.sql);
         Fragment { sql, ..fragment }
     };
+    // A table's column always has an affinity, and SQLite builds no automatic index on `+name`. It does
+    // on a subquery's column, and the limit keeps that subquery from being flattened.
+    let lacks_affinity = |c: &Column| c.type_name.is_empty() && c.merge_function.is_none();
+    if lowering.columns.iter().any(lacks_affinity) {
+        let items = Vec::from_iter(columns.clone().map(|(name, c)| {
+            format!("{}{name} AS {name}", if lacks_affinity(c) { "+" } else { "" })
+        }));
+        fragment.subquery_sql =
+            Some(format!("(SELECT {} FROM {} LIMIT -1)", items.join(", "), fragment.table_name));
+    }
     fragment.columns = columns.map(|(name, c)| format!("{name} {}", c.type_name)).collect();
 
     if lowering.is_grouped {

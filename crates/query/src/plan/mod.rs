@@ -10,14 +10,14 @@ use std::ops::ControlFlow;
 
 use rusqlite::Connection;
 use sqlparser::ast::{
-    Expr, Ident, JoinOperator, Query, Select, SetExpr, TableAlias, TableFactor, VisitMut,
-    VisitorMut,
+    Expr, Ident, JoinOperator, Query, Select, SelectItem, SetExpr, TableAlias, TableFactor,
+    VisitMut, VisitorMut,
 };
 
 pub use self::bounds::ScanBounds;
 use self::bounds::{Condition, list_conditions};
 use self::expressions::{
-    LogReference, has_expression, join_conjuncts, reads_subtype, split_conjuncts,
+    LogReference, has_expression, join_conjuncts, parse_template, reads_subtype, split_conjuncts,
 };
 use self::lowering::{Surroundings, lower_select};
 use self::parsing::{ParsedQuery, parse_query};
@@ -60,6 +60,8 @@ pub(crate) struct Fragment {
     /// The table that collects its rows, and the definitions of that table's columns.
     pub table_name: Ident,
     pub columns: Vec<String>,
+    /// What the final statement reads instead of that table.
+    subquery_sql: Option<String>,
     /// Returns fewer rows of that table, for which the final statement has the same result.
     pub merge_sql: Option<String>,
     /// The final statement needs only this many rows, and any will do.
@@ -86,6 +88,7 @@ impl Fragment {
                 .collect(),
             table_name,
             columns: list_column_definitions(),
+            subquery_sql: None,
             merge_sql: None,
             sufficient_row_count: None,
         }
@@ -104,9 +107,16 @@ struct Planner {
     scopes: Vec<Vec<String>>,
     /// Whether the query can read each of [`COLUMNS`].
     used_columns: [bool; COLUMNS.len()],
-    /// A column has a name and a collation, which the expression that it replaces lacks.
+    /// A column has a collation, which the expression that it replaces lacks.
     allows_lowering: bool,
+    /// It compares names, and lowering changes that of an expression without an alias.
+    has_natural_join: bool,
     reads_subtypes: bool,
+}
+
+fn has_unnamed_expression(log: &LogReference, select: &Select) -> bool {
+    let mut items = select.projection.iter();
+    items.any(|item| matches!(item, SelectItem::UnnamedExpr(e) if log.find_column(e).is_none()))
 }
 
 impl Planner {
@@ -126,6 +136,12 @@ impl Planner {
         *name = vec![fragment.table_name.clone()].into();
         *alias =
             Some(TableAlias { explicit: true, name: log.qualifier, columns: Vec::new(), at: None });
+        if let Some(Expr::Subquery(subquery)) =
+            fragment.subquery_sql.as_ref().map(|sql| parse_template(sql, &[]))
+        {
+            let alias = alias.take();
+            *table = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
+        }
         self.fragments.push(fragment);
     }
 
@@ -183,6 +199,7 @@ impl Planner {
                     && item.joins.is_empty()
                     && self.allows_lowering
                     && let Some(log) = self.find_log(&item.relation, true)
+                    && !(self.has_natural_join && has_unnamed_expression(&log, select))
                     && let Some(fragment) = lower_select(&log, table_name, select, surroundings)
                 {
                     self.replace_log(&mut select.from[0].relation, log, fragment);
@@ -229,9 +246,48 @@ pub(crate) fn create_plan(connection: &Connection, sql: &str) -> Result<Plan> {
         fragments: Vec::new(),
         scopes: Vec::new(),
         used_columns,
-        allows_lowering: !(has_collation || has_natural_join),
+        allows_lowering: !has_collation,
+        has_natural_join,
         reads_subtypes: has_expression(&query, reads_subtype),
     };
     let _ = query.visit(&mut planner);
     Ok(Plan { columns, fragments: planner.fragments, final_sql: query.to_string() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn joins_on_moved_expressions_have_an_index() {
+        crate::allocator::install_allocator();
+        let join =
+            "SELECT 1 FROM (SELECT ID AS id FROM a) JOIN (SELECT ID AS id FROM b) USING (id)";
+        let lookup = "SELECT (SELECT offset FROM b WHERE ID = id) FROM (SELECT ID AS id FROM a)";
+        let extraction = "value ->> 'id'";
+        for (sql, id) in [(join, extraction), (join, "CAST(key AS INTEGER)"), (lookup, extraction)]
+        {
+            let sql = sql.replace("ID", id);
+            let connection = Connection::open_in_memory().unwrap();
+            let plan = create_plan(&connection, &sql).unwrap();
+            for Fragment { table_name, columns, .. } in &plan.fragments {
+                let definition = format!("CREATE TABLE {table_name} ({})", columns.join(", "));
+                connection.execute(&definition, []).unwrap();
+            }
+            let mut statement =
+                connection.prepare(&format!("EXPLAIN QUERY PLAN {}", plan.final_sql)).unwrap();
+            let steps = statement.query_map([], |row| row.get::<_, String>(3)).unwrap();
+            let steps = Vec::from_iter(steps.flatten());
+            assert!(steps.iter().any(|step| step.contains("AUTOMATIC")), "{sql}: {steps:?}");
+        }
+    }
+
+    #[test]
+    fn natural_join_of_named_aggregates_is_split() {
+        crate::allocator::install_allocator();
+        let sql = "SELECT * FROM (SELECT key, count(*) AS n FROM a GROUP BY key)
+            NATURAL JOIN (SELECT key, count(*) AS m FROM b GROUP BY key)";
+        let plan = create_plan(&Connection::open_in_memory().unwrap(), sql).unwrap();
+        assert_eq!(plan.fragments.iter().filter(|f| f.merge_sql.is_some()).count(), 2);
+    }
 }

@@ -43,7 +43,10 @@ struct TailState {
     pending_offsets: Range<i64>,
     /// The own offset of the first record of an open transaction.
     unstable_offset: Option<i64>,
+    /// Whether the pending offsets have a transaction's record or marker.
     has_transactions: bool,
+    /// The same, from the start of the last promotion.
+    has_promoted_transactions: bool,
     /// The parent's offsets of each promotion.
     promoted_offsets: Vec<Range<i64>>,
     skipped_record_count: i64,
@@ -80,10 +83,14 @@ fn read_tail(
     let tail = shard.get_unpromoted_offsets(source.log_id);
     let tail = tail.filter(|offsets| !offsets.is_empty() || !promotions.is_empty());
     let promoted_offsets = promotions.iter().map(|p| p.parent_offsets.clone()).collect();
+    let last_length =
+        promotions.last().map_or(0, |p| p.parent_offsets.end - p.parent_offsets.start);
     Ok(tail.map(|pending_offsets| TailState {
+        has_transactions: shard.has_transactions_from(source.log_id, pending_offsets.start),
+        has_promoted_transactions: shard
+            .has_transactions_from(source.log_id, pending_offsets.start - last_length),
         pending_offsets,
         unstable_offset: shard.find_first_unstable_offset(source.log_id),
-        has_transactions: shard.has_transactions(&LogSource::from_stored_log(source.log_id)),
         promoted_offsets,
         skipped_record_count: promotions
             .iter()
@@ -258,7 +265,10 @@ impl<'a> PartitionWork<'a> {
             promoted_ranges: tail.promoted_offsets.iter().map(convert_offsets).collect(),
             pending_record_count: own_offsets.end - start,
             skipped_record_count: tail.skipped_record_count,
-            has_transactions: tail.has_transactions,
+            has_transactions: match own_offsets.is_empty() {
+                true => tail.has_promoted_transactions,
+                false => tail.has_transactions,
+            },
             ..PartitionPromotion::default()
         };
         let (parent, has_check) =
@@ -307,7 +317,14 @@ impl<'a> PartitionWork<'a> {
         let has_later_records = !own_offsets.is_empty()
             && (self.query.record_scope.max_request_age)
                 .is_some_and(|age| tail.append_time + age > arrival_time);
-        Ok(PartitionResult { report, own_end: own_offsets.end, keys, has_later_records })
+        let overwriting_count = tail.last_skipped.and_then(|skipped| skipped.overwriting_count);
+        Ok(PartitionResult {
+            report,
+            own_end: own_offsets.end,
+            keys,
+            has_later_records,
+            overwriting_count,
+        })
     }
 
     /// Adds the key hashes of the promotions from `first_index` to `keys`. Returns `false` at the deadline.
@@ -415,7 +432,9 @@ impl<'a> PartitionWork<'a> {
             parent: parent_item,
             expected_offset,
             staged: None,
-            skipped: None,
+            skipped: self.query.record_scope.overwriting_count.map(|count| {
+                Box::new(SkippedRecords { overwriting_count: Some(count), ..Default::default() })
+            }),
         };
         let first_offset = records.finder.get_first_offset();
         let Some(first_offset) = first_offset.filter(|_| checks_keys) else {

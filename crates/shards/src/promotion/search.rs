@@ -56,6 +56,7 @@ impl PartitionWork<'_> {
             own_end: 0,
             keys: KeyList::default(),
             has_later_records: false,
+            overwriting_count: None,
         })
     }
 

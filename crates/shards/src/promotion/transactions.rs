@@ -85,12 +85,23 @@ async fn list_open_transactions(
     let mut found = Vec::new();
     for section in positions.chunk_by(is_in_same_section) {
         let (_, last) = section.last().expect("no chunk is empty");
-        let mut spans = list_transaction_spans(reader, last).await?;
+        let (log_id, offsets) = (last.log_id, last.offsets.clone());
+        // The rest of the section shows until where a transaction with deleted batches can be open.
+        let extend = move |access: ShardAccess, _: &PartitionAddress| {
+            Ok(access.shard.extend_boundary(log_id, offsets))
+        };
+        let extended = match includes_deleted && last.open.scan_offset < last.offsets.start {
+            true => reader.logs.query_shard(&reader.address, extend).await?,
+            false => None,
+        };
+        let mut spans = list_transaction_spans(reader, extended.as_ref().unwrap_or(last)).await?;
+        spans.retain(|span| {
+            extended.is_none() || span.producer_id.is_some() || span.offsets.end < i64::MAX
+        });
         spans.retain(|span| includes_deleted || span.producer_id.is_some());
         if spans.is_empty() {
             continue;
         }
-        let log_id = last.log_id;
         let translate_spans = move |access: ShardAccess, log: &PartitionAddress| {
             let translate_span = |span: TransactionSpan| {
                 (translate(access.shard, &log.source, log_id, span.offsets.start), span)

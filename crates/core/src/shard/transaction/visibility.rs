@@ -39,6 +39,11 @@ impl Shard {
         source.iter_log_ids().any(|log_id| !index.get_sections(log_id).is_empty())
     }
 
+    /// Whether `log_id` has a transactional batch or a marker at or above the own `offset`.
+    pub fn has_transactions_from(&self, log_id: LogId, offset: i64) -> bool {
+        !self.transactions.index.get_sections_after(log_id, offset).is_empty()
+    }
+
     /// The logs of `source` that have had a transaction, and whose later markers it receives.
     fn iter_active_logs(&self, source: &LogSource) -> impl Iterator<Item = LogId> {
         let is_stopped = self.find_stop_offset(source).is_some();
@@ -115,6 +120,20 @@ impl Shard {
     pub fn find_boundary(&self, log_id: LogId, offsets: Range<i64>) -> LogBoundary {
         let open = self.transactions.index.find_open_at(log_id, offsets.end);
         LogBoundary { log_id, offsets, open }
+    }
+
+    /// Extends `offsets` of `log_id` to the end of their section, if the log retains that part, and each
+    /// transaction that starts below them has ended there.
+    pub fn extend_boundary(&self, log_id: LogId, offsets: Range<i64>) -> Option<LogBoundary> {
+        let index = &self.transactions.index;
+        let section_end = index.get_sections_after(log_id, offsets.end).first()?.offsets.end;
+        let open = index.find_open_at(log_id, section_end).transactions;
+        (self.get_log(log_id)?.start_offset <= offsets.end
+            && open.iter().all(|start| start.first_offset >= offsets.start))
+        .then(|| LogBoundary {
+            offsets: offsets.start..section_end,
+            ..self.find_boundary(log_id, offsets)
+        })
     }
 
     /// Where `offset` of `contents` lies in each of their logs that has had transactions.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use forklog_api::{AdminRequest, PageLimits, ReadRequest};
 use forklog_simulator::{ClusterSettings, Node};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::scenario::*;
 
@@ -76,19 +76,13 @@ fn dead_replay_node_delays_expiry_by_a_bounded_time() {
 }
 
 #[test]
-fn only_forks_of_waiting_agents_stay_while_no_replay_node_serves() {
+fn no_fork_expires_while_no_replay_node_serves() {
     run_scenario_with(&create_settings(5, 1), async |scenario| {
-        let agent = scenario.with_client_id("agent-1");
-        agent.create_leased_fork(FORK, TOPIC, 3).await?;
-        scenario.create_leased_fork(UNUSED_FORK, TOPIC, 3).await?;
+        scenario.create_leased_fork(FORK, TOPIC, 3).await?;
         scenario.cluster.replay_nodes[0].host.kill_process();
-        let deadline = Instant::now() + Duration::from_secs(30);
-        while Instant::now() < deadline {
-            let read = timeout(Duration::from_secs(1), agent.check_records(FORK, []));
-            assert!(read.await.is_err(), "a read has ended without a replay node");
-        }
+        sleep(Duration::from_secs(30)).await;
         assert_eq!(scenario.list_live_forks().await?, [FORK]);
-        scenario.wait_for_expiry(FORK, Duration::from_secs(10)).await
+        Ok(())
     });
 }
 
