@@ -100,7 +100,7 @@ impl StateMachine for ShardMachine {
             (self.import_index, self.is_reconciliation_due) = (Some(index), true);
             self.recent_appends = RecentAppends::new(Instant::now());
         }
-        if matches!(output, ShardOutput::TopicClosed) || has_new_split {
+        if matches!(output, ShardOutput::TopicClosed | ShardOutput::Imported) || has_new_split {
             self.watchers.remove_all();
             self.subscriptions.record_change_of_all();
         }

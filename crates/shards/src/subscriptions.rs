@@ -178,6 +178,10 @@ impl Subscriptions {
         context: &mut SyncContext,
         changes: SubscriptionChanges,
     ) -> Option<ShardDelta> {
+        // A shard cache would take the missing logs for unwritten ones.
+        if shard.is_awaiting_import() {
+            return None;
+        }
         let mut subscription = self.take_subscription(context, changes.previous_sync_id)?;
         let split_count = shard.get_splits().len();
         let has_new_split =
@@ -236,5 +240,40 @@ impl Subscriptions {
         };
         self.by_node.insert(context.node_id, subscription);
         Some(delta)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use forklog_core::encode;
+    use forklog_core::shard::{ShardCommand, SplitCommand};
+
+    use super::*;
+
+    fn start_subscription(shard: &Shard) -> Option<ShardDelta> {
+        let history_id = HistoryId { process_id: 1, term: 1 };
+        let mut context = SyncContext {
+            node_id: 4,
+            sync_id: 1,
+            signal: Arc::default(),
+            remaining_items: 1,
+            remaining_record_bytes: 0,
+        };
+        let changes = SubscriptionChanges {
+            shard_id: 1,
+            previous_sync_id: None,
+            history_id,
+            logs: Vec::new(),
+            leased_fork_ids: Vec::new(),
+        };
+        Subscriptions::default().create_delta((shard, 0), (history_id, true), &mut context, changes)
+    }
+
+    #[test]
+    fn a_shard_that_awaits_its_import_refuses_a_sync() {
+        let mut shard = Shard::restore(1, BTreeMap::new()).unwrap();
+        assert!(start_subscription(&shard).is_some());
+        shard.apply(1, &encode(&ShardCommand::Split(SplitCommand::AwaitImport)), |_| ());
+        assert!(start_subscription(&shard).is_none());
     }
 }

@@ -116,6 +116,11 @@ impl Shard {
         self.split_state.is_checkpoint_requested
     }
 
+    /// See [`SplitCommand::AwaitImport`].
+    pub fn is_awaiting_import(&self) -> bool {
+        self.split_state.is_awaiting_import
+    }
+
     /// Fails if the partition has moved, since its missing logs would look like unwritten ones.
     pub fn check_partition(&self, root_id: TopicId, partition: u32) -> Result<(), ReadError> {
         self.check_not_moved(|split| split.has_partition(root_id, partition))
