@@ -71,10 +71,15 @@ impl ChunkLocator for ObjectOrigin {
             .collect())
     }
 
+    /// A chunk that has moved to another object is deleted from the one in its address.
     async fn is_deleted(&self, ChunkAddress { shard_id, log_id, chunk }: ChunkAddress) -> bool {
         let chunks = self.fetch_locations(shard_id, log_id, chunk.base_offset).await;
-        chunks
-            .is_ok_and(|chunks| chunks.iter().all(|(_, next)| next.base_offset > chunk.base_offset))
+        let is_repacked = |next: &Chunk| {
+            next.get_identity() == chunk.get_identity() && next.object != chunk.object
+        };
+        chunks.is_ok_and(|chunks| {
+            chunks.iter().all(|(_, next)| next.base_offset > chunk.base_offset || is_repacked(next))
+        })
     }
 }
 

@@ -41,13 +41,13 @@ fn create_replay_settings() -> ClusterSettings {
     ClusterSettings { spare_replay_node_count: 1, ..create_settings(|_| ()) }
 }
 
-async fn start_replay_node(scenario: &Scenario) -> Result<&Node> {
+pub(super) async fn start_replay_node(scenario: &Scenario) -> Result<&Node> {
     let node = scenario.cluster.start_spare_replay_node()?.expect("it has a spare replay node");
     scenario.cluster.wait_for_replay_nodes().await?;
     Ok(node)
 }
 
-async fn read_record(node: &Node, name: &str, offset: i64) -> Result<()> {
+pub(super) async fn read_record(node: &Node, name: &str, offset: i64) -> Result<()> {
     let limits = PageLimits { record_count: 1, byte_count: 1000, max_value_bytes: None };
     let request = ReadRequest { offset: Some(offset), ..ReadRequest::new(name.into(), 0, limits) };
     match node.execute_admin(AdminRequest::ReadRecords(request)).await? {
