@@ -41,6 +41,7 @@ pub async fn consume_in_group(
     config.metadata_interval = METADATA_INTERVAL;
     config.consumer.out_of_range_reset = Some(StartOffset::Earliest);
     let progress_timeout = client.get_config().operation_timeout;
+    config.stable_offset_timeout = arguments.until_end.then_some(progress_timeout);
     // A join can wait for the session of a member that was killed.
     let timeouts = (progress_timeout, progress_timeout + config.rebalance_timeout);
     let topic = client.get_topic_metadata(&arguments.name).await?;

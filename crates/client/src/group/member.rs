@@ -36,6 +36,8 @@ pub(super) struct Member {
     partition_counts: BTreeMap<StrBytes, usize>,
     metadata_time: Instant,
     failure_count: u32,
+    /// Since when open transactions have delayed the join.
+    unstable_time: Option<Instant>,
 }
 
 /// The state between two rebalances.
@@ -62,6 +64,7 @@ impl Member {
             partition_counts: BTreeMap::new(),
             metadata_time: Instant::now(),
             failure_count: 0,
+            unstable_time: None,
         }
     }
 
@@ -134,6 +137,15 @@ impl Member {
                     self.membership = Membership::new(&self.config.group_id);
                 }
             }
+            Some(code @ ResponseError::UnstableOffsetCommit) if self.is_stable_offset_overdue() => {
+                // Otherwise the next member's join would wait for this one.
+                _ = self.leave_group().await;
+                let group_id = &self.config.group_id;
+                let message = format!(
+                    "timed out waiting for an open transaction that has offsets of group {group_id}"
+                );
+                return Err(ClientError::from_code(code, message));
+            }
             _ if error.is_unknown_topic() => return Err(error),
             _ if error.is_retriable() => self.forget_coordinator(&error),
             _ => return Err(error),
@@ -162,10 +174,15 @@ impl Member {
         Ok(self.coordinator.insert(self.client.open_connection_to(&address).await?).clone())
     }
 
+    fn is_stable_offset_overdue(&self) -> bool {
+        let limit = self.unstable_time.zip(self.config.stable_offset_timeout);
+        limit.is_some_and(|(time, timeout)| time.elapsed() >= timeout)
+    }
+
     /// Waits for the open transactions that have offsets for `partitions`, since their input is processed.
     /// It sends no heartbeat, so it leaves half of the session for joining again.
     async fn fetch_stable_offsets(
-        &self,
+        &mut self,
         coordinator: &Connection,
         partitions: &[TopicPartition],
     ) -> Result<BTreeMap<TopicPartition, i64>> {
@@ -174,8 +191,10 @@ impl Member {
             match fetch_snapshot(coordinator, &self.config.group_id, Some(partitions), true).await {
                 Err(error)
                     if error.get_code() == Some(ResponseError::UnstableOffsetCommit)
-                        && Instant::now() < deadline =>
+                        && Instant::now() < deadline
+                        && !self.is_stable_offset_overdue() =>
                 {
+                    self.unstable_time.get_or_insert_with(Instant::now);
                     sleep(self.client.get_config().max_backoff).await;
                 }
                 result => return Ok(result?.list_committed()),
@@ -188,6 +207,7 @@ impl Member {
         let joined = self.send_join(&coordinator).await?;
         let partitions = self.send_sync(&coordinator, joined).await?;
         let committed = self.fetch_stable_offsets(&coordinator, &partitions).await?;
+        self.unstable_time = None;
 
         let assignments = partitions.into_iter().map(|partition| {
             let start = committed.get(&partition).copied().map(StartOffset::Offset);

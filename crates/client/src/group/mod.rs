@@ -40,6 +40,9 @@ pub struct GroupConfig {
     pub commit_interval: Option<Duration>,
     /// How often the group's leader looks for added partitions. Default: 5 minutes.
     pub metadata_interval: Duration,
+    /// How long a join waits for open transactions that have offsets of its partitions. The member
+    /// then leaves, and fails with `UnstableOffsetCommit`. Default: `None`, no limit.
+    pub stable_offset_timeout: Option<Duration>,
     pub consumer: ConsumerConfig,
 }
 
@@ -65,6 +68,7 @@ impl GroupConfig {
             heartbeat_interval: Duration::from_secs(3),
             commit_interval: Some(Duration::from_secs(5)),
             metadata_interval: Duration::from_secs(300),
+            stable_offset_timeout: None,
             consumer: ConsumerConfig::default(),
         }
     }
