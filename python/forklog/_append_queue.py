@@ -1,11 +1,13 @@
 """Keeps queued records until they are delivered, even if their handle is gone."""
 
+import contextlib
 import ctypes
 import functools
 import os
 import threading
 import traceback
 import weakref
+from collections.abc import Iterator
 
 from forklog._appender import Appender
 from forklog._deliveries import Delivery
@@ -17,10 +19,10 @@ from forklog._failures import (
     may_denote_same_log,
     raise_unreported_failures,
 )
-from forklog._http import HttpApi
+from forklog._http import HttpApi, build_path
 from forklog._processes import collect_unused_clients
 from forklog._settings import Settings
-from forklog.errors import DeliveryError
+from forklog.errors import DeliveryError, ForklogError, NotFoundError
 
 _registry_lock = threading.Lock()
 # The queues that can have unacknowledged records.
@@ -36,6 +38,9 @@ class AppendQueue:
         self.key = (api.owner or api, f"{prefix}{name}")
         # A branch's credential, like a fork ID, reaches no newer log of the name.
         self.binding = api if api.owner else fork_id
+        self._describe_fork = functools.partial(
+            api.send_request, "GET", build_path("forks", name), expected_id=fork_id
+        )
         self._create_appender = functools.partial(Appender, settings, api, name, fork_id)
         self._appender = self._create_appender()
         with _registry_lock:
@@ -74,6 +79,26 @@ class AppendQueue:
         for queue in queues:
             queue._appender.discard_records()
         _unregister_idle_queues(queues)
+
+    @contextlib.contextmanager
+    def discard_descendant_records(self) -> Iterator[None]:
+        """Encloses a recursive drop, whose response names no descendant. Discards the client's
+        queued records of each fork that exists before the block, and not after it."""
+        fork_ids: dict[AppendQueue, int] = {}
+        for queue in _list_client_queues(self.key[0]):
+            # The queue of a topic, or of a fork in an unknown state, keeps its records.
+            with contextlib.suppress(ForklogError):
+                if queue._appender.has_queued_records():
+                    fork_ids[queue] = queue._describe_fork()["id"]
+        yield
+        for queue, fork_id in fork_ids.items():
+            with contextlib.suppress(ForklogError):
+                try:
+                    queue._describe_fork(expected_id=fork_id)
+                except NotFoundError:
+                    queue.discard_records(includes_unbound=True)
+                    failures = HandleFailures(queue.key, queue.binding)
+                    failures.forget_dropped_log(includes_unbound=True)
 
     def _list_queues(self, includes_unbound: bool) -> list["AppendQueue"]:
         """Returns this queue and the unflushed ones of its log."""
@@ -126,12 +151,15 @@ if os.name == "posix":
     os.register_at_fork(before=_stop_producers, after_in_child=_abandon_inherited_producers)
 
 
-def wait_for_client_queues(api: HttpApi | None) -> None:
-    """`api` identifies the client. `None` selects all clients. It raises no record's failure."""
+def _list_client_queues(api: HttpApi | None) -> list[AppendQueue]:
     with _registry_lock:
         items = list(_unflushed_queues.items())
-        queues = [queue for key, queues in items if api in (None, key[0]) for queue in queues]
-    _flush_queues(queues)
+        return [queue for key, queues in items if api in (None, key[0]) for queue in queues]
+
+
+def wait_for_client_queues(api: HttpApi | None) -> None:
+    """`api` identifies the client. `None` selects all clients. It raises no record's failure."""
+    _flush_queues(_list_client_queues(api))
 
 
 def _flush_at_exit() -> bool:

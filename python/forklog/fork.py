@@ -124,7 +124,11 @@ class Fork(Topic):
         """
         self._discard_records()
         try:
-            self._send_request("DELETE", recursive="true" if recursive else None)
+            if recursive:
+                with self._queue.discard_descendant_records():
+                    self._send_request("DELETE", recursive="true")
+            else:
+                self._send_request("DELETE")
         except NotFoundError:
             self._stop_appender()
             if recursive:
