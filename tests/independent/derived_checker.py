@@ -1,5 +1,6 @@
 """Checks the history of `derived_workload.py`. README.md lists the promises."""
 
+import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable
@@ -395,6 +396,19 @@ def check_retries(model: Model) -> Violations:
             yield "no_duplicate", str(event)
 
 
+def has_recorded_offset(model: Model, group: str, point_time: float) -> bool:
+    """Whether a branch has shown an offset of `group` in a branch point before `point_time`.
+
+    An acknowledged commit would not prove that, since faults can delay the next point.
+    """
+    return any(
+        view["point"] == "past"
+        and view["start"] < point_time - CLOCK_ERROR_S
+        and any(view.get("offsets", {}).get(group, ()))
+        for view in model.events["view"]
+    )
+
+
 def is_refusal_justified(model: Model, event: Event) -> bool:
     """Whether the request and the faults meet the condition that the message names."""
     body, message = event["body"], event["message"]
@@ -406,8 +420,9 @@ def is_refusal_justified(model: Model, event: Event) -> bool:
         writes = (write for write in model.events["write"] if write["is_transactional"])
         is_open = any(w["start"] < event["end"] and event["start"] < w["end"] for w in writes)
         return bool(body.get("edits")) and is_open
-    if "no group that matches" in message:
-        return bool(body.get("rerun_topics"))
+    if match := re.search(r"no group that matches (\S+)", message):
+        is_past_rerun = bool(body.get("rerun_topics")) and "point_time" in event
+        return is_past_rerun and not has_recorded_offset(model, match[1], event["point_time"])
     if "after the edited offset" in message:
         return bool(body.get("edits") and body.get("copy_groups"))
     # Only a request that names an earlier position can lie below the horizon.

@@ -106,6 +106,8 @@ def create_log(session: Session, path: str, body: dict[str, Any], is_compacted: 
         return reply
     body = body | {"edits": len(body.get("edits", []))}
     fields = {"body": body, "start": start, "is_compacted": is_compacted}
+    if "timestamp" in body:
+        fields["point_time"] = body["timestamp"] / 1000 - time.time() + time.monotonic()
     session.recorder.write_event("refusal", message=reply["error"]["message"], **fields)
     return None
 

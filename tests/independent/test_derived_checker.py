@@ -108,3 +108,17 @@ def test_valid_history_passes() -> None:
 def test_mutation_is_reported(promise: str, mutate: Callable[[History], object]) -> None:
     mutate(history := build_history())
     assert promise in check_derived_history(list(history.values()))
+
+
+@pytest.mark.parametrize(("point_time", "is_justified"), [(2, True), (10, False)])
+def test_rerun_lacks_a_group_only_before_a_point_has_it(
+    point_time: int, is_justified: bool
+) -> None:
+    history = build_history()
+    history["branch"]["point"] = "past"
+    history["refusal"] |= {
+        "message": "no group that matches exactly-once had an offset",
+        "body": {"rerun_topics": ["plain"]},
+        "point_time": point_time,
+    }
+    assert ("valid_creation" not in check_derived_history(list(history.values()))) == is_justified

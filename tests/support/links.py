@@ -85,8 +85,7 @@ def read_contents(cluster: Source, topic: str) -> Contents:
     """The committed records, as librdkafka reads them."""
     contents: Contents = {}
     config = {"enable_partition_eof": True, "enable_auto_commit": False, "fetch_wait_max_ms": 20}
-    # The start of a new copy moves past its first gap, also between a lookup and a fetch.
-    config["auto_offset_reset"] = "earliest"
+    config["auto_offset_reset"] = "error"
     with open_consumer(cluster, "reader", check_crcs=True, **config) as consumer:
         unread = set(consumer.list_topics(topic, TIMEOUT_S).topics[topic].partitions)
         assert unread, f"{topic} has no partitions"
@@ -101,6 +100,14 @@ def read_contents(cluster: Source, topic: str) -> Contents:
                     contents[position] = (message.timestamp(), *fields)
                 elif message.error().code() == KafkaError._PARTITION_EOF:
                     unread.discard(message.partition())
+                elif message.error().code() == KafkaError._AUTO_OFFSET_RESET:
+                    # The start of a new copy can pass its first gap between a lookup and a fetch.
+                    partition = TopicPartition(topic, message.partition())
+                    partition.offset, _ = consumer.get_watermark_offsets(partition, TIMEOUT_S)
+                    has_records = any(index == message.partition() for index, _ in contents)
+                    assert message.offset() < partition.offset and not has_records, message.error()
+                    consumer.incremental_unassign([partition])
+                    consumer.incremental_assign([partition])
                 else:
                     raise KafkaException(message.error())
             return not unread

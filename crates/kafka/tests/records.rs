@@ -315,7 +315,10 @@ fn digest_covers_keys_values_headers_and_order_but_neither_timestamps_nor_the_co
 fn wrapped_timestamp_delta_is_refused_but_readable_once_stored() {
     let mut builder = BatchBuilder::new();
     builder.append_record(-1, None, None, &[]);
-    assert!(builder.accepts_timestamp(-1) && !builder.accepts_timestamp(i64::MAX));
+    assert!(builder.accepts_timestamp(-1));
+    for timestamp in [-2, 0, i64::MAX - 1, i64::MAX] {
+        assert!(!builder.accepts_timestamp(timestamp), "{timestamp} follows -1");
+    }
     builder.append_record(i64::MAX, None, None, &[]);
     let bytes = builder.finish(Compression::None, ProducerStamp::NONE);
     let error = validate_batch(bytes.clone()).unwrap_err();

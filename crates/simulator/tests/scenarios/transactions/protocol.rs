@@ -106,10 +106,13 @@ fn equal_records_follow_an_abort_and_no_retry_is_stored_twice() {
             assert_eq!(producer.send_batch(partition, batch).await?, offset);
             producer.end_transaction(true).await?;
 
-            producer.write_records(partition, 30..40).await?;
-            let [_, batch] = [40..50, 50..60].map(|ids| producer.prepare_batch(partition, ids));
-            let gap = producer.send_batch(partition, batch).await;
+            producer.add_partition(partition).await?;
+            let [first, _, third] =
+                [30..40, 40..50, 50..60].map(|ids| producer.prepare_batch(partition, ids));
+            let offset = producer.send_batch(partition, first.clone()).await?;
+            let gap = producer.send_batch(partition, third).await;
             assert_eq!(get_error_code(gap), Some(ResponseError::OutOfOrderSequenceNumber));
+            assert_eq!(producer.send_batch(partition, first).await?, offset);
             let commit = producer.end_transaction(true).await;
             assert_eq!(get_error_code(commit), Some(ResponseError::InvalidTxnState));
             producer.end_transaction(false).await?;
