@@ -10,7 +10,13 @@
 After a LeaveGroup they pass while no other connection has changed those offsets. The first version compared all offsets of the group, so one commit of another
 partition refused the client for good (`former_member_cannot_commit`, by a model-written tester; `member_that_has_left_commits_after_a_change_of_other_offsets`). A replay node keeps that state across a change of coordinator. No format changes.
 
-**What remains** is a [limit](../../../docs/reference/limits.md#a-former-member-can-commit-on-a-new-connection): the connection fails between the error and the commit, which aiokafka sends at once.
+**What remains** is an open bug: the connection fails between the loss of the membership and the commit. With manual commits, that interval is the application's
+whole stall, so a rolling restart suffices. A model-written tester showed that with `former_member_undoes_reset_after_restart`, in 3 of 3 runs.
+
+The manual first called it a limit, since the commit looks like an operator's reset. That tester refuted the argument: a reset tool differs from aiokafka in its
+ApiVersions and OffsetCommit versions, so the other history needs an aiokafka consumer that assigns its own partitions. The fix to try refuses both: store a mark with an offset
+from a reset or a restore, and refuse an aiokafka connection's commit over it that has neither a membership nor an earlier OffsetFetch.
+
 Two wider rules were not built. Refusing all such commits after a restore until a member has joined also refuses the reset with a stock tool, just when it is needed.
 Refusing by client ID and host refuses an admin client that has its library's default ID.
 
