@@ -14,6 +14,9 @@
 - The copy keeps producers and markers, and stores the source's decisions. That would work for a forklog source. It makes links a second writer of
   each shard's transaction state, and needs a request that exports the decisions.
 
-**A Kafka source.** Neither works. Take one producer whose records are in the partitions 0 and 1, each followed by a commit marker. Before KIP-890, a marker has
+**A Kafka source.** Neither option works. Take one producer whose records are in the partitions 0 and 1, each followed by a commit marker. Before KIP-890, a marker has
 only the producer's ID and epoch, so a reader gets the same batches whether that was one transaction or two. Even where epochs tell them apart, no marker names the other
 partitions, and markers are written at different times. So a fork at the copy's end cannot know that a part is missing, unless the source is idle.
+
+**Check.** A model-written tester refuted that argument, which considers only Fetch. DescribeTransactions names an open transaction's partitions. A copy with transactional batches could also
+refuse forks until a point at which its source was idle. So the bug is open for both kinds of source.

@@ -17,3 +17,5 @@ the lowest value since it last reached the source's end, so raising the config a
 **Tests.** `link_stops_at_a_hole_after_a_delayed_report_or_a_raised_tombstone_retention`, `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs`.
 
 **Cost.** Tagged fields at protocol version 7, one read of the target every 2 s for each copier, and one DescribeConfigs for each topic of a fetch with holes. Not measured.
+
+**Check.** A model-written tester found that this holds only for a Kafka source, and only unless the link stops at any hole after an unobserved time. A forklog source could report its highest purged tombstone. So that case is open.

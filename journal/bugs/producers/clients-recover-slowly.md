@@ -8,4 +8,5 @@
 | After a power loss of all nodes, librdkafka took 63 s to deliver again | Its appends wait for `socket.timeout.ms` on lost connections | The same |
 | 1 of 24 librdkafka admin clients timed out waiting for the controller after `cluster remove`. A silent controller has that effect too | The client refreshes its metadata only on a new connection. The first case is not traced | Trace it |
 | `sarama_producer_stalls`: sarama fails sends for 10 s, and 1.22 abandons a partition | [Its circuit breaker, and its end-of-retries marker](../../testing/client-fault-matrix.md) | Report it upstream |
+| kafka-python 3.0's `commit_transaction` hangs once its coordinator refuses a connection, and aiokafka's producer ends if a node dies during its lookup | kafka-python drops the request after the exception, and aiokafka takes the failure for fatal | Report them upstream |
 | Kafka Connect's retry can store a record twice in its three internal topics | Connect turns idempotence off | None is known |

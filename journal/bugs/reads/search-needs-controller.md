@@ -14,3 +14,5 @@ keeps its lease, while the other side adds a partition and appends to it. A sear
 **Test.** `test_search_and_query_need_no_controller`.
 
 **Cost.** None is known. Speed was not measured.
+
+**Check.** A model-written tester found no flaw in that argument, by reasoning.

@@ -22,3 +22,5 @@ since production does not depend on the store.
 **Test.** `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner`, which expected the old owner to serve before.
 
 **Cost.** A tagged field at protocol version 7. `claim-objects` in a drill now stops the original; the manual says how to undo that.
+
+**Check.** A model-written tester confirmed the argument for nodes that reach neither, by reasoning. The 15 s are a polling interval, so that part is open.

@@ -22,3 +22,5 @@ from any peer. The command does not report success before all storage nodes have
 
 **Cost.** An authenticated agent's reads of topics stop at most 5 s after the controller does, as its forks already did. One of its requests in 5 s waits for
 a round trip to the controller. Not measured.
+
+**Check.** A model-written tester confirmed the proof for services, by reasoning. It does not cover administrators: history 1 needs only production's requests, so an administrator other than `admin` could need the agents' lease. That is the fix to try.

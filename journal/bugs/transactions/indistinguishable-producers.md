@@ -26,3 +26,7 @@ kafkajs 2.2 runs its partitioner again for each retry (`producer/sendMessages.js
 2. The response arrived, and the application sends an equal record after a reconnection.
 
 A node cannot know whether a response arrived before its connection failed. Omitting the batch loses a record in history 2. Refusing it fails a valid send there, and would need each append to consult all partitions of the topic, in other shards. A key or a `partition` keeps the retry in its partition, where it is recognized.
+
+## Check
+
+A model-written tester checked both proofs by reasoning, and found no flaw. Refusing both histories would refuse production's restart, or valid sends.
