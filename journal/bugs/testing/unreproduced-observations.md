@@ -5,7 +5,6 @@
 | Observation | Source |
 | --- | --- |
 | In the simulator, a drain took over 120 s with seed 700022. A later run of 5,000 seeds had 3 timeouts | [New seeds](../../testing/release-0.4-seeds.md) |
-| With seed 910095, a move of shard 0 had not ended 120 s after `ErasedInitialNodes`, and the status was healthy | 1 of 300 further seeds |
 | A producer or consumer stalled for minutes. kafkajs stalled after an outage of all replay nodes, and so did a client with both roles as bootstrap servers | [Known issues](../../../docs/known-issues.md#seen-rarely-and-not-reproduced) |
 | A survivor stayed overloaded after a zone's loss. Endless scans kept new forks refused | The same |
 | On an overloaded host, an erased node was not ready after 60 s, and splits stalled | [The independent check](../../measurements/release-0.4-check.md) |
