@@ -8,6 +8,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A branch aborted output that had committed before its group's offset](branches/branch-cuts-output-below-copied-offset.md)
 - [Branches and reruns skipped input](branches/branch-skips-input.md)
 - [A branch's copied offsets had no metadata](branches/copied-offsets-lose-metadata.md)
+- [A child of a rerun skipped input](branches/child-of-rerun-skips-input.md)
+- [One group's metadata stopped all branch points](branches/metadata-stops-branch-points.md)
 
 ## Compaction
 
@@ -47,6 +49,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Forks beside many wide transactions took twice the memory limit, or were refused](forks/forks-beside-wide-transactions.md)
 - [A fork at the start of a compacted partition could take no insertion](forks/insertion-into-empty-compacted-fork.md)
 - [One recursive drop stopped all forks for 10 s](forks/recursive-drop-stalls-controller.md)
+- [A fork by time passed a marker at the topic's start](forks/fork-by-time-passes-marker.md)
 
 ## Groups
 
@@ -125,11 +128,12 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [DeleteRecords removed keys from a compacted topic](interfaces/delete-records-trims-compacted-topic.md)
 - [Diffs and descriptions of forks count offsets as records (open)](interfaces/descriptions-count-offsets.md)
 - [A start at the end split an open transaction](interfaces/end-splits-transaction.md)
-- [An idempotency key of several keys is accepted again for one of them](interfaces/idempotency-key-accepts-other-body.md)
+- [An idempotency key was accepted for another body](interfaces/idempotency-key-accepts-other-body.md)
 - [A keyed append that raced a split lost records](interfaces/keyed-append-lost-in-split.md)
 - [The retry of a stored HTTP append got a final refusal](interfaces/retry-refused-before-lookup.md)
 - [`consume` and links made no progress on a slow network](interfaces/slow-network-stalls-client.md)
 - [A retry whose body stalled got a final error](interfaces/stalled-body-gets-final-error.md)
+- [`consume --group --until-end` ignored `--timeout` while a transaction had offsets of its group](interfaces/group-until-end-waits-for-transaction.md)
 
 ## Late requests
 
@@ -163,6 +167,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A position below the first offset of a recreated topic was out of range in a copy, and never reached an empty partition's end](links/offsets-below-a-recreated-topic.md)
 - [A change of the source's policy replaced the copy's own retention](links/replaced-local-retention.md)
 - [A link from Kafka before 3.1 could append the records of a recreated topic](links/source-without-topic-ids.md)
+- [Linked fork lacks keys after policy change (open)](links/linked-fork-lacks-keys-after-policy-change.md)
 
 ## Membership
 
@@ -186,6 +191,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Another cluster on a node's Kafka address acknowledged a producer's records](membership/reused-kafka-address.md)
 - [Erased nodes formed a second cluster](membership/second-cluster-after-erasure.md)
 - [The status was healthy while shards had one replica](membership/healthy-with-one-replica.md)
+- [Short-lived topics keep replicas moving (open)](membership/planner-follows-temporary-topics.md)
+- [A split's freeze can stop production for long (open)](membership/split-freeze-has-no-bound.md)
 
 ## Object store
 
@@ -214,6 +221,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [The manual's restart loop never ends a `move-store` (open)](object-store/restart-loop-stalls-store-move.md)
 - [A replay from a slow store discarded nearly all that it downloaded](object-store/slow-store-stalls-replay.md)
 - [The status was healthy although the store lacked records](object-store/sweep-hides-lost-objects.md)
+- [A replay node reported a repacked object as missing](object-store/repacked-object-reported-missing.md)
 
 ## Producers
 
@@ -234,6 +242,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A delayed batch was stored after its successor](producers/delayed-batch-follows-successor.md)
 - [A resumed node appended and forked by replaced configs](producers/resumed-node-uses-old-configs.md)
 - [A producer's new epoch was refused for good, and a retry got another record's append time](producers/timestamp-bounds-refuse-new-epoch.md)
+- [Agent delays production producer (open)](producers/agent-delays-production-producer.md)
+- [A forced recovery repeated the producer IDs of a burst](producers/recovery-repeats-producer-id.md)
 
 ## Promotion
 
@@ -261,6 +271,11 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Beside transactions, a promotion found conflicts that did not exist](promotion/false-conflicts-beside-transactions.md)
 - [Promotions and edits took offsets for records](promotion/offsets-counted-as-records.md)
 - [A promotion took half of a transaction](promotion/promotion-splits-transaction.md)
+- [Concurrent promotions split transaction (open)](promotion/concurrent-promotions-split-transaction.md)
+- [A deleted transaction refused a narrow fork's promotion for good](promotion/deleted-transaction-refuses-narrow-fork.md)
+- [The completion of transactions overwrote, hid or split too much](promotion/finished-transactions-overwrite-conflicts.md)
+- [Resumed promotion counts earlier transaction (open)](promotion/resumed-promotion-counts-earlier-transaction.md)
+- [Resumed promotion stays split after append (open)](promotion/resumed-promotion-stays-split-after-append.md)
 
 ## Python
 
@@ -294,6 +309,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A refused drop hid the records that it had discarded](python/python-refused-drop-hides-records.md)
 - [A replay ended normally after its topic was recreated](python/python-replay-hides-recreation.md)
 - [A proxy's error counted as a success](python/python-takes-proxy-error-for-success.md)
+- [A Python program that dropped a tree of forks exited with 120](python/python-recursive-drop-fails-exit.md)
 
 ## Reads
 
@@ -319,6 +335,10 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Searches and queries needed the controller](reads/search-needs-controller.md)
 - [A search with a partitioner missed records](reads/search-trusts-partitioner.md)
 - [With two live nodes, a drifting clock shifts relative times (open)](reads/two-clocks-shift-relative-times.md)
+- [A diff after a promotion invented records](reads/diff-after-promotion-invents-records.md)
+- [A join of subqueries had no index](reads/join-of-subqueries-lacks-index.md)
+- [A query mishandled sums of both infinities, and aliases named `true`](reads/query-sums-and-boolean-aliases.md)
+- [Search cursor refused during upgrade (open)](reads/search-cursor-refused-during-upgrade.md)
 
 ## Replay nodes
 
@@ -330,6 +350,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Under a replay quota, a search of several partitions got 429 on every retry](replay-nodes/replay-quota-blocks-search.md)
 - [Upgrading the last storage node ended all older replay nodes](replay-nodes/upgrade-ends-replay-nodes.md)
 - [Idle consumers of nested forks took a replay node past its memory limit](replay-nodes/shard-caches-exceed-memory.md)
+- [A replay node showed the partitions of a reopened split as empty](replay-nodes/reopened-split-looks-empty.md)
 
 ## Replication
 
@@ -354,6 +375,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [With hung disks, the status was healthy or degraded while no append succeeded](replication/hung-disks-not-unavailable.md)
 - [After 256 failed starts, intact disks counted as rolled back](replication/restart-loop-distrusts-disks.md)
 - [An unreadable checkpoint was never repaired, and one hung read stalled all history](replication/unreadable-files.md)
+- [A node with a saturated link or a hung write keeps leading (open)](replication/impaired-leader-keeps-leading.md)
 
 ## Resources
 
@@ -491,6 +513,9 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [After an abort, kafkajs committed some records twice and others never](transactions/kafkajs-loses-records-after-abort.md)
 - [librdkafka's transactions can block or fail after one fault (open)](transactions/librdkafka-transaction-stalls.md)
 - [After a forced recovery, a restarted transactional producer got a used epoch](transactions/recovery-repeats-epoch.md)
+- [A commit succeeded without a batch that was damaged in transit](transactions/commit-lacks-corrupt-batch.md)
+- [After an abort, one lost response failed all later transactions of kafkajs](transactions/kafkajs-stops-after-lost-response.md)
+- [Split batch fails commit with `api_version` (open)](transactions/split-batch-fails-commit-with-api-version.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -499,12 +524,12 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Source | Bugs | Fixed | Partly fixed | Open | Proven unfixable |
 | --- | ---: | ---: | ---: | ---: | ---: |
-| [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 37 | 6 | 1 | 0 |
+| [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 37 | 6 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 43 | 3 | 1 | 0 |
-| [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 32 | 6 | 8 | 0 |
-| [Later finds](#later-finds) | 33 | 29 | 1 | 3 | 0 |
+| [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 31 | 6 | 8 | 1 |
+| [Later finds](#later-finds) | 65 | 44 | 9 | 12 | 0 |
 | [Other reports](#other-reports), without a script | 7 | 3 | 1 | 3 | 0 |
-| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 14 | 7 | 49 | 11 |
+| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 14 | 7 | 48 | 12 |
 
 - A bug is partly fixed if its symptom remains in a case that its entry names.
 - It is proven unfixable only once someone other than the proof's author has checked the proof.
@@ -514,13 +539,13 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `kafkajs_unkeyed_retry_stored_twice` | Open: its proof is unchecked | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
 | `recreated_topic_skips_records` | Partly fixed: not in a branch | [recreated-topic-skips-records](groups/recreated-topic-skips-records.md) | `test_running_group_starts_at_the_first_record_of_a_recreated_topic` | One more entry in each shard for a deletion |
 | `evicted_aiokafka_undoes_reset` | Partly fixed: not on a new connection | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset` | An evicted member gets its uncommitted records again |
-| `old_cluster_acknowledges_after_claim` | Partly fixed: not for 15 s, nor without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner` | `claim-objects` in a drill stops the original |
+| `old_cluster_acknowledges_after_claim` | Partly fixed: open for the first 15 s, and proven unfixable without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner` | `claim-objects` in a drill stops the original |
 | `recovery_empties_split_partitions` | Partly fixed: not after two missed splits | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent` | A second copy |
-| `cut_off_nodes_serve_dropped_user` | Partly fixed: not for services and administrators | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [Expected failure](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Authenticated agents need the controller to read topics |
-| `kafkajs_commit_after_abort_loses_records` | Partly fixed: not with a further fault | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort` | After an abort, a lost connection can cost kafkajs its transaction |
+| `cut_off_nodes_serve_dropped_user` | Partly fixed: open for administrators, and proven unfixable for services | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [Expected failure](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Authenticated agents need the controller to read topics |
+| `kafkajs_commit_after_abort_loses_records` | Partly fixed: not with a further fault | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort`, `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` | After an abort, a lost connection can cost kafkajs its transaction |
+| `kafkajs_unkeyed_retry_stored_twice` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
 | `dropped_topic_stays_in_store` | Fixed | [bases-taken-for-tails](compaction/bases-taken-for-tails.md) | `the_base_of_a_dropped_topic_leaves_the_store` | One object for each compacted topic in a round of uploads |
 | `rejoined_member_commits_old_epoch`, `evicted_static_member_commits_transaction` | Fixed | [evicted-member-commits-transaction](groups/evicted-member-commits-transaction.md) | [`evicted_members.rs`](../../crates/groups/tests/coordinator/evicted_members.rs) | 12 bytes for each write of members |
 | `recreated_topic_has_two_owners` | Fixed | [recreated-topic-has-two-owners](groups/recreated-topic-has-two-owners.md) | `partition_of_a_recreated_log_waits_for_the_owner_of_its_name_and_index` | The partition waits for its old owner |
@@ -542,7 +567,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `python_query_hides_failed_record` | Fixed | [python-query-hides-failure](python/python-query-hides-failure.md) | `test_query_leaves_a_failure_to_flush_and_close` | None |
 | `query_aborts_nodes` | Fixed | [query-aborts-nodes](reads/query-aborts-nodes.md) | `each_failed_allocation_gives_the_result_or_a_refusal`, `test_queries_that_ended_nodes_get_a_result_or_an_error` | A budget can be exceeded by one value |
 | `drill_routes_agents_to_original` | Fixed | [drill-routes-agents-to-original](restores/drill-routes-agents-to-original.md) | `test_restored_cluster_names_no_replay_node_of_its_original` | A restore sets protocol version 7 |
-| `untagged_producer_survives_restore` | Fixed | [untagged-producer-survives-restore](restores/untagged-producer-survives-restore.md) | `burst_continues_with_the_tagged_ids_of_later_seconds` | IDs run ahead of the clock in a burst |
+| `untagged_producer_survives_restore` | Fixed | [untagged-producer-survives-restore](restores/untagged-producer-survives-restore.md) | `burst_continues_with_the_tagged_ids_of_later_seconds` | A shard starts 128 producers a second |
 | `dropped_admin_recovers_old_disk`, `one_node_copy_authorizes_dropped_user` | Fixed | [old-disk-accepts-dropped-login](security/old-disk-accepts-dropped-login.md) | `test_old_disk_alone_serves_no_dropped_user` | Only `admin` logs in to a restarted node without a lease |
 | `query_skips_acceptance` | Fixed | [query-skips-acceptance](security/query-skips-acceptance.md) | `test_administrator_queries_only_an_accepted_fork` | An administrator must accept the fork |
 | `agent_aborts_stall_production` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | None: it would assert a speed | Agents' transactions are paced |
@@ -595,17 +620,21 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `fork_tails_prolong_split`, `split_needs_controller` | Open | None | None |  |
+| `dead_replay_node_stops_expiry` | Open: its fix was undone | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | [Expected failure](../../tests/known_bugs/dead_replay_node_stops_expiry.py) |  |
+| `fork_tails_prolong_split`, `split_needs_controller` | Open | [split-freeze-has-no-bound](membership/split-freeze-has-no-bound.md) | [`fork_tails_prolong_split`](../../tests/known_bugs/fork_tails_prolong_split.py), [`split_needs_controller`](../../tests/known_bugs/split_needs_controller.py) |  |
+| `saturated_link_blocks_elections` | Open | [impaired-leader-keeps-leading](replication/impaired-leader-keeps-leading.md) | [Expected failure](../../tests/known_bugs/saturated_link_blocks_elections.py) |  |
+| `slow_link_keeps_leadership` | Open | [impaired-leader-keeps-leading](replication/impaired-leader-keeps-leading.md) | [Expected failure](../../tests/known_bugs/slow_link_keeps_leadership.py) |  |
+| `hung_segment_write_stops_leader` | Open | [impaired-leader-keeps-leading](replication/impaired-leader-keeps-leading.md) | [Expected failure](../../tests/known_bugs/hung_segment_write_stops_leader.py) |  |
+| `hung_wal_write_blocks_replication` | Open | [impaired-leader-keeps-leading](replication/impaired-leader-keeps-leading.md) | [Expected failure](../../tests/known_bugs/hung_wal_write_blocks_replication.py) |  |
 | `pins_block_production` | Open | [pins-block-production](resources/pins-block-production.md) | [Expected failure](../../tests/known_bugs/pins_block_production.py) |  |
-| `copy_on_fork_fences_production` | Open: its proof is unchecked | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
 | `rack_consumer_stalls_on_silent_node` | Partly fixed: not with one partition on each leader | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_leader_keeps_one_of_several_partitions_that_one_follower_would_get` | One partition on each leader can cross racks |
-| `search_needs_controller` | Partly fixed: only for named partitions | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
+| `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
 | `forks_fragment_production` | Partly fixed: not beside a stream of new tails | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `logs_that_have_a_chunk_make_no_checkpoint_due` | A checkpoint can take 16 ms of the replication thread |
 | `wide_shard_exhausts_memory` | Partly fixed: up to 16,384 written logs in a shard | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `logs_that_have_a_chunk_make_no_checkpoint_due` | A checkpoint can take 16 ms of the replication thread |
 | `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction` | One more peer call through a replay node |
 | `kafkajs_cannot_commit_after_reconnection` | Partly fixed: not after the coordinator has moved | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_commit_succeeds_on_a_new_connection` | Not measured |
+| `copy_on_fork_fences_production` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
 | `pass_exceeds_batch_limit` | Fixed | [rewritten-batches](compaction/rewritten-batches.md) | `a_large_zstd_batch_keeps_its_distant_repetitions_compressed` | A partition whose batch would exceed 16 MiB stays uncompacted |
-| `dead_replay_node_stops_expiry` | Fixed | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | `only_forks_of_waiting_agents_stay_while_no_replay_node_serves` | Not measured |
 | `open_transactions_refuse_forks` | Fixed | [forks-beside-wide-transactions](forks/forks-beside-wide-transactions.md) | `compact_cuts_of_wide_transactions_fit_a_descriptor` | Not measured |
 | `forks_beside_transactions_exceed_memory` | Fixed | [forks-beside-wide-transactions](forks/forks-beside-wide-transactions.md) | `observation_lists_only_the_writes_to_its_partitions` | Not measured |
 | `recursive_drop_stalls_controller` | Fixed | [recursive-drop-stalls-controller](forks/recursive-drop-stalls-controller.md) | `descendants_of_a_chain_share_its_entries` | Not measured |
@@ -616,11 +645,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `log_append_time_blocks_producer`, `archived_producer_refused_forever` | Fixed | [timestamp-bounds-refuse-new-epoch](producers/timestamp-bounds-refuse-new-epoch.md) | [`timestamp_bounds.rs`](../../crates/simulator/tests/scenarios/timestamp_bounds.rs) | 8 bytes for each recent batch; an archived retry gets no append time |
 | `kafkajs_rack_consumer_stalls_after_restart` | Fixed | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_client_that_names_no_software_is_not_redirected_in_version_11` | kafkajs reads from leaders |
 | `shard_caches_exceed_memory` | Fixed | [shard-caches-exceed-memory](replay-nodes/shard-caches-exceed-memory.md) | `a_replay_node_refuses_the_tails_that_exceed_its_budget_until_others_are_idle` | Nested forks beyond the budget get a retriable error |
-| `hung_segment_write_stops_leader` | Open | None | None |  |
-| `hung_wal_write_blocks_replication` | Open | None | None |  |
 | `restart_loop_distrusts_disks` | Fixed | [restart-loop-distrusts-disks](replication/restart-loop-distrusts-disks.md) | `failed_starts_leave_the_last_working_boot_and_its_end` | None |
-| `saturated_link_blocks_elections` | Open | None | None |  |
-| `slow_link_keeps_leadership` | Open | None | None |  |
 | `hung_read_stalls_all_history`, `unreadable_checkpoint_is_never_repaired` | Fixed | [unreadable-files](replication/unreadable-files.md) | [`unreadable_files.rs`](../../crates/simulator/tests/scenarios/unreadable_files.rs) | A timer for each read of a segment |
 | `pass_fills_disks`, `pass_fills_disks_without_store` | Fixed | [background-writes-fill-disks](resources/background-writes-fill-disks.md) | [`background_writes.rs`](../../crates/simulator/tests/scenarios/capacity/background_writes.rs) | On a nearly full disk, a pass reads its input once more |
 | `split_fills_disks`, `stalled_split_fills_disks` | Fixed | [background-writes-fill-disks](resources/background-writes-fill-disks.md) | [`background_writes.rs`](../../crates/simulator/tests/scenarios/capacity/background_writes.rs) | An abandoned split leaves an empty shard |
@@ -639,11 +664,31 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `idempotency_key_accepts_other_body` | Fixed | [idempotency-key-accepts-other-body](interfaces/idempotency-key-accepts-other-body.md) | `test_key_cannot_serve_one_partition_and_several` |  |
 | `added_topic_lacks_output_of_copied_offset` | Open | [added-topic-lacks-output](links/added-topic-lacks-output.md) | [Expected failure](../../tests/known_bugs/added_topic_lacks_output_of_copied_offset.py) |  |
+| `linked_fork_lacks_keys_after_policy_change` | Open | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | [Expected failure](../../tests/known_bugs/linked_fork_lacks_keys_after_policy_change.py) |  |
 | `restart_loop_stalls_store_move` | Open | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | [Expected failure](../../tests/known_bugs/restart_loop_stalls_store_move.py) |  |
+| `agent_delays_production_producer` | Open | [agent-delays-production-producer](producers/agent-delays-production-producer.md) | [Expected failure](../../tests/known_bugs/agent_delays_production_producer.py) |  |
+| kafka-python's commit hangs once its coordinator refuses a connection | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
+| `concurrent_promotions_split_transaction` | Open | [concurrent-promotions-split-transaction](promotion/concurrent-promotions-split-transaction.md) | [Expected failure](../../tests/known_bugs/concurrent_promotions_split_transaction.py) |  |
+| `resumed_promotion_counts_earlier_transaction` | Open | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | [Expected failure](../../tests/known_bugs/resumed_promotion_counts_earlier_transaction.py) |  |
+| `resumed_promotion_stays_split_after_append` | Open | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | [Expected failure](../../tests/known_bugs/resumed_promotion_stays_split_after_append.py) |  |
+| `search_cursor_refused_during_upgrade` | Open | [search-cursor-refused-during-upgrade](reads/search-cursor-refused-during-upgrade.md) | [Expected failure](../../tests/known_bugs/search_cursor_refused_during_upgrade.py) |  |
+| `former_member_undoes_reset_after_restart` | Open | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | [Expected failure](../../tests/known_bugs/former_member_undoes_reset_after_restart.py) |  |
+| kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Open: its proof is unchecked | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
+| `split_batch_fails_commit_with_api_version` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | [Expected failure](../../tests/known_bugs/split_batch_fails_commit_with_api_version.py) |  |
+| `fork_by_time_passes_marker_at_start` | Partly fixed: not for a fork of a fork | [fork-by-time-passes-marker](forks/fork-by-time-passes-marker.md) | `test_fork_at_a_time_before_a_retained_marker_is_refused`, [Expected failure](../../tests/known_bugs/fork_by_time_passes_marker_at_start.py) | One lookup |
+| `failover_uses_offset_of_dropped_group` | Partly fixed: not before the group commits in that topic | [absent-offsets](links/absent-offsets.md) | `test_failover_uses_no_offset_from_before_a_group_restarted` | None |
+| `narrow_fork_refused_after_trim` | Partly fixed: not beside a silent producer | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_deleted_transaction_refuses_a_narrow_fork_only_if_it_was_open` | One section of reads |
+| `promotion_overwrites_without_split_transaction` | Partly fixed: not in a resumed promotion | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md) | `test_transaction_of_an_earlier_promotion_excuses_no_conflict` | `has_transactions` describes the pending offsets |
+| `repeated_promotion_hides_overwritten_conflict` | Partly fixed: only with the same request ID | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md) | [`test_interrupted_promotions.py`](../../tests/forks/test_interrupted_promotions.py) | The repeated report lacks the keys |
+| `retried_promotion_splits_transaction` | Partly fixed: only for the same principal | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md) | `test_repetition_splits_no_transaction` | A query of the catalog before a refusal |
+| `query_join_of_subqueries_times_out` | Partly fixed: not for two `NUMERIC` casts | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `joins_on_moved_expressions_have_an_index` | A join can copy its rows |
+| Subqueries with `NATURAL` or `json_type` exceeded the memory limit | Partly fixed: not for `json_type` | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `natural_join_of_named_aggregates_is_split` | None |
 | `anonymous_fork_ignores_owner_grant` | Partly fixed: not below a dropped parent | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | Lookups of ancestors |
+| `child_of_rerun_skips_input` | Fixed | [child-of-rerun-skips-input](branches/child-of-rerun-skips-input.md) | `test_rerun_reads_each_partition_without_an_offset_from_its_start` | None |
+| `offset_metadata_stops_branch_points` | Fixed | [metadata-stops-branch-points](branches/metadata-stops-branch-points.md) | `test_large_metadata_of_one_group_stops_no_branch_point` | Above 1 MiB of metadata, the largest groups cannot be copied from a point |
 | `pass_ignores_answered_config_change` | Fixed | [pass-ignores-answered-config-change](compaction/pass-ignores-answered-config-change.md) | [`test_config_changes.py`](../../tests/compaction/test_config_changes.py) | Such a change needs the topic's shards |
+| `replay_outage_expires_used_branch` | Fixed | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | `no_fork_expires_while_no_replay_node_serves` | No fork expires while all replay nodes are down |
 | `fork_loses_partitioner_with_topic` | Fixed | [fork-loses-partitioner-with-topic](forks/fork-loses-partitioner-with-topic.md) | `test_keyed_retry_in_a_fork_outlives_the_partitioner_of_its_topic` | Two more commits; new appends must name a partitioner |
 | `insertion_at_start_of_compacted_topic_never_ends` | Fixed | [insertion-into-empty-compacted-fork](forks/insertion-into-empty-compacted-fork.md) | `test_fork_at_the_start_of_a_compacted_partition_takes_an_insertion` | None |
 | An agent's members kept each other in the unresolved scope | Fixed | [agent-members-stay-unresolved](groups/agent-members-stay-unresolved.md) | `members_of_an_agent_leave_the_unresolved_scope_once_their_name_exists` | None |
@@ -651,23 +696,35 @@ The audit, also model-written, read the manual, the tests and the code.
 | `consume_commits_unprinted_records` | Fixed | [consume-commits-unprinted-records](interfaces/consume-commits-unprinted-records.md) | `test_signal_commits_no_unprinted_record` | None |
 | `consume_ignores_pending_offsets`, `consume_accepts_offset_above_end`, `consume_misses_added_partition`, `relative_time_uses_client_clock` | Fixed | [consume-starts-at-wrong-offsets](interfaces/consume-starts-at-wrong-offsets.md) | [`test_consume_positions.py`](../../tests/operations/test_consume_positions.py) | A status request for a relative time |
 | `reset_to_end_splits_transaction` | Fixed | [end-splits-transaction](interfaces/end-splits-transaction.md) | `test_reset_to_the_end_keeps_the_whole_transaction` | None |
+| `group_consume_ignores_timeout_in_transaction` | Fixed | [group-until-end-waits-for-transaction](interfaces/group-until-end-waits-for-transaction.md) | `test_until_end_times_out_while_a_transaction_has_offsets` | A transaction that outlasts `--timeout` fails the command |
+| `idempotency_key_accepts_other_body` | Fixed | [idempotency-key-accepts-other-body](interfaces/idempotency-key-accepts-other-body.md) | `test_key_cannot_serve_one_partition_and_several` | One more round of commits for an append that spans shards |
 | `keyed_retry_refused_after_growth` | Fixed | [retry-refused-before-lookup](interfaces/retry-refused-before-lookup.md) | [`test_append_retries.py`](../../tests/http_api/test_append_retries.py) | A topic's first partitioner counts as a change |
 | `failover_skips_copied_records` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_failover_starts_a_group_in_each_partition_without_a_copied_offset` | A failover needs the target's group coordinators |
+| A replay node reported a repacked object as missing | Fixed | [repacked-object-reported-missing](object-store/repacked-object-reported-missing.md) | `a_replay_node_reads_a_chunk_that_was_repacked_after_it_was_listed` | None |
 | `store_copy_reported_complete` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `a_truncated_object_counts_as_missing` | After a move, the status is `degraded` during a leader's first sweep |
 | `failing_sweep_hides_lost_object` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `failing_sweeps_are_a_problem` | None |
+| A forced recovery repeated the producer IDs of a burst | Fixed | [recovery-repeats-producer-id](producers/recovery-repeats-producer-id.md) | [`test_recovered_producer_ids.py`](../../tests/operations/test_recovered_producer_ids.py) | A shard starts 128 producers a second |
 | `dry_run_keeps_aborted_conflict` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_conflict_of_a_dry_run_ends_with_its_abort` | The cut range is read twice |
 | `pass_turns_seen_record_into_conflict` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_inherited_record_behind_a_cut_is_no_conflict_after_a_pass` | The cut range is read twice |
 | `earlier_transaction_counts_as_cut` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_earlier_transaction_of_a_cut_producer_is_no_conflict_in_an_edited_parent` | The cut range is read twice |
+| `python_recursive_drop_fails_exit` | Fixed | [python-recursive-drop-fails-exit](python/python-recursive-drop-fails-exit.md) | `test_recursive_drop_discards_the_records_of_descendants` | Two requests for each log with queued records |
 | A refused `Fork.drop()` hid the records that it had discarded | Fixed | [python-refused-drop-hides-records](python/python-refused-drop-hides-records.md) | `test_refused_drop_keeps_the_failures_of_its_fork` | None |
 | `python_replay_hides_recreation` | Fixed | [python-replay-hides-recreation](python/python-replay-hides-recreation.md) | `test_replay_does_not_end_at_the_end_of_a_recreated_topic` | One request |
 | `python_append_ignores_proxy_error` | Fixed | [python-takes-proxy-error-for-success](python/python-takes-proxy-error-for-success.md) | `test_response_of_a_proxy_is_no_success` | None |
+| `diff_after_promotion_invents_records` | Fixed | [diff-after-promotion-invents-records](reads/diff-after-promotion-invents-records.md) | `test_continuous_fork_equals_its_busy_parent_after_a_promotion` | 8 bytes in each prefix |
 | A query of `pragma_table_info` with invalid UTF-8 ended a node | Fixed | [query-aborts-nodes](reads/query-aborts-nodes.md) | `test_queries_that_ended_nodes_get_a_result_or_an_error` | None |
+| Sums of both infinities, and aliases named `true`, differed from SQLite | Fixed | [query-sums-and-boolean-aliases](reads/query-sums-and-boolean-aliases.md) | `sums_of_both_infinities_equal_sqlite`, `boolean_aliases_equal_sqlite` | A count beside each partial sum |
 | `linked_search_misses_key` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_from_before_the_source_grew` | Such a search reads all partitions |
 | `search_ignores_partitioner_config` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_that_another_has_placed` | Such a search reads all partitions |
+| `replay_node_shows_reopened_split_empty` | Fixed | [reopened-split-looks-empty](replay-nodes/reopened-split-looks-empty.md) | `a_shard_that_awaits_its_import_refuses_a_sync` | Not measured |
+| `former_member_cannot_commit` | Fixed | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `member_that_has_left_commits_after_a_change_of_other_offsets` | None |
+| `drill_on_bucket_copy_stops_original_node` | Fixed | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `test_move_to_the_prefix_of_a_drill_stops_no_node` | None |
 | `recovery_freezes_split_parent` | Fixed | [recovery-freezes-split-parent](restores/recovery-freezes-split-parent.md) | `one_recovery_finishes_a_split_whose_child_has_no_surviving_replica_yet` | Not measured |
 | `anonymous_branch_follows_secured_topic` | Fixed | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | Such a branch needs a new credential |
 | `recovery_keeps_branch_connection` | Fixed | [recovery-keeps-branch-connection](security/recovery-keeps-branch-connection.md) | `test_recovery_closes_the_connections_of_a_branch` | None |
 | `security_files_lost_after_power_loss` | Fixed | [security-init-syncs-no-directory](security/security-init-syncs-no-directory.md) | [`test_durable_files.py`](../../tests/security/test_durable_files.py) | A few syncs |
+| `corrupt_batch_is_missing_from_commit` | Fixed | [commit-lacks-corrupt-batch](transactions/commit-lacks-corrupt-batch.md) | `test_batch_that_is_damaged_in_transit_is_repeated` | A batch that is always corrupt is retried |
+| `kafkajs_stops_after_abort_and_lost_response` | Fixed | [kafkajs-stops-after-lost-response](transactions/kafkajs-stops-after-lost-response.md) | `test_lost_response_after_an_abort_fails_no_transaction` | None |
 | `recovery_repeats_transaction_epoch` | Fixed | [recovery-repeats-epoch](transactions/recovery-repeats-epoch.md) | `first_epoch_after_a_forced_recovery_takes_a_new_producer_id` | Not measured |
 
 ### Other reports
@@ -679,7 +736,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Diffs and descriptions of forks count offsets as records | Open | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | None |  |
 | A flood of large batches passed the memory limit | Fixed | [unflushed-large-entries](resources/unflushed-large-entries.md) | `test_flood_of_large_batches` | A large append waits for a flush earlier |
 | A test's seventh node used another worker's ports | Fixed | [seven-nodes-share-ports](testing/seven-nodes-share-ports.md) | `test_paused_link_stops_after_a_forced_recovery_of_its_source` | None |
-| In simulator seed 910095, a move did not end within 120 s | Open | [unreproduced-observations](testing/unreproduced-observations.md) | None |  |
+| In simulator seed 910095, a move did not end within 120 s | Open | [planner-follows-temporary-topics](membership/planner-follows-temporary-topics.md) | None |  |
 | Agents that reuse names through shared admin clients are refused | Open | [active-admin-refused-after-reuse](reused-names/active-admin-refused-after-reuse.md) | [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
 
 ### Audit: losses
@@ -687,19 +744,19 @@ The audit, also model-written, read the manual, the tests and the code.
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
 | kafkajs stores a retry twice if sends overlap or span partitions | Proven unfixable | [kafkajs-resequenced-retry](producers/kafkajs-resequenced-retry.md) | [`kafkajs_stores_retry_twice`](../../tests/known_bugs/kafkajs_stores_retry_twice.py) |  |
-| So does one awaited record without a key or partition | Open: its proof is unchecked | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [`kafkajs_unkeyed_retry_stored_twice`](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
+| So does one awaited record without a key or partition | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [`kafkajs_unkeyed_retry_stored_twice`](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
 | A delayed deletion of a group erases a later commit | Open | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py) |  |
 | A delayed pipelined request counts as recent | Open | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_request_after_a_response_counts_as_recent` |  |
 | A node votes on a rolled-back block snapshot | Proven unfixable | [disk-rollback](restores/disk-rollback.md) | [`disk_rollback_loses_records`](../../tests/known_bugs/disk_rollback_loses_records.py) |  |
 | A snapshot from before the cluster grew leads alone | Proven unfixable | [restored-first-node-leads-alone](restores/restored-first-node-leads-alone.md) | [`restored_first_node_leads_alone`](../../tests/known_bugs/restored_first_node_leads_alone.py) |  |
 | Snapshots of all nodes repeat IDs, and suspend the original's uploads | Proven unfixable | [restore-reuses-log-ids](restores/restore-reuses-log-ids.md) | [`volume_restore_reuses_ids`](../../tests/known_bugs/volume_restore_reuses_ids.py), [`snapshot_suspends_original`](../../tests/known_bugs/snapshot_suspends_original.py) |  |
-| Old nodes acknowledge records after a restore | Partly fixed: not for 15 s, nor without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner` | `claim-objects` in a drill stops the original |
+| Old nodes acknowledge records after a restore | Partly fixed: open for the first 15 s, and proven unfixable without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner` | `claim-objects` in a drill stops the original |
 | aiokafka commits its old position after a restore or an eviction | Partly fixed: not on a new connection | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset` | An evicted member gets its uncommitted records again |
 | A repeated `cluster init` forms a second cluster | Proven unfixable | [second-cluster-after-erasure](membership/second-cluster-after-erasure.md) | [`init_forms_second_cluster`](../../tests/known_bugs/init_forms_second_cluster.py) |  |
 | Another cluster on a node's address serves its clients | Open | [reused-kafka-address](membership/reused-kafka-address.md) | [`reused_kafka_address`](../../tests/known_bugs/reused_kafka_address.py) |  |
 | With `name.reuse`, an old consumer skips records | Proven unfixable | [reused-name-skips-records](reused-names/reused-name-skips-records.md) | [`test_reused_names.py`](../../tests/consistency/test_reused_names.py) |  |
 | A running group skips the first records of a recreated topic | Partly fixed: not in a branch | [recreated-topic-skips-records](groups/recreated-topic-skips-records.md) | `test_running_group_starts_at_the_first_record_of_a_recreated_topic` | One more entry in each shard for a deletion |
-| A producer ID from a burst has no cluster tag | Fixed | [untagged-producer-survives-restore](restores/untagged-producer-survives-restore.md) | `burst_continues_with_the_tagged_ids_of_later_seconds` | IDs run ahead of the clock in a burst |
+| A producer ID from a burst has no cluster tag | Fixed | [untagged-producer-survives-restore](restores/untagged-producer-survives-restore.md) | `burst_continues_with_the_tagged_ids_of_later_seconds` | A shard starts 128 producers a second |
 
 ### Audit: wrong answers
 
@@ -726,7 +783,7 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| A revoked credential works on nodes that are cut off | Partly fixed: not for services and administrators | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [`cut_off_nodes_serve_dropped_user`](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Authenticated agents need the controller to read topics |
+| A revoked credential works on nodes that are cut off | Partly fixed: open for administrators, and proven unfixable for services | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [`cut_off_nodes_serve_dropped_user`](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Authenticated agents need the controller to read topics |
 | Revocation on an old disk was untested for logins and appends | Fixed | [old-disk-accepts-dropped-login](security/old-disk-accepts-dropped-login.md) | `test_old_disk_alone_serves_no_dropped_user` | Only `admin` logs in to a restarted node without a lease |
 | Clients without a credential hold all Kafka connections | Fixed | [anonymous-clients-hold-connections](security/anonymous-clients-hold-connections.md) | `test_full_listener_closes_its_oldest_anonymous_connection` | A lock in each handshake |
 | Dropped records outlive the deadline in blob files and shared objects | Partly fixed: not in blob files | [dropped-tail-stays-in-shared-object](security/dropped-tail-stays-in-shared-object.md) | `the_tail_of_a_dropped_fork_leaves_an_object_that_it_shares` | An object is copied at most once for each sweep |
@@ -737,7 +794,7 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| After a zone's loss on saturated links, shards took no append for 88 s | Open | None | None |  |
+| After a zone's loss on saturated links, shards took no append for 88 s | Open | [impaired-leader-keeps-leading](replication/impaired-leader-keeps-leading.md) | [`saturated_link_blocks_elections`](../../tests/known_bugs/saturated_link_blocks_elections.py) |  |
 | Wide fetches and other work without a budget exceed the memory limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_fetches_exceed_memory`](../../tests/known_bugs/wide_fetches_exceed_memory.py) |  |
 | A power loss in a late WAL write makes intact disks suspect | Open | [late-write-distrusts-disk](replication/late-write-distrusts-disk.md) | [`change_times.rs`](../../crates/simulator/tests/scenarios/change_times.rs) |  |
 | A `chown` after a crash makes an intact disk suspect | Open | [chown-distrusts-disk](replication/chown-distrusts-disk.md) | [`chown_distrusts_disk`](../../tests/known_bugs/chown_distrusts_disk.py) |  |
@@ -787,7 +844,7 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| Stalls, timeouts and crashes of clients that were seen once or twice (nine reports) | Open | [unreproduced-observations](testing/unreproduced-observations.md) | None |  |
+| Stalls, timeouts and crashes that were seen once or twice (nine reports) | Open | [unreproduced-observations](testing/unreproduced-observations.md) | None |  |
 | `committed_offset` was violated once, in an aborted run | Open | [unreproduced-observations](testing/unreproduced-observations.md) | None |  |
 | Ten records were read twice under a reused name | Open | [untraced-wrong-answers](testing/untraced-wrong-answers.md) | None |  |
 | The derived checker excused refusals, and skipped compacted topics | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | [`test_derived_checker.py`](../../tests/independent/test_derived_checker.py) | None |
