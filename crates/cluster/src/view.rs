@@ -42,6 +42,12 @@ pub struct NodeReport {
     /// The further idempotency keys for which it has memory, by traffic class.
     #[tag(36)]
     pub overflow_key_slots: [u32; 2],
+    /// The peers to which it cannot send as fast as its shards append.
+    #[tag(101)]
+    pub saturated_peers: Vec<NodeId>,
+    /// The shards whose writes fail or hang on its disk.
+    #[tag(102)]
+    pub write_blocked_shards: Vec<ShardId>,
     #[tag(180)]
     pub http_address: String,
     pub kafka_address: String,

@@ -139,4 +139,6 @@ define_features! {
     PassAborts since 7,
     /// A split that does not fit moves nothing, and a child imports the bounds that its parent froze.
     AbandonedSplits since 7,
+    /// A node's report has its saturated links and its replicas that cannot write.
+    BottleneckReports since 7,
 }

@@ -1,7 +1,9 @@
 //! The background task that owns one replica's checkpoint file. It runs jobs in order.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use forklog_core::membership::Configuration;
 use forklog_env::{DESCRIPTOR_SHORTAGE, Environment};
 use forklog_storage::{Blob, Checkpoint, CheckpointFile};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::replica::log::LogPosition;
 use crate::{GroupFiles, GroupId, Host, NodeId, Priority, Replica, StateMachine};
@@ -18,6 +21,7 @@ use crate::{GroupFiles, GroupId, Host, NodeId, Priority, Replica, StateMachine};
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A write that fails this many times impairs its replica until the checkpoint is durable.
 const LASTING_FAILURE_COUNT: u64 = 2;
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A backlog is written this many checkpoints at a time, so that a replica that lags can gain on
 /// its leader even where syncs limit the rate of checkpoints.
@@ -91,9 +95,51 @@ pub(crate) struct Checkpointer<M: StateMachine> {
     pub is_damaged: bool,
 }
 
+fn update_replica<M: StateMachine>(
+    host: &Host<M>,
+    group_id: GroupId,
+    update: impl FnOnce(&mut Replica<M>) + Send + 'static,
+) {
+    host.run(Priority::High, move |replicas| {
+        if let Ok(replica) = replicas.get_mut(group_id) {
+            update(replica);
+        }
+    });
+}
+
+/// Impairs the replica until `job` ends, once none of its disk operations has completed for
+/// [`STALL_TIMEOUT`]. Each completion wakes the task, so a job may take any time in all.
+async fn watch_progress<M: StateMachine, T>(
+    host: &Host<M>,
+    group_id: GroupId,
+    job: impl Future<Output = T>,
+) -> T {
+    let (mut job, mut timer) = (pin!(job), pin!(tokio::time::sleep(STALL_TIMEOUT)));
+    let mut is_stalled = false;
+    let output = poll_fn(|context| {
+        let (result, now) = (job.as_mut().poll(context), Instant::now());
+        if result.is_pending() && !is_stalled {
+            is_stalled = now >= timer.deadline();
+            if is_stalled {
+                tracing::error!(group_id, "the I/O of a segment or a checkpoint makes no progress");
+                update_replica(host, group_id, |replica| replica.set_write_failure(true));
+            } else {
+                timer.as_mut().reset(now + STALL_TIMEOUT);
+                let _ = timer.as_mut().poll(context);
+            }
+        }
+        result
+    })
+    .await;
+    if is_stalled {
+        update_replica(host, group_id, |replica| replica.set_write_failure(false));
+    }
+    output
+}
+
 impl<M: StateMachine> Checkpointer<M> {
     pub async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job<M>>) {
-        let mut next_job = None;
+        let (mut next_job, host, group_id) = (None, self.host.clone(), self.group_id);
         while let Some(job) = if next_job.is_some() { next_job.take() } else { jobs.recv().await } {
             match job {
                 Job::Write(write) => {
@@ -105,17 +151,18 @@ impl<M: StateMachine> Checkpointer<M> {
                             Err(_) => break,
                         }
                     }
-                    self.write_until_durable(writes).await;
+                    watch_progress(&host, group_id, self.write_until_durable(writes)).await;
                 }
                 Job::Install { source, min_index, last_index } => {
                     self.install(source, min_index, last_index).await
                 }
                 Job::Verify(reply) => {
-                    self.file.verify().await.unwrap_or_else(|error| self.handle_error(&error));
+                    let result = watch_progress(&host, group_id, self.file.verify()).await;
+                    result.unwrap_or_else(|error| self.handle_error(&error));
                     let _ = reply.send(());
                 }
                 Job::Read(reply) => {
-                    let result = self.file.read().await;
+                    let result = watch_progress(&host, group_id, self.file.read()).await;
                     let checkpoint = result.unwrap_or_else(|error| {
                         self.handle_error(&error);
                         None
@@ -127,12 +174,7 @@ impl<M: StateMachine> Checkpointer<M> {
     }
 
     fn update_replica(&self, update: impl FnOnce(&mut Replica<M>) + Send + 'static) {
-        let group_id = self.group_id;
-        self.host.run(Priority::High, move |replicas| {
-            if let Ok(replica) = replicas.get_mut(group_id) {
-                update(replica);
-            }
-        });
+        update_replica(&self.host, self.group_id, update);
     }
 
     fn handle_error(&mut self, error: &io::Error) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use forklog_admission::{Component, Memory};
 use forklog_controller::ControllerService;
 use forklog_core::catalog::Catalog;
+use forklog_core::membership::SlowResource;
 use forklog_operations::Operations;
 use forklog_shards::{ShardService, list_production_groups, scrub_files};
 use tokio::time::sleep;
@@ -55,7 +56,8 @@ pub(crate) async fn scrub_replicas(shards: Arc<ShardService>, controller: Arc<Co
     }
 }
 
-/// Tells the Raft hosts which peers this node reaches only through a relay.
+/// Tells the Raft hosts which peers this node reaches only through a relay, and whether its
+/// network is slow.
 pub(crate) async fn report_cut_links(storage: Arc<StorageServices>) {
     loop {
         sleep(CUT_LINK_INTERVAL).await;
@@ -64,5 +66,10 @@ pub(crate) async fn report_cut_links(storage: Arc<StorageServices>) {
             controller.host.set_cut_links(peers.clone());
         }
         storage.shards.router.set_cut_links(&peers);
+        let slow_resource =
+            storage.cluster.map.load().slow_nodes.get(&storage.cluster.config.node_id).copied();
+        for host in storage.shards.router.iter_hosts() {
+            host.set_slow_network(slow_resource == Some(SlowResource::Network));
+        }
     }
 }

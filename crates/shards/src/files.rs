@@ -168,7 +168,10 @@ impl ShardFiles {
         let sources = Mutex::new(self.moves.list_sources(shard_id, leader));
         let (share, mut copies) = (self.moves.copy_share.clone(), FuturesUnordered::new());
         for (turn, seal_index) in seal_indexes.into_iter().enumerate() {
-            let class = choose_transfer_class(turn, new_count.load(Relaxed));
+            let class = match self.moves.is_awaited_by_quorum(shard_id) {
+                true => TransferClass::Urgent,
+                false => choose_transfer_class(turn, new_count.load(Relaxed)),
+            };
             while copies.len() >= share.get_concurrency(class) {
                 copies.try_next().await?;
             }

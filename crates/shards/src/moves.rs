@@ -85,6 +85,15 @@ impl MoveTransfers {
         self.outbound_limiter.pace_amount(byte_count.into(), rate, Duration::from_secs(1)).await;
     }
 
+    /// Whether this node is a voter of `shard_id`, which commits nothing for lack of voters in sync.
+    /// Such a shard does not grow, so [`choose_transfer_class`] would let its copies yield.
+    pub fn is_awaited_by_quorum(&self, shard_id: ShardId) -> bool {
+        let (map, view) = (self.cluster.map.load(), self.cluster.gossip.get_view());
+        let voters = map.topology.get_replicas(shard_id);
+        voters.contains(&self.cluster.config.node_id)
+            && 2 * view.get_shard(shard_id).in_sync_replicas.len() <= voters.len()
+    }
+
     fn has_dead_voter(&self, shard_id: ShardId) -> bool {
         let (map, view) = (self.cluster.map.load(), self.cluster.gossip.get_view());
         map.topology.get_replicas(shard_id).iter().any(|id| !view.live_nodes.contains_key(id))

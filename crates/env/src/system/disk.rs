@@ -11,9 +11,10 @@ use std::{fs, io};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use io_uring::squeue;
 use rustix::fs::FallocateFlags;
 
-use super::durable_write::{IS_IO_URING_AVAILABLE, Ring, write_blocking};
+use super::durable_write::{IS_IO_URING_AVAILABLE, Ring, get_submission_flags, write_blocking};
 use super::read_buffers::{ReadBuffer, allocate_read_buffers};
 use super::ring_reads::read_through_ring;
 use super::runtime::IS_DEDICATED_THREAD;
@@ -101,13 +102,7 @@ fn has_other_links(file: &fs::File, path: &Path) -> io::Result<bool> {
 
 async fn open_for_reading(path: &Path, flags: i32) -> io::Result<Arc<dyn File>> {
     let open = move |path: &Path| fs::OpenOptions::new().read(true).custom_flags(flags).open(path);
-    let file = Arc::new(run_on_path(path, open).await?);
-    Ok(Arc::new(SystemFile {
-        file,
-        path: path.into(),
-        is_direct: flags & libc::O_DIRECT != 0,
-        idle_ring: Mutex::default(),
-    }))
+    SystemFile::open(path, flags & libc::O_DIRECT != 0, open).await
 }
 
 pub(super) struct SystemDisk;
@@ -124,13 +119,7 @@ impl Disk for SystemDisk {
             }
             options.open(path)
         };
-        let file = Arc::new(run_on_path(path, open).await?);
-        Ok(Arc::new(SystemFile {
-            file,
-            path: path.into(),
-            is_direct: mode.direct,
-            idle_ring: Mutex::default(),
-        }))
+        SystemFile::open(path, mode.direct, open).await
     }
 
     async fn open_read_only(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -223,10 +212,24 @@ struct SystemFile {
     file: Arc<fs::File>,
     path: PathBuf,
     is_direct: bool,
+    submission_flags: squeue::Flags,
     idle_ring: Mutex<Option<Ring>>,
 }
 
 impl SystemFile {
+    async fn open(
+        path: &Path,
+        is_direct: bool,
+        open: impl FnOnce(&Path) -> io::Result<fs::File> + Send + 'static,
+    ) -> io::Result<Arc<dyn File>> {
+        let file = run_on_path(path, move |path| {
+            let file = Arc::new(open(path)?);
+            let (submission_flags, idle_ring) = (get_submission_flags(&file)?, Mutex::default());
+            Ok(Self { file, path: path.into(), is_direct, submission_flags, idle_ring })
+        });
+        Ok(Arc::new(file.await?))
+    }
+
     async fn run<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
@@ -240,7 +243,7 @@ impl SystemFile {
     async fn read_pooled(&self, position: u64, lengths: &[usize]) -> Option<Vec<Bytes>> {
         let buffers = self.is_direct.then(|| allocate_read_buffers(lengths))??;
         let buffers = if *IS_IO_URING_AVAILABLE && !IS_DEDICATED_THREAD.get() {
-            read_through_ring(&self.file, position, buffers).await?
+            read_through_ring(&self.file, self.submission_flags, position, buffers).await?
         } else {
             self.run(move |file| Ok(fill_buffers(file, position, buffers))).await.ok()??
         };
@@ -321,7 +324,7 @@ impl File for SystemFile {
         let Some(ring) = ring else {
             return self.run(move |file| write_blocking(file, position, &data)).await;
         };
-        let ring = ring.write_durably(&self.file, position, data).await?;
+        let ring = ring.write_durably(&self.file, self.submission_flags, position, data).await?;
         *self.idle_ring.lock().expect("no holder panics") = Some(ring);
         Ok(())
     }

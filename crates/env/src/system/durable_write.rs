@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use io_uring::{IoUring, Probe, opcode, types};
+use io_uring::{IoUring, Probe, opcode, squeue, types};
 use rustix::io::ReadWriteFlags;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -18,6 +18,15 @@ pub(super) static IS_IO_URING_AVAILABLE: LazyLock<bool> = LazyLock::new(|| {
     IoUring::new(1).and_then(|ring| ring.submitter().register_probe(&mut probe)).is_ok()
         && probe.is_supported(opcode::Write::CODE)
 });
+
+/// The flags of each io_uring request for `file`. FUSE, for one, runs a request inside the submitting
+/// call, so a hung disk would block the caller's thread. ext4 and XFS do not, and save a wake-up.
+pub(super) fn get_submission_flags(file: &std::fs::File) -> io::Result<squeue::Flags> {
+    Ok(match rustix::fs::fstatfs(file)?.f_type {
+        libc::EXT4_SUPER_MAGIC | libc::XFS_SUPER_MAGIC => squeue::Flags::empty(),
+        _ => squeue::Flags::ASYNC,
+    })
+}
 
 /// A write to a file ends early when the disk is full.
 fn check_written_length(length: usize, data: &[u8]) -> io::Result<()> {
@@ -45,6 +54,7 @@ impl Ring {
     pub async fn write_durably(
         mut self,
         file: &std::fs::File,
+        flags: squeue::Flags,
         position: u64,
         data: Bytes,
     ) -> io::Result<Self> {
@@ -52,7 +62,7 @@ impl Ring {
         // If this future is dropped, the kernel may still read the buffer.
         let data = ManuallyDrop::new(data);
         let write = opcode::Write::new(types::Fd(file.as_raw_fd()), data.as_ptr(), length);
-        let entry = write.offset(position).rw_flags(libc::RWF_DSYNC).build();
+        let entry = write.offset(position).rw_flags(libc::RWF_DSYNC).build().flags(flags);
         // SAFETY: `data` is not freed before the write's completion.
         unsafe { self.0.get_mut().submission().push(&entry) }.map_err(io::Error::other)?;
         while let Err(error) = self.0.get_ref().submit() {
@@ -70,5 +80,16 @@ impl Ring {
         let data = ManuallyDrop::into_inner(data);
         let length = usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result))?;
         check_written_length(length, &data).map(|()| self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_for_an_unknown_file_system_run_on_a_kernel_worker() {
+        let file = std::fs::File::open("/proc/self/status").unwrap();
+        assert_eq!(get_submission_flags(&file).unwrap(), squeue::Flags::ASYNC);
     }
 }

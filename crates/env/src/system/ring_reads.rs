@@ -6,7 +6,7 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, Mutex, Weak};
 
-use io_uring::{IoUring, opcode, types};
+use io_uring::{IoUring, opcode, squeue, types};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
@@ -62,6 +62,7 @@ impl ReadRing {
     fn submit_read(
         &mut self,
         file: &Arc<File>,
+        flags: squeue::Flags,
         position: u64,
         mut buffers: Vec<ReadBuffer>,
     ) -> Option<oneshot::Receiver<Vec<ReadBuffer>>> {
@@ -74,7 +75,7 @@ impl ReadRing {
         self.next_read_id += 1;
         let read =
             opcode::Readv::new(types::Fd(file.as_raw_fd()), vectors.as_ptr(), vectors.len() as u32);
-        let entry = read.offset(position).build().user_data(self.next_read_id);
+        let entry = read.offset(position).build().flags(flags).user_data(self.next_read_id);
         // SAFETY: `pending` keeps the file, the vectors and the buffers until the completion.
         unsafe { self.ring.submission().push(&entry) }.ok()?;
         let (sender, receiver) = oneshot::channel();
@@ -107,6 +108,7 @@ impl Drop for ReadRing {
 /// Fills `buffers` from `position`. Returns `None` without io_uring, and if the read fails or is short.
 pub(super) async fn read_through_ring(
     file: &Arc<File>,
+    flags: squeue::Flags,
     position: u64,
     buffers: Vec<ReadBuffer>,
 ) -> Option<Vec<ReadBuffer>> {
@@ -115,7 +117,8 @@ pub(super) async fn read_through_ring(
             .upgrade()
             .or_else(|| ReadRing::start().inspect(|ring| *current = Arc::downgrade(ring)))
     })?;
-    let completion = ring.lock().expect("no holder panics").submit_read(file, position, buffers)?;
+    let completion =
+        ring.lock().expect("no holder panics").submit_read(file, flags, position, buffers)?;
     drop(ring);
     completion.await.ok()
 }

@@ -98,14 +98,27 @@ fn explain_missing_quorums(
         |shard: &&ShardStatus| view.get_shard(shard.shard_id).lacks_quorum(shard.replicas.len());
     let active_shards = status.shards.iter().filter(|shard| map.is_shard_in_use(shard.shard_id));
     let shards = Vec::from_iter(active_shards.filter(lacks_quorum));
-    let node_ids = BTreeSet::from_iter(shards.iter().flat_map(|s| s.iter_lagging_replicas()));
+    let list_causes = |shard: &&ShardStatus| {
+        let leader = shard.leader.and_then(|id| Some((id, view.live_nodes.get(&id)?)));
+        let find_cause = |node_id| match leader {
+            Some((id, report)) if report.saturated_peers.contains(&node_id) => (true, id),
+            _ => (false, node_id),
+        };
+        Vec::from_iter(shard.iter_lagging_replicas().map(find_cause))
+    };
+    let causes = BTreeSet::from_iter(shards.iter().flat_map(list_causes));
+    let describe_cause = |(is_network, prefix, advice)| {
+        let node_ids = Vec::from_iter(causes.iter().filter(|c| c.0 == is_network).map(|c| c.1));
+        (!node_ids.is_empty())
+            .then(|| format!("{prefix}{}{advice}", format_items("node", node_ids)))
+    };
+    let kinds = [(true, "the saturated links from ", ""), (false, "", "; check the disks")];
+    let cause = Vec::from_iter(kinds.into_iter().filter_map(describe_cause)).join(", and for ");
     (!shards.is_empty()).then(|| {
         let message = format!(
-            "no majority of the replicas of {} is in sync, which affects {}: appends wait for {}; \
-             check the disks",
+            "no majority of the replicas of {} is in sync, which affects {}: appends wait for {cause}",
             format_items("shard", shards.iter().map(|shard| shard.shard_id)),
             describe_affected_topics(map, principal, &shards),
-            format_items("node", node_ids)
         );
         (Health::Unavailable, message)
     })
@@ -199,6 +212,21 @@ fn explain_live_node(
         add_problem(format!(
             "the reporting node reaches node {node_id} only through node {relay}: replicas across \
              that link fall behind; check the network and the firewalls between them"
+        ));
+    }
+    let is_live = |peer: &&NodeId| view.live_nodes.contains_key(peer);
+    let saturated_peers = Vec::from_iter(report.saturated_peers.iter().filter(is_live));
+    if !saturated_peers.is_empty() {
+        add_problem(format!(
+            "the network from node {node_id} to {} is saturated: appends wait, or replicas fall \
+             behind; check that network, or reduce the load",
+            format_items("node", saturated_peers)
+        ));
+    }
+    if !report.write_blocked_shards.is_empty() && !report.disk.is_full {
+        add_problem(format!(
+            "node {node_id} cannot write {}: its writes fail or hang; check its disk",
+            format_items("shard", &report.write_blocked_shards)
         ));
     }
     if report.is_memory_exhausted {

@@ -97,8 +97,8 @@ impl<M: StateMachine> Replicas<M> {
     ) -> Self {
         let (options, now) = (&host.0.options, Instant::now());
         let (dialer, link_events) = (&options.dialer, host.0.link_events.clone());
-        let outbox =
-            Outbox::new(dialer.clone(), options.channel, options.get_link_pool(), link_events);
+        let (pool, timeout) = (options.get_link_pool(), options.election_timeout);
+        let outbox = Outbox::new(dialer.clone(), options.channel, pool, link_events, timeout);
         let mut context = Context {
             blob_store: options.blob_store.clone(),
             known_leaders: options.known_leaders.clone(),
@@ -385,6 +385,9 @@ impl<M: StateMachine> Replicas<M> {
             LinkEvent::Progress { peer } => {
                 let (replicas, context) = (self.replicas.values_mut(), &self.context);
                 replicas.for_each(|replica| replica.handle_link_progress(context, peer));
+            }
+            LinkEvent::Echo { peer, probe } => {
+                self.context.outbox.record_echo(peer, probe, self.context.now)
             }
             LinkEvent::Frame { peer, generation, frame } => {
                 // A frame of the peer's previous boot may acknowledge entries that it has lost.

@@ -82,6 +82,10 @@ pub struct GroupStatus {
     pub awaits_formation_record: bool,
     /// Known on the leader only.
     pub in_sync_replicas: Vec<NodeId>,
+    /// The followers to which this leader's node cannot send as fast as its groups append.
+    pub saturated_followers: Vec<NodeId>,
+    /// Its writes of the WAL, of segments or of checkpoints fail or hang.
+    pub is_write_blocked: bool,
     pub is_recovering: bool,
     /// The leader lacks entries that this replica has committed.
     pub is_diverged: bool,
@@ -296,6 +300,12 @@ impl<M: StateMachine> Host<M> {
     /// of them hands its leadership to a follower that reaches all members.
     pub fn set_cut_links(&self, peers: Vec<NodeId>) {
         self.run(Priority::High, move |replicas| replicas.context.cut_links.set_peers(&peers));
+    }
+
+    /// While it holds, a replica that is not its group's preferred leader, and whose links are
+    /// saturated, steps down.
+    pub fn set_slow_network(&self, is_slow: bool) {
+        self.run(Priority::High, move |replicas| replicas.context.has_slow_network = is_slow);
     }
 
     /// Returns the mean round trip of the heartbeats to each follower since the last call.

@@ -1,5 +1,6 @@
 //! When a replica campaigns, and when a leader hands over.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use raft::StateRole;
@@ -143,6 +144,7 @@ impl<M: StateMachine> Replica<M> {
         if self.leadership.take().is_some() {
             tracing::debug!(group_id = self.group_id, "lost leadership");
             self.refuse_staged_proposals();
+            context.outbox.discard_appends(self.group_id);
             self.machine.handle_leadership_loss();
             self.schedule_election(context, context.now);
         }
@@ -182,6 +184,9 @@ impl<M: StateMachine> Replica<M> {
             }
             return;
         }
+        if let Some(successor) = self.find_successor_of_slow_leader(context) {
+            return self.abdicate(context, successor);
+        }
         let successor = if is_fit {
             let delay = self.options.election_timeout * PREFERRED_LEADER_DELAY;
             let node_id = self.options.node_id;
@@ -212,6 +217,39 @@ impl<M: StateMachine> Replica<M> {
             )
         };
         self.transfer_leadership(successor);
+    }
+
+    /// Returns a successor if the controller has demoted this node for its network, and the links
+    /// to each quorum are saturated. No follower could then catch up for a transfer.
+    fn find_successor_of_slow_leader(&self, context: &Context) -> Option<NodeId> {
+        let (node_id, configuration) = (self.options.node_id, self.membership.get_latest());
+        if !context.has_slow_network
+            || self.membership.get_preferred_leader().is_none_or(|id| id == node_id)
+            || configuration.has_quorum(|id| !context.outbox.is_saturated(id, context.now))
+        {
+            return None;
+        }
+        let followers = &self.leadership.as_ref()?.followers;
+        let is_healthy = |id| {
+            followers.get(&id).is_some_and(|follower| follower.is_healthy)
+                && self.is_follower_as_healthy(context, id)
+        };
+        let get_matched_index = |id: NodeId| self.raft.raft.prs().get(id.into()).map(|p| p.matched);
+        let candidates = self.membership.iter_candidates().filter(|&id| is_healthy(id));
+        let successor = candidates.min_by_key(|&id| Reverse(get_matched_index(id)));
+        successor.filter(|_| configuration.has_quorum(is_healthy))
+    }
+
+    /// Steps down, and lets `successor` campaign without the entries that it lacks. Their proposals
+    /// have an unknown outcome.
+    fn abdicate(&mut self, context: &mut Context, successor: NodeId) {
+        tracing::info!(group_id = self.group_id, successor, "stepping down for a slow network");
+        self.step_down(context);
+        // Its log is the longest, so it would win an election.
+        self.election_deadline += self.options.election_timeout * PREFERRED_LEADER_DELAY;
+        let (msg_type, term) = (MessageType::MsgTimeoutNow, self.raft.raft.term);
+        let message = Message { msg_type, term, to: successor.into(), ..Message::default() };
+        self.send_raft_messages(context, vec![message]);
     }
 
     fn can_followers_commit_alone(&self, context: &Context) -> bool {

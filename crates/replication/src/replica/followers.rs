@@ -19,6 +19,11 @@ impl<M: StateMachine> Replica<M> {
             let Some(follower) = leadership.followers.get(&node_id) else { continue };
             let matched_index =
                 raft.prs().get(node_id.into()).map_or(0, |progress| progress.matched);
+            // Responses can be so rare that a round of the controller would otherwise have no sample.
+            if follower.echoed_stamp > 0 && context.outbox.is_saturated(node_id, now) {
+                let age = leadership.get_stamp_age(follower.echoed_stamp);
+                context.round_trips.add_sample(node_id, age);
+            }
             let is_in_sync = follower.is_healthy
                 && matched_index >= required_index
                 && leadership.is_stamp_younger_than(follower.echoed_stamp, timeout);

@@ -166,6 +166,10 @@ impl<M: StateMachine> Replica<M> {
                     {
                         let stamp = stamp.get_or_insert_with(|| leadership.create_stamp());
                         message.context = Bytes::copy_from_slice(&stamp.to_le_bytes());
+                        // The heartbeat overtakes them, so its response does not show their loss.
+                        if context.outbox.has_queued_appends(message.to as NodeId, self.group_id) {
+                            leadership.record_sent_entries(message.to as NodeId);
+                        }
                     }
                 }
                 MessageType::MsgAppend
@@ -199,7 +203,7 @@ impl<M: StateMachine> Replica<M> {
                 _ => {}
             }
             let lane = self.select_lane(&message);
-            context.outbox.send_raft_message(self.group_id, &message, lane);
+            context.outbox.send_raft_message(self.group_id, message, lane);
         }
     }
 }

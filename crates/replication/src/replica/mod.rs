@@ -84,6 +84,8 @@ pub(crate) struct Context {
     /// Those of the whole node.
     pub impairments: impairments::Impairments,
     pub cut_links: impairments::CutLinks,
+    /// The controller has found this node's network slower than the others'.
+    pub has_slow_network: bool,
     pub round_trips: round_trips::RoundTrips,
     /// A replica has sent a Raft message, or been outside recovery, since the start. Until then
     /// nothing depends on this disk, so peers keep their memory of the node's previous one.
@@ -117,6 +119,7 @@ impl Context {
             disk_credit: DiskCredit::UNLIMITED,
             impairments: Default::default(),
             cut_links: Default::default(),
+            has_slow_network: false,
             round_trips: Default::default(),
             has_participated: false,
             checkpoint_bytes: u64::MAX,
@@ -371,7 +374,11 @@ impl<M: StateMachine> Replica<M> {
             })
         };
         let voters = &self.membership.committed.voters;
+        let followers = self.leadership.iter().flat_map(|leadership| leadership.followers.keys());
+        let is_saturated = |&node_id: &NodeId| context.outbox.is_saturated(node_id, context.now);
         GroupStatus {
+            saturated_followers: followers.copied().filter(is_saturated).collect(),
+            is_write_blocked: self.is_flush_blocked() || context.is_disk_stalled,
             term: self.raft.raft.term,
             leader: Some(self.raft.raft.leader_id as NodeId).filter(|&leader| leader != 0),
             is_established_leader: self.get_leader_term().is_some(),

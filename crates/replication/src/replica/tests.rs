@@ -76,7 +76,8 @@ async fn create_context(environment: Environment) -> Context {
         versions: VersionRange { min: 1, max: 1 },
         tls: None,
     };
-    let mut outbox = Outbox::new(dialer, Channel::ShardRaft, pool, mpsc::channel(1).0);
+    let events = mpsc::channel(1).0;
+    let mut outbox = Outbox::new(dialer, Channel::ShardRaft, pool, events, ELECTION_TIMEOUT);
     outbox.set_addresses([2, 3].map(|peer| (peer, format!("node-{peer}:9094"))).into());
     for peer in [2, 3] {
         outbox.add_peer(peer);

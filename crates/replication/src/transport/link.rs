@@ -10,12 +10,12 @@ use bytes::Bytes;
 use forklog_env::Stream;
 use forklog_kafka::wire::{FrameReader, OutputBuffer};
 use tokio::io::{AsyncRead, AsyncWriteExt};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    Channel, Dialer, Handshake, MAX_FRAME_SIZE, PeerConnection, RaftFrame, decode_frame,
-    encode_frame,
+    CONTROL_FRAME, Channel, Dialer, Handshake, MAX_FRAME_SIZE, PeerConnection, RaftFrame,
+    decode_frame, encode_frame,
 };
 use crate::NodeId;
 use crate::identity::DiskPosition;
@@ -27,7 +27,8 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A larger frame can take longer than an election timeout on a slow link.
 const MAX_UNMONITORED_FRAME_SIZE: usize = 32 << 10;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
-/// The content of a keepalive that reports a partly received frame. Any other keepalive is empty.
+/// The content of a keepalive that reports a partly received frame. Any other keepalive is empty,
+/// or echoes the eight bytes of a probe.
 const PROGRESS_REPORT: Bytes = Bytes::from_static(&[1]);
 
 /// One of the connections to a peer. TCP shares the network between them.
@@ -66,6 +67,11 @@ pub(crate) enum LinkEvent {
     /// More of a slow frame to or from the peer has arrived. Heartbeats are queued behind it.
     Progress {
         peer: NodeId,
+    },
+    /// The peer has received all that the main lane sent before `probe`.
+    Echo {
+        peer: NodeId,
+        probe: u64,
     },
     Frame {
         peer: NodeId,
@@ -118,8 +124,11 @@ impl LinkSender {
             let mut keepalives = FrameReader::new(MAX_UNMONITORED_FRAME_SIZE);
             loop {
                 let frame = timeout(SILENCE_TIMEOUT, keepalives.read_frame(&mut reader)).await??;
-                if decode_frame::<()>(frame)?.1 == PROGRESS_REPORT {
-                    let _ = self.events.try_send(LinkEvent::Progress { peer: self.peer });
+                let (peer, ((), content)) = (self.peer, decode_frame(frame)?);
+                if content == PROGRESS_REPORT {
+                    let _ = self.events.try_send(LinkEvent::Progress { peer });
+                } else if let Ok(probe) = content[..].try_into().map(u64::from_le_bytes) {
+                    let _ = self.events.send(LinkEvent::Echo { peer, probe }).await;
                 }
             }
         };
@@ -170,16 +179,20 @@ pub(crate) async fn serve_inbound_link(
     let _ = events.send(LinkEvent::Accepted { peer, lane, reply, close }).await;
     let (generation, remembered) = accepted.await.map_err(io::Error::other)?;
     let (mut reader, mut writer) = tokio::io::split(connection.greet(remembered).await?);
-    let progress = Notify::new();
+    let (keepalive_contents, mut pending_contents) = mpsc::unbounded_channel();
     let report_progress = || {
         let _ = events.try_send(LinkEvent::Progress { peer });
-        progress.notify_one();
+        let _ = keepalive_contents.send(PROGRESS_REPORT);
     };
     let read_frames = async {
         let mut frames = FrameReader::new(MAX_FRAME_SIZE);
         while let Some(frame) =
             read_monitored_frame(&mut frames, &mut reader, report_progress).await?
         {
+            if frame.first() == Some(&CONTROL_FRAME) {
+                let _ = keepalive_contents.send(decode_frame::<()>(Some(frame))?.1);
+                continue;
+            }
             let _ = events
                 .send(LinkEvent::Frame { peer, generation, frame: RaftFrame::decode(&frame)? })
                 .await;
@@ -189,8 +202,8 @@ pub(crate) async fn serve_inbound_link(
     let send_keepalives = async {
         let mut output = OutputBuffer::default();
         loop {
-            let has_progress = timeout(KEEPALIVE_INTERVAL, progress.notified()).await.is_ok();
-            encode_frame(&mut output, &(), has_progress.then_some(PROGRESS_REPORT).iter());
+            let content = timeout(KEEPALIVE_INTERVAL, pending_contents.recv()).await;
+            encode_frame(&mut output, &(), content.iter().flatten());
             output.write_to(&mut writer).await?;
         }
     };

@@ -7,6 +7,7 @@ mod outbox;
 mod process;
 mod raft_frame;
 mod rpc;
+mod send_window;
 mod version;
 
 use std::fmt::Display;

@@ -3,16 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
+use bytes::Bytes;
 use forklog_env::Pool;
 use forklog_kafka::wire::OutputBuffer;
-use raft::eraftpb::Message;
+use raft::eraftpb::{Message, MessageType};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::link::{KEEPALIVE_INTERVAL, Lane, LinkEvent, LinkSender};
 use super::raft_frame::{MessageHeader, encode_header, encode_raft_frame, encode_raft_message};
-use super::{Channel, Dialer};
+use super::send_window::SendWindow;
+use super::{Channel, Dialer, encode_frame};
 use crate::identity::DiskPosition;
 use crate::replica::recovery::RecoveryReport;
 use crate::{GroupId, NodeId};
@@ -21,6 +24,8 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MAX_RESERVED_BYTES: usize = 32 << 10;
 /// The first protocol version with [`Channel::BulkRaft`].
 const BULK_LANE_VERSION: u32 = 6;
+/// The first protocol version whose nodes echo the probes of a [`SendWindow`].
+const SEND_WINDOW_VERSION: u32 = 7;
 
 /// The host's end of a [`LinkSender`].
 struct OutboundLane {
@@ -39,12 +44,16 @@ impl OutboundLane {
         &mut self.messages
     }
 
-    fn send_frame(&mut self, position: DiskPosition) {
+    fn take_frame(&mut self, position: DiskPosition) -> OutputBuffer {
         let copied_size = self.messages.get_tail_mut().len().min(MAX_RESERVED_BYTES);
         self.expected_copied_size = copied_size.max(self.expected_copied_size * 15 / 16);
         let mut frame = OutputBuffer::default();
         encode_raft_frame(&mut frame, position, std::mem::take(&mut self.messages));
-        if self.queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_BYTES {
+        frame
+    }
+
+    fn send_frame(&self, frame: OutputBuffer) {
+        if !frame.is_empty() && self.queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_BYTES {
             self.queued_bytes.fetch_add(frame.len(), Ordering::Relaxed);
             let _ = self.frames.send(frame);
         }
@@ -56,6 +65,8 @@ struct OutboundLink {
     /// It is dialed at its first use.
     bulk_lane: Option<OutboundLane>,
     supports_bulk_lane: bool,
+    /// That of `main_lane`.
+    window: Option<SendWindow>,
     last_frame_time: Instant,
     /// The host has compared its disk with what the peer remembers.
     is_verified: bool,
@@ -93,10 +104,13 @@ impl LaneFactory {
 pub(crate) struct Outbox {
     factory: LaneFactory,
     pub channel: Channel,
+    election_timeout: Duration,
     addresses: BTreeMap<NodeId, String>,
     /// Each has a link while its address is known.
     peers: BTreeSet<NodeId>,
     links: BTreeMap<NodeId, OutboundLink>,
+    /// Those whose windows have opened since the last flush.
+    echoed_peers: BTreeSet<NodeId>,
 }
 
 impl Outbox {
@@ -105,9 +119,11 @@ impl Outbox {
         channel: Channel,
         pool: Pool,
         events: mpsc::Sender<LinkEvent>,
+        election_timeout: Duration,
     ) -> Self {
-        let (addresses, peers, links) = Default::default();
-        Self { factory: LaneFactory { dialer, pool, events }, channel, addresses, peers, links }
+        let (addresses, peers, links, echoed_peers) = Default::default();
+        let factory = LaneFactory { dialer, pool, events };
+        Self { factory, channel, election_timeout, addresses, peers, links, echoed_peers }
     }
 
     /// A node without an address has no link, so it is neither verified nor accepted.
@@ -127,6 +143,7 @@ impl Outbox {
             main_lane: self.factory.open_lane(peer, address, self.channel),
             bulk_lane: None,
             supports_bulk_lane: false,
+            window: None,
             last_frame_time: Instant::now(),
             is_verified: false,
         });
@@ -148,6 +165,8 @@ impl Outbox {
                 self.channel == Channel::ShardRaft && version >= BULK_LANE_VERSION;
             // Its frames are as stale as those that the main lane has discarded.
             link.bulk_lane = None;
+            link.window = (self.channel == Channel::ShardRaft && version >= SEND_WINDOW_VERSION)
+                .then(|| SendWindow::new(self.election_timeout));
         }
     }
 
@@ -160,10 +179,76 @@ impl Outbox {
         Some(link.bulk_lane.get_or_insert_with(open_lane).get_output())
     }
 
-    pub fn send_raft_message(&mut self, group_id: GroupId, message: &Message, lane: Lane) {
+    /// Returns the window of the main lane to `peer`, and the bytes of that lane's next frame.
+    fn get_window_mut(&mut self, peer: NodeId) -> Option<(&mut SendWindow, usize)> {
+        let link = self.links.get_mut(&peer)?;
+        Some((link.window.as_mut()?, link.main_lane.messages.len()))
+    }
+
+    fn get_window(&self, peer: NodeId) -> Option<&SendWindow> {
+        self.links.get(&peer)?.window.as_ref()
+    }
+
+    fn encode_message(&mut self, group_id: GroupId, message: &Message, lane: Lane) {
         if let Some(output) = self.get_output(message.to as NodeId, lane) {
             encode_raft_message(output, group_id, message);
         }
+    }
+
+    pub fn send_raft_message(&mut self, group_id: GroupId, message: Message, lane: Lane) {
+        use MessageType::*;
+        if let Some((window, unsent_bytes)) = self.get_window_mut(message.to as NodeId) {
+            match message.msg_type {
+                MsgAppend if window.must_queue(group_id, &message, lane, unsent_bytes) => {
+                    return window.push_append(group_id, message, lane);
+                }
+                // One append can occupy a slow lane for longer than an election may take.
+                MsgRequestPreVote
+                | MsgRequestPreVoteResponse
+                | MsgRequestVote
+                | MsgRequestVoteResponse
+                | MsgTimeoutNow
+                    if lane == Lane::Main && window.is_full(0) =>
+                {
+                    self.encode_message(group_id, &message, Lane::Bulk)
+                }
+                _ => {}
+            }
+        }
+        self.encode_message(group_id, &message, lane);
+    }
+
+    pub fn record_echo(&mut self, peer: NodeId, probe: u64, now: Instant) {
+        if let Some((window, _)) = self.get_window_mut(peer) {
+            window.record_echo(probe, now);
+            self.echoed_peers.insert(peer);
+        }
+    }
+
+    /// Adds queued appends to the next frames for `peer`. Returns whether there were any.
+    fn release_appends(&mut self, peer: NodeId) -> bool {
+        let mut has_released = false;
+        while let Some((window, unsent_bytes)) = self.get_window_mut(peer)
+            && let Some((group_id, message, lane)) = window.pop_append(unsent_bytes)
+        {
+            self.encode_message(group_id, &message, lane);
+            has_released = true;
+        }
+        has_released
+    }
+
+    pub fn has_queued_appends(&self, peer: NodeId, group_id: GroupId) -> bool {
+        self.get_window(peer).is_some_and(|window| window.has_queued_appends(group_id))
+    }
+
+    pub fn discard_appends(&mut self, group_id: GroupId) {
+        let windows = self.links.values_mut().filter_map(|link| link.window.as_mut());
+        windows.for_each(|window| window.discard_appends(group_id));
+    }
+
+    /// See [`SendWindow::is_saturated`].
+    pub fn is_saturated(&self, peer: NodeId, now: Instant) -> bool {
+        self.get_window(peer).is_some_and(|window| window.is_saturated(now))
     }
 
     pub fn send_recovery_query(&mut self, peer: NodeId, group_id: GroupId, nonce: u64) {
@@ -195,18 +280,35 @@ impl Outbox {
         super::RaftFrame::decode(&bytes[4..])
     }
 
+    pub fn flush(&mut self, position: DiskPosition, now: Instant) {
+        self.send_frames(position, now);
+        while let Some(peer) = self.echoed_peers.pop_first() {
+            while self.release_appends(peer) {
+                self.send_frames(position, now);
+            }
+        }
+    }
+
     /// Sends one frame on each lane that has messages. An idle peer gets an empty frame now and
     /// then, so that it too remembers a recent `position`.
-    pub fn flush(&mut self, position: DiskPosition, now: Instant) {
+    fn send_frames(&mut self, position: DiskPosition, now: Instant) {
         for link in self.links.values_mut().filter(|link| link.is_verified) {
+            let mut frame = OutputBuffer::default();
             if !link.main_lane.messages.is_empty()
                 || now >= link.last_frame_time + KEEPALIVE_INTERVAL
             {
                 link.last_frame_time = now;
-                link.main_lane.send_frame(position);
+                frame = link.main_lane.take_frame(position);
             }
+            if let Some(probe) = link.window.as_mut().and_then(|w| w.record_flush(frame.len(), now))
+            {
+                let content = Bytes::copy_from_slice(&probe.to_le_bytes());
+                encode_frame(&mut frame, &(), [content].iter());
+            }
+            link.main_lane.send_frame(frame);
             if let Some(lane) = link.bulk_lane.as_mut().filter(|lane| !lane.messages.is_empty()) {
-                lane.send_frame(position);
+                let frame = lane.take_frame(position);
+                lane.send_frame(frame);
             }
         }
     }

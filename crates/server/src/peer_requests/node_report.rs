@@ -1,5 +1,7 @@
 //! The parts of a node's report that its replicas provide.
 
+use std::collections::BTreeSet;
+
 use forklog_cluster::{DiskReport, LedShard, LocalNode, NodeReport};
 use forklog_core::Feature;
 
@@ -29,6 +31,12 @@ impl LocalNode for Services {
         report.catalog_index = report.catalog_index.max(storage.shards.get_catalog_index());
         report.disk = DiskReport::clone(&storage.shards.disk_report.load());
         report.is_memory_exhausted = self.admission.memory.is_exhausted();
+        if self.cluster.supports(Feature::BottleneckReports) {
+            let peers = shards.values().flat_map(|status| &status.saturated_followers);
+            report.saturated_peers = BTreeSet::from_iter(peers.copied()).into_iter().collect();
+            let blocked_shards = shards.iter().filter(|(_, status)| status.is_write_blocked);
+            report.write_blocked_shards = blocked_shards.map(|(&shard_id, _)| shard_id).collect();
+        }
         if self.cluster.supports(Feature::KeyOverflow) {
             report.overflow_key_slots = self.admission.memory.key_overflow.count_free_slots();
         }

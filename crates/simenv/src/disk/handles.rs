@@ -222,6 +222,10 @@ impl File for OpenFile {
         if !data.is_empty() {
             self.check_alignment("buffer address", data.as_ptr().addr())?;
         }
+        let is_affected = |directory: &mut PathBuf| self.path.starts_with(directory);
+        if self.disk.disk.state.lock().hung_directory.take_if(is_affected).is_some() {
+            std::future::pending::<()>().await;
+        }
         let elapsed_ms = self.disk.disk.context.get_elapsed_time().as_millis() as i64;
         let offset_ms = self.disk.disk.state.lock().clock_offset_ms;
         let write = |state: &mut DiskState| {

@@ -31,6 +31,7 @@ pub struct DiskImage(FileSystem);
 struct DiskState {
     file_system: FileSystem,
     locked_directories: BTreeSet<PathBuf>,
+    hung_directory: Option<PathBuf>,
     latency: Latency,
     capacity_bytes: u64,
     is_hung: bool,
@@ -86,6 +87,7 @@ impl SimulatedDisk {
         let state = DiskState {
             file_system: FileSystem::default(),
             locked_directories: BTreeSet::new(),
+            hung_directory: None,
             latency: Latency { delay_probability: 0.3, max_delay_ms: 2, ..Latency::default() },
             capacity_bytes: DEFAULT_CAPACITY_BYTES,
             is_hung: false,
@@ -144,6 +146,11 @@ impl SimulatedDisk {
     pub fn set_hung(&self, is_hung: bool) {
         self.state.lock().is_hung = is_hung;
         self.hang_end.notify_waiters();
+    }
+
+    /// Makes the next write to a file below `directory` never return.
+    pub fn hang_next_write(&self, directory: PathBuf) {
+        self.state.lock().hung_directory = Some(directory);
     }
 
     /// Makes the next sync of a file or directory fail. As on Linux, a retry succeeds without

@@ -116,6 +116,8 @@ struct NetworkState {
     framed_ports: BTreeSet<u16>,
     /// By host index.
     send_delays: BTreeMap<usize, Duration>,
+    /// By host index. Each replaces [`NetworkProfile::bytes_per_second`].
+    send_rates: BTreeMap<usize, u32>,
     /// The backlog of connection IDs for each (host index, port).
     listeners: BTreeMap<(usize, u16), mpsc::UnboundedSender<u64>>,
     connections: BTreeMap<u64, Connection>,
@@ -186,6 +188,11 @@ impl SimulatedNetwork {
     /// Adds `delay` to all data that `host` sends.
     pub fn set_send_delay(&self, host: &Host, delay: Duration) {
         self.state.lock().send_delays.insert(host.index, delay);
+    }
+
+    /// Sets [`NetworkProfile::bytes_per_second`] for what `host` sends.
+    pub fn set_send_rate(&self, host: &Host, bytes_per_second: u32) {
+        self.state.lock().send_rates.insert(host.index, bytes_per_second);
     }
 
     pub fn set_frame_faults(&self, frame_faults: FrameFaults) {

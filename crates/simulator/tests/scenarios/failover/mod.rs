@@ -1,6 +1,7 @@
 //! What clients and operators see when a node stops. Times are virtual, and each is compared with
 //! the timeout that it must not depend on.
 
+mod bottlenecks;
 mod cut_links;
 mod handovers;
 mod slow_links;

@@ -1,0 +1,182 @@
+//! A link carries less than its load, or one write never returns. The shards serve all the same.
+
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use forklog_client::TopicPartition;
+use forklog_simulator::ClusterSettings;
+use futures::future::{join_all, try_join_all};
+
+use super::*;
+
+const SHARD_COUNT: i32 = 6;
+const LOAD_TOPIC: &str = "load";
+const LINK_BYTES_PER_SECOND: u32 = 100_000;
+
+fn create_settings() -> ClusterSettings {
+    let mut settings = crate::membership::create_settings(3, 0, SHARD_COUNT as u32);
+    // The load must fill the links before the write cache.
+    settings.node_config.segment_size_kb = None;
+    settings.node_config.rebuild_timeout_ms = 3_600_000;
+    settings
+}
+
+async fn list_led_partitions(scenario: &Scenario, node: &Node) -> Result<Vec<i32>> {
+    scenario.client.invalidate_topic_metadata(LOAD_TOPIC);
+    let metadata = scenario.client.get_topic_metadata(LOAD_TOPIC).await?;
+    let is_led =
+        |&index: &i32| metadata.get_leader(index).is_ok_and(|id| id as u32 == node.get_id());
+    let indexes = Vec::from_iter((0..SHARD_COUNT).filter(is_led));
+    ensure!(!indexes.is_empty(), "node {} leads no partition", node.get_id());
+    Ok(indexes)
+}
+
+/// Returns a load that keeps 30 batches of 21 kB in flight to each partition of [`LOAD_TOPIC`] that
+/// one of `nodes` leads, until it no longer does.
+async fn prepare_load(
+    scenario: &Scenario,
+    nodes: &[&Node],
+) -> Result<impl Future<Output = Infallible> + use<>> {
+    let mut producers = Vec::new();
+    for node in nodes {
+        for index in list_led_partitions(scenario, node).await?.repeat(30) {
+            let (connection, partition) =
+                (scenario.connect(node).await?, TopicPartition::new(LOAD_TOPIC, index));
+            let (producer, mut sequence) = (scenario.client.init_producer_id().await?, 0);
+            producers.push(async move {
+                while connection
+                    .produce(&partition, create_batch(producer, sequence, 0..100))
+                    .await
+                    .is_ok()
+                {
+                    sequence += 100;
+                }
+            });
+        }
+    }
+    Ok(async {
+        join_all(producers).await;
+        std::future::pending().await
+    })
+}
+
+/// Returns the time until each of `indexes` of [`LOAD_TOPIC`] has taken `batch`.
+async fn measure_appends(scenario: &Scenario, indexes: Vec<i32>, batch: Bytes) -> Result<Duration> {
+    let start_time = Instant::now();
+    let append =
+        async |index| scenario.append_batch(&TopicPartition::new(LOAD_TOPIC, index), &batch).await;
+    try_join_all(indexes.into_iter().map(append)).await?;
+    Ok(start_time.elapsed())
+}
+
+#[test]
+fn shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated() {
+    run_scenario_with(&create_settings(), async |scenario| {
+        scenario.client.create_topic(LOAD_TOPIC, SHARD_COUNT, &[]).await?;
+        let (killed, survivors) = scenario.get_roles().await?;
+        let indexes = list_led_partitions(scenario, killed).await?;
+        let (load, batch) =
+            (prepare_load(scenario, &survivors).await?, scenario.prepare_batch(0..1).await?);
+        for node in &scenario.cluster.nodes {
+            scenario.cluster.get_network().set_send_rate(&node.host, LINK_BYTES_PER_SECOND);
+        }
+        let check_failover = async {
+            sleep(Duration::from_secs(2)).await;
+            killed.host.kill_process();
+            let duration = measure_appends(scenario, indexes, batch).await?;
+            ensure!(duration < Duration::from_secs(5), "the appends took {duration:?}");
+            let [sender, receiver] = survivors.map(Node::get_id);
+            let expected = format!("from node {sender} to node {receiver} is saturated");
+            wait_until(Duration::from_secs(3), async || {
+                let problems = survivors[1].get_cluster_status().await?.problems;
+                ensure!(problems.iter().any(|text| text.contains(&expected)), "{problems:?}");
+                Ok(())
+            })
+            .await
+        };
+        tokio::select! {
+            biased;
+            never = load => match never {},
+            result = check_failover => result,
+        }
+    });
+}
+
+#[test]
+fn node_whose_link_is_too_slow_for_its_load_stops_leading() {
+    run_scenario_with(&create_settings(), async |scenario| {
+        scenario.client.create_topic(LOAD_TOPIC, SHARD_COUNT, &[]).await?;
+        scenario.append_records(TOPIC, 0..100).await?;
+        let (slow, others) = scenario.get_roles().await?;
+        let (load, batch) =
+            (prepare_load(scenario, &[slow]).await?, scenario.prepare_batch(0..1).await?);
+        scenario.cluster.get_network().set_send_rate(&slow.host, LINK_BYTES_PER_SECOND);
+        let check_handover = async {
+            let mut problems = Vec::new();
+            for _ in 0..8 {
+                sleep(Duration::from_secs(1)).await;
+                problems.extend(others[0].get_cluster_status().await?.problems);
+            }
+            ensure!(problems.iter().all(|text| !text.contains("check the disks")), "{problems:?}");
+            let expected = format!("the network from node {} to nodes", slow.get_id());
+            ensure!(problems.iter().any(|text| text.contains(&expected)), "{problems:?}");
+            let shards = others[0].get_cluster_status().await?.shards;
+            let has_moved = |leader| leader != slow.get_id();
+            ensure!(shards.iter().all(|shard| shard.leader.is_some_and(has_moved)), "{shards:?}");
+            let duration = measure_appends(scenario, (0..SHARD_COUNT).collect(), batch).await?;
+            ensure!(duration < Duration::from_secs(1), "the appends took {duration:?}");
+            scenario.check_records(TOPIC, 0..100).await
+        };
+        tokio::select! {
+            biased;
+            never = load => match never {},
+            result = check_handover => result,
+        }
+    });
+}
+
+#[test]
+fn replica_with_one_hung_write_hands_over_and_the_status_names_it() {
+    let mut settings = create_settings();
+    settings.node_config.segment_size_kb = Some(256);
+    for directory in ["segments/0", "shards/checkpoints"] {
+        run_scenario_with(&settings, async |scenario| {
+            scenario.client.create_topic(LOAD_TOPIC, SHARD_COUNT, &[]).await?;
+            let (leader, _) = scenario.get_roles().await?;
+            leader.host.get_disk().hang_next_write(leader.get_data_path(directory));
+            scenario.append_records(TOPIC, 0..3000).await?;
+            let successor = scenario.wait_for_successor(leader).await?;
+            let batch = scenario.prepare_batch(0..1).await?;
+            measure_appends(scenario, (0..SHARD_COUNT).collect(), batch).await?;
+            let expected = format!("node {} cannot write shard 0", leader.get_id());
+            wait_for_problems(successor, Health::Degraded, &[&expected]).await?;
+            scenario.check_records(TOPIC, 0..3000).await
+        });
+    }
+}
+
+#[test]
+fn copy_for_a_shard_without_a_quorum_does_not_yield_to_congestion() {
+    let mut settings = crate::membership::create_settings(3, 0, 1);
+    settings.node_config.segment_size_kb = Some(1024);
+    settings.node_config.rebuild_timeout_ms = 3_600_000;
+    run_scenario_with(&settings, async |scenario| {
+        let (leader, [lagging, killed]) = scenario.get_roles().await?;
+        lagging.host.kill_process();
+        // They take 25 MB, and so 12 s at the rate that a congested node allows.
+        for _ in 0..120 {
+            scenario
+                .append_batch(&get_partition(TOPIC), &scenario.prepare_batch(0..1000).await?)
+                .await?;
+        }
+        sleep(Duration::from_secs(5)).await;
+        let (batch, start_time) = (scenario.prepare_batch(0..1).await?, Instant::now());
+        scenario.cluster.get_network().set_send_delay(&lagging.host, Duration::from_millis(50));
+        killed.host.kill_process();
+        lagging.start_server()?;
+        scenario.append_batch(&get_partition(TOPIC), &batch).await?;
+        let (duration, leader_id) = (start_time.elapsed(), leader.get_id());
+        ensure!(duration < Duration::from_secs(8), "node {leader_id} took {duration:?}");
+        Ok(())
+    });
+}
