@@ -23,6 +23,7 @@ mod restore;
 mod revocation;
 mod service;
 mod slow_nodes;
+mod topic_ages;
 mod usage;
 mod use_reports;
 

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::pin_budget::PinBudget;
 use crate::replica::CatalogReplica;
 use crate::slow_nodes::DemotedNodes;
+use crate::topic_ages::TopicAges;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,6 +36,7 @@ struct Observer {
     reports: BTreeMap<NodeId, LoadReport>,
     demoted_nodes: DemotedNodes,
     last_poll_time: Option<Instant>,
+    topic_ages: TopicAges,
 }
 
 impl Observer {
@@ -196,7 +198,10 @@ pub(crate) async fn plan_placement(
         let nodes = map.topology.iter_members();
         let node_count =
             nodes.filter(|(id, node)| node.state == NodeState::Active && is_up(id)).count();
-        observation.growth = Growth::new(&map, node_count);
+        let topic_ids = map.iter_topics().map(|topic| topic.placement.root_id).collect();
+        let window = Duration::from_millis(replica.cluster.config.load_window_ms);
+        let end_id = observer.topic_ages.observe_topics(topic_ids, window, Instant::now());
+        observation.growth = Growth::from_topics_before(&map, node_count, end_id);
         // A new leader would otherwise give a slow node its leaderships back.
         let is_balancing =
             replica.cluster.config.balancing_enabled && observer.demoted_nodes.is_some();

@@ -42,12 +42,18 @@ pub(crate) fn create_split(
 impl Growth {
     /// `node_count` is the number of nodes that can take replicas.
     pub fn new(map: &ClusterMap, node_count: usize) -> Self {
+        Self::from_topics_before(map, node_count, TopicId::MAX)
+    }
+
+    /// Counts only the partitions of the topics whose IDs are below `end_id`.
+    pub fn from_topics_before(map: &ClusterMap, node_count: usize, end_id: TopicId) -> Self {
         let (topology, mut table) = (&map.topology, map.shard_table.clone());
         for (&parent_id, split) in &topology.pending_splits {
             table.add_split(parent_id, ShardSplit { last_root_id: TopicId::MAX, ..*split });
         }
         let mut shards = vec![Vec::new(); topology.shards.len()];
-        for placement in map.iter_topics().map(|topic| &topic.placement) {
+        let placements = map.iter_topics().map(|topic| &topic.placement);
+        for placement in placements.filter(|placement| placement.root_id < end_id) {
             for partition in 0..placement.partition_count {
                 shards[table.get_shard_id(placement, partition) as usize].push(partition);
             }

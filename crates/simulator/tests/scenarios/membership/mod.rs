@@ -11,6 +11,7 @@ mod recovery_races;
 mod slow_nodes;
 mod split_faults;
 mod splits;
+mod topic_turnover;
 
 use std::time::Duration;
 
