@@ -143,7 +143,14 @@ impl SlownessDetector {
             } else if history.samples.count_ones() >= MIN_SLOW_SAMPLES && history.resource.is_none()
             {
                 let get_excess = |&index: &usize| sample[index].saturating_sub(medians[index]);
-                history.resource = (0..sample.len()).max_by_key(get_excess).map(|i| RESOURCES[i]);
+                // A round trip or a sync also includes a wait for the CPU.
+                let cpu_index = SlowResource::Cpu as usize;
+                let get_own_excess = |index: &usize| match *index == cpu_index {
+                    true => get_excess(index),
+                    false => get_excess(index).saturating_sub(get_excess(&cpu_index)),
+                };
+                history.resource =
+                    (0..sample.len()).max_by_key(get_own_excess).map(|i| RESOURCES[i]);
             }
             if history.resource.is_some() {
                 history.extend_penalty(self.round);

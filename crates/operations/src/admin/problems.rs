@@ -324,6 +324,15 @@ pub(crate) fn find_problems(
         let effect = "forks, topic changes, retention and repair wait for it";
         (Health::Degraded, format!("the controller is unavailable: {}; {effect}", error.message))
     }));
+    let waiting_splits = map.topology.pending_splits.iter().filter(|_| controller_error.is_some());
+    problems.extend(waiting_splits.map(|(parent_id, split)| {
+        let message = format!(
+            "the split of shard {parent_id} waits for the controller: if its last step has begun, \
+             that shard's partitions from {} and some of its groups take no request until then",
+            split.first_partition
+        );
+        (Health::Degraded, message)
+    }));
     let under_replicated = status.shards.iter().filter(|shard| shard.is_under_replicated());
     let mut lagging_counts = BTreeMap::<NodeId, usize>::new();
     for node_id in under_replicated.clone().flat_map(ShardStatus::iter_lagging_replicas) {

@@ -180,3 +180,17 @@ fn copy_for_a_shard_without_a_quorum_does_not_yield_to_congestion() {
         Ok(())
     });
 }
+
+#[test]
+fn status_names_a_split_that_waits_for_the_controller() {
+    run_scenario(async |scenario| {
+        scenario.get_roles().await?;
+        let status = scenario.cluster.nodes[0].get_cluster_status().await?;
+        let leader = scenario.cluster.get_node(status.controller_leader.expect("it is healthy"));
+        let request = forklog_api::AdminRequest::SplitShard { shard_id: 0, first_partition: 0 };
+        leader.execute_admin(request).await?;
+        scenario.cluster.list_other_nodes(leader).iter().for_each(|node| node.host.kill_process());
+        let expected = "the split of shard 0 waits for the controller";
+        wait_for_problems(leader, Health::Unavailable, &[expected]).await.map(drop)
+    });
+}
