@@ -44,10 +44,7 @@ impl Client {
                 .await
             {
                 Outcome::Ok(_) => return topic,
-                Outcome::Refused(_) => {}
-                Outcome::Unknown(_) => {
-                    self.shared.registry.lock().uncertain_names.insert(topic.name.clone());
-                }
+                Outcome::Refused(_) | Outcome::Unknown(_) => {}
             }
             self.wait_before_retry().await;
         }

@@ -130,11 +130,8 @@ impl Forker {
         let outcome = connection.create_fork(&topic, specification).await;
         let name = Name { use_count: name.use_count + 1, ..name };
         match outcome {
-            Outcome::Ok(_) => {}
+            Outcome::Ok(_) | Outcome::Unknown(_) => {}
             Outcome::Refused(_) => return self.release_name(name),
-            Outcome::Unknown(_) => {
-                shared.registry.lock().uncertain_names.insert(name.text.clone());
-            }
         }
         shared.registry.lock().forks.insert(topic.name.clone(), topic.clone());
         // The other forks must show their fork points through reads and appends alone.

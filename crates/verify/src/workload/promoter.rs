@@ -67,11 +67,7 @@ impl Client {
         };
         match self.connect_to_any_node().await.create_fork(&fork, specification).await {
             Outcome::Ok(_) => shared.registry.lock().lineage.push(fork.clone()),
-            Outcome::Refused(_) => return None,
-            Outcome::Unknown(_) => {
-                shared.registry.lock().uncertain_names.insert(fork.name.clone());
-                return None;
-            }
+            Outcome::Refused(_) | Outcome::Unknown(_) => return None,
         }
         Some(fork)
     }

@@ -114,9 +114,13 @@ impl NodeConnection {
         exchange: impl Future<Output = Reply>,
     ) -> Outcome {
         let is_write = request.is_write();
+        let is_creation = matches!(request, Request::CreateTopic { .. } | Request::CreateFork(_));
         let recorder = &self.shared.recorder;
         let id = recorder.invoke(&self.client_id, self.node_id, &topic.name, request, self.context);
         let outcome = to_outcome(exchange.await, is_write);
+        if is_creation && matches!(outcome, Outcome::Unknown(_)) {
+            self.shared.registry.lock().uncertain_names.insert(topic.name.clone());
+        }
         recorder.complete(id, outcome.clone());
         outcome
     }
