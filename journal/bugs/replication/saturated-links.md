@@ -25,6 +25,7 @@ takes up to 4 MB more. Pausing followers in raft-rs: one response releases a who
 **Failed.** One probe after each refill of the window. The link then stood idle until the echo, and a model with a round trip of 300 ms used 35% of it.
 
 **Not fixed.** A shard whose producers offer more than the link carries still queues their appends, up to its share of the write cache, and they can time out.
+At 0.8 Mbit/s the smallest window alone takes 0.6 s, and a simulated failover took 7.6 s. For up to 2 s, until a node has reported its links, the status can still blame the disks.
 If a fast link slows down abruptly, what is already in the window must drain first. The run on 60 machines was not repeated.
 
 **Tests.** `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `node_whose_link_is_too_slow_for_its_load_stops_leading`,

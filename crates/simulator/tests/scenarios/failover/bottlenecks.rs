@@ -11,7 +11,7 @@ use super::*;
 
 const SHARD_COUNT: i32 = 6;
 const LOAD_TOPIC: &str = "load";
-const LINK_BYTES_PER_SECOND: u32 = 100_000;
+const LINK_BYTES_PER_SECOND: u32 = 400_000;
 
 fn create_settings() -> ClusterSettings {
     let mut settings = crate::membership::create_settings(3, 0, SHARD_COUNT as u32);
@@ -31,7 +31,7 @@ async fn list_led_partitions(scenario: &Scenario, node: &Node) -> Result<Vec<i32
     Ok(indexes)
 }
 
-/// Returns a load that keeps 30 batches of 21 kB in flight to each partition of [`LOAD_TOPIC`] that
+/// Returns a load that keeps 30 batches of 84 kB in flight to each partition of [`LOAD_TOPIC`] that
 /// one of `nodes` leads, until it no longer does.
 async fn prepare_load(
     scenario: &Scenario,
@@ -45,11 +45,11 @@ async fn prepare_load(
             let (producer, mut sequence) = (scenario.client.init_producer_id().await?, 0);
             producers.push(async move {
                 while connection
-                    .produce(&partition, create_batch(producer, sequence, 0..100))
+                    .produce(&partition, create_batch(producer, sequence, 0..400))
                     .await
                     .is_ok()
                 {
-                    sequence += 100;
+                    sequence += 400;
                 }
             });
         }
@@ -113,7 +113,9 @@ fn node_whose_link_is_too_slow_for_its_load_stops_leading() {
         scenario.cluster.get_network().set_send_rate(&slow.host, LINK_BYTES_PER_SECOND);
         let check_handover = async {
             let mut problems = Vec::new();
-            for _ in 0..8 {
+            // A node reports its saturated links within 2 s.
+            sleep(Duration::from_secs(1)).await;
+            for _ in 0..7 {
                 sleep(Duration::from_secs(1)).await;
                 problems.extend(others[0].get_cluster_status().await?.problems);
             }
