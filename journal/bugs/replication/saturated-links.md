@@ -24,7 +24,9 @@ takes up to 4 MB more. Pausing followers in raft-rs: one response releases a who
 
 **Failed.** One probe after each refill of the window. The link then stood idle until the echo, and a model with a round trip of 300 ms used 35% of it.
 
-**Not fixed.** A shard whose producers offer more than the link carries still queues their appends, up to its share of the write cache, and they can time out.
+**Not fixed.** In two runs of the first script, on a debug build and a busy host, the last shard was seen with a leader after 10 and 13 s, by a status every 3 s. The goal is 5 s.
+That was not traced; a new leader probably must first send its follower the missing batches of up to 1 MB, at its share of the link.
+A shard whose producers offer more than the link carries still queues their appends, up to its share of the write cache, and they can time out.
 At 0.8 Mbit/s the smallest window alone takes 0.6 s, and a simulated failover took 7.6 s. For up to 2 s, until a node has reported its links, the status can still blame the disks.
 If a fast link slows down abruptly, what is already in the window must drain first. The run on 60 machines was not repeated.
 
