@@ -23,6 +23,7 @@ that copy to regain its quorum does not grow, so the copy yielded to congestion,
 takes up to 4 MB more. Pausing followers in raft-rs: one response releases a whole window of 256 messages. Refusing appends by the queue's age: kafkajs gives up after five retries.
 
 **Failed.** One probe after each refill of the window. The link then stood idle until the echo, and a model with a round trip of 300 ms used 35% of it.
+A connection with 64 MiB queued at first dropped a frame together with its probe. A review found that the window then stayed closed until heartbeats had added up to the next probe, so probes are now always sent.
 
 **Not fixed.** In two runs of the first script, on a debug build and a busy host, the last shard was seen with a leader after 10 and 13 s, by a status every 3 s. The goal is 5 s.
 That was not traced; a new leader probably must first send its follower the missing batches of up to 1 MB, at its share of the link.
@@ -31,7 +32,7 @@ At 0.8 Mbit/s the smallest window alone takes 0.6 s, and a simulated failover to
 If a fast link slows down abruptly, what is already in the window must drain first. The run on 60 machines was not repeated.
 
 **Tests.** `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `node_whose_link_is_too_slow_for_its_load_stops_leading`,
-`copy_for_a_shard_without_a_quorum_does_not_yield_to_congestion`, `window_fills_a_link_and_bounds_its_delay`.
+`copy_for_a_shard_without_a_quorum_does_not_yield_to_congestion`, `window_fills_a_link_and_bounds_its_delay`, `full_lane_drops_a_frame_but_sends_its_probe`.
 
 **Cost.** Protocol version 7; a connection to an older node has no window. Under steady load, about 27 probes a second go to each peer, and each echo wakes the
 replication thread. A burst above the window waits for a round trip for each doubling. A node that steps down leaves its pending appends with an unknown outcome. Throughput was not measured.

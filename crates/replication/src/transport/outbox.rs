@@ -52,8 +52,16 @@ impl OutboundLane {
         frame
     }
 
-    fn send_frame(&self, frame: OutputBuffer) {
-        if !frame.is_empty() && self.queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_BYTES {
+    /// A full lane drops `frame` but not `probe`, without whose echo the window would stay closed.
+    fn send_frame(&self, mut frame: OutputBuffer, probe: Option<u64>) {
+        if self.queued_bytes.load(Ordering::Relaxed) >= MAX_QUEUED_BYTES {
+            frame = OutputBuffer::default();
+        }
+        if let Some(probe) = probe {
+            let content = Bytes::copy_from_slice(&probe.to_le_bytes());
+            encode_frame(&mut frame, &(), [content].iter());
+        }
+        if !frame.is_empty() {
             self.queued_bytes.fetch_add(frame.len(), Ordering::Relaxed);
             let _ = self.frames.send(frame);
         }
@@ -70,6 +78,24 @@ struct OutboundLink {
     last_frame_time: Instant,
     /// The host has compared its disk with what the peer remembers.
     is_verified: bool,
+}
+
+impl OutboundLink {
+    /// Sends one frame on each lane that has messages. An idle peer gets an empty frame now and
+    /// then, so that it too remembers a recent `position`.
+    fn send_frames(&mut self, position: DiskPosition, now: Instant) {
+        let mut frame = OutputBuffer::default();
+        if !self.main_lane.messages.is_empty() || now >= self.last_frame_time + KEEPALIVE_INTERVAL {
+            self.last_frame_time = now;
+            frame = self.main_lane.take_frame(position);
+        }
+        let probe = self.window.as_mut().and_then(|window| window.record_flush(frame.len(), now));
+        self.main_lane.send_frame(frame, probe);
+        if let Some(lane) = self.bulk_lane.as_mut().filter(|lane| !lane.messages.is_empty()) {
+            let frame = lane.take_frame(position);
+            lane.send_frame(frame, None);
+        }
+    }
 }
 
 struct LaneFactory {
@@ -289,27 +315,34 @@ impl Outbox {
         }
     }
 
-    /// Sends one frame on each lane that has messages. An idle peer gets an empty frame now and
-    /// then, so that it too remembers a recent `position`.
     fn send_frames(&mut self, position: DiskPosition, now: Instant) {
         for link in self.links.values_mut().filter(|link| link.is_verified) {
-            let mut frame = OutputBuffer::default();
-            if !link.main_lane.messages.is_empty()
-                || now >= link.last_frame_time + KEEPALIVE_INTERVAL
-            {
-                link.last_frame_time = now;
-                frame = link.main_lane.take_frame(position);
-            }
-            if let Some(probe) = link.window.as_mut().and_then(|w| w.record_flush(frame.len(), now))
-            {
-                let content = Bytes::copy_from_slice(&probe.to_le_bytes());
-                encode_frame(&mut frame, &(), [content].iter());
-            }
-            link.main_lane.send_frame(frame);
-            if let Some(lane) = link.bulk_lane.as_mut().filter(|lane| !lane.messages.is_empty()) {
-                let frame = lane.take_frame(position);
-                lane.send_frame(frame);
-            }
+            link.send_frames(position, now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_lane_drops_a_frame_but_sends_its_probe() {
+        let (frames, mut receiver) = mpsc::unbounded_channel();
+        let (queued_bytes, mut messages) =
+            (Arc::new(MAX_QUEUED_BYTES.into()), OutputBuffer::default());
+        messages.get_tail_mut().extend_from_slice(&[0; 100_000]);
+        let mut link = OutboundLink {
+            main_lane: OutboundLane { frames, queued_bytes, messages, expected_copied_size: 0 },
+            bulk_lane: None,
+            supports_bulk_lane: true,
+            window: Some(SendWindow::new(Duration::from_millis(600))),
+            last_frame_time: Instant::now(),
+            is_verified: true,
+        };
+        link.send_frames(DiskPosition::default(), Instant::now());
+        assert!(link.window.is_some_and(|window| window.is_full(0)));
+        let frame = receiver.try_recv().expect("only the echo of a probe opens the window");
+        assert!(frame.len() < 100, "the lane has queued {} bytes", frame.len());
     }
 }
