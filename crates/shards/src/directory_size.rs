@@ -19,8 +19,9 @@ const MAX_SCAN_PAUSE: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct DirectorySize {
     pub appended_bytes: AtomicU64,
-    /// The part of the unflushed bytes that no segment file has, not even an unfinished one.
-    pub unsealed_bytes: AtomicU64,
+    /// At the last measurement. No segment file, not even an unfinished one, has the part that
+    /// exceeds the present `ShardFiles::submitted_bytes`.
+    pub submitted_and_unsealed_bytes: AtomicU64,
     /// The last scan's result, plus the unwritten bytes and minus `appended_bytes` at its start.
     base_bytes: AtomicI64,
 }
@@ -31,7 +32,7 @@ impl DirectorySize {
             let (start_time, appended_bytes) =
                 (Instant::now(), self.appended_bytes.load(Ordering::Relaxed));
             let unflushed_bytes = service.router.sum_statistic(|host| &host.unflushed_bytes);
-            let unsealed_bytes = self.unsealed_bytes.load(Ordering::Relaxed).min(unflushed_bytes);
+            let sampled_bytes = self.submitted_and_unsealed_bytes.load(Ordering::Relaxed);
             match service
                 .cluster
                 .environment
@@ -42,6 +43,9 @@ impl DirectorySize {
                 Ok(bytes) => {
                     // The scan has seen an unknown part of the segments that are being written.
                     // Counting them twice would make each flush look like a burst of appends.
+                    let submitted_bytes = service.files.submitted_bytes.load(Ordering::Relaxed);
+                    let unsealed_bytes =
+                        sampled_bytes.saturating_sub(submitted_bytes).min(unflushed_bytes);
                     let [min_bytes, max_bytes] = [unsealed_bytes, unflushed_bytes]
                         .map(|unwritten| (bytes + unwritten) as i64 - appended_bytes as i64);
                     let base_bytes = self.base_bytes.load(Ordering::Relaxed);

@@ -126,12 +126,15 @@ impl DiskMeter {
         let map = service.cluster.map.load_full();
         let sampled_map = map.clone();
         let sample = move |machine: &mut ShardMachine| sample_shard(&machine.shard, &sampled_map);
+        let submitted_bytes = service.files.submitted_bytes.load(Ordering::Relaxed);
         let samples = service.access_local_shards(sample).await;
         self.add_samples(&samples, directory, forked_ids);
         let (router, now) = (&service.router, Instant::now());
         let (mut used_bytes, mut held_bytes) = (router.sum_statistic(|host| &host.wal_bytes), 0);
-        let unsealed_bytes = samples.iter().map(|(_, sample)| sample.unsealed_bytes).sum();
-        directory.unsealed_bytes.store(unsealed_bytes, Ordering::Relaxed);
+        let unsealed_bytes: u64 = samples.iter().map(|(_, sample)| sample.unsealed_bytes).sum();
+        directory
+            .submitted_and_unsealed_bytes
+            .store(submitted_bytes + unsealed_bytes, Ordering::Relaxed);
         for (_, sample) in samples {
             service.catalog_index.fetch_max(sample.catalog_index, Ordering::Relaxed);
             used_bytes += sample.segment_bytes;

@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -50,6 +50,8 @@ pub(crate) struct ShardFiles {
     pub suspect_segments: mpsc::UnboundedSender<SegmentId>,
     pub new_segments: mpsc::Sender<NewSegment>,
     pub damaged_segments: Gauge,
+    /// The batches of all segments whose write has begun since this node started.
+    pub submitted_bytes: Arc<AtomicU64>,
     pub disk_account: Arc<DiskAccount>,
     pub cluster: Arc<Cluster>,
     pub segments: Arc<SegmentStore>,
@@ -209,6 +211,8 @@ impl GroupFiles<ShardMachine> for ShardFiles {
         blobs: &[Blob],
         is_urgent: bool,
     ) -> io::Result<()> {
+        let batch_sizes = chunks.iter().flatten().map(|cached| cached.batch.bytes.len() as u64);
+        self.submitted_bytes.fetch_add(batch_sizes.sum(), Relaxed);
         if chunks.is_empty() {
             return Ok(());
         }

@@ -63,6 +63,7 @@ impl ShardService {
             suspect_segments: suspect_sender,
             new_segments: new_sender,
             damaged_segments: Gauge::default(),
+            submitted_bytes: Arc::default(),
             disk_account: Arc::new(DiskAccount::new()),
             moves: Arc::new(MoveTransfers::new(cluster.clone())),
         };
