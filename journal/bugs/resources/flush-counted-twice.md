@@ -14,7 +14,9 @@ If a segment was written in between, its batches counted both as a file and as u
 **Rejected,** without a build. A statistic of the replication thread: it is a tick old, so the error would only be rarer.
 
 **Remains.** Batches that are both appended and flushed between a measurement and a scan count twice until the next scan.
+The scenario's disk still gets nearly full: the lowest free space in its ten runs is 141,701 bytes, and the reserve is 83,886.
 
-**Test.** That scenario, unchanged.
+**Test.** That scenario, unchanged. In seeds 0 to 2, the free space fell by over 100,000 bytes between two measurements 57 times before the fix, and 25 times after it.
+The rest was not traced; a new WAL file and two appends have that size.
 
 **Cost.** A sum over the batches of each segment. Not measured.
