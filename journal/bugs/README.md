@@ -191,8 +191,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Another cluster on a node's Kafka address acknowledged a producer's records](membership/reused-kafka-address.md)
 - [Erased nodes formed a second cluster](membership/second-cluster-after-erasure.md)
 - [The status was healthy while shards had one replica](membership/healthy-with-one-replica.md)
-- [Short-lived topics keep replicas moving (open)](membership/planner-follows-temporary-topics.md)
-- [A split's freeze can stop production for long (open)](membership/split-freeze-has-no-bound.md)
+- [Short-lived topics moved replicas without end](membership/short-lived-topics-move-replicas.md)
+- [A split's freeze can stop production for long (open)](membership/split-freeze-stops-production.md)
 
 ## Object store
 
@@ -375,7 +375,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [With hung disks, the status was healthy or degraded while no append succeeded](replication/hung-disks-not-unavailable.md)
 - [After 256 failed starts, intact disks counted as rolled back](replication/restart-loop-distrusts-disks.md)
 - [An unreadable checkpoint was never repaired, and one hung read stalled all history](replication/unreadable-files.md)
-- [A node with a saturated link or a hung write keeps leading (open)](replication/impaired-leader-keeps-leading.md)
+- [One hung write stopped the shards that its node led](replication/hung-writes-stop-leader.md)
+- [Saturated links stopped elections, and a slow node never handed over](replication/saturated-links.md)
 
 ## Resources
 
@@ -405,6 +406,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Some memory has no budget, and one table has a fixed size (open)](resources/memory-without-budget.md)
 - [Forks' pins can fill the disk, and production is refused (open)](resources/pins-block-production.md)
 - [A flood of large batches passed the memory limit](resources/unflushed-large-entries.md)
+- [A flush counted twice, and production was refused](resources/flush-counted-twice.md)
 
 ## Restores
 
@@ -501,6 +503,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A test's seventh node used another worker's ports](testing/seven-nodes-share-ports.md)
 - [Observations that were not reproduced (open)](testing/unreproduced-observations.md)
 - [Tests that were relaxed or removed, or lack cases (open)](testing/weakened-tests.md)
+- [The workload left a topic behind](testing/workload-leaves-a-topic.md)
 
 ## Transactions
 
@@ -526,10 +529,10 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | ---: | ---: | ---: | ---: | ---: |
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 37 | 6 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 43 | 3 | 1 | 0 |
-| [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 31 | 6 | 8 | 1 |
-| [Later finds](#later-finds) | 65 | 44 | 9 | 12 | 0 |
-| [Other reports](#other-reports), without a script | 7 | 3 | 1 | 3 | 0 |
-| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 14 | 7 | 48 | 12 |
+| [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 34 | 7 | 4 | 1 |
+| [Later finds](#later-finds) | 67 | 46 | 9 | 12 | 0 |
+| [Other reports](#other-reports), without a script | 7 | 3 | 2 | 2 | 0 |
+| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 14 | 8 | 47 | 12 |
 
 - A bug is partly fixed if its symptom remains in a case that its entry names.
 - It is proven unfixable only once someone other than the proof's author has checked the proof.
@@ -621,14 +624,11 @@ The audit, also model-written, read the manual, the tests and the code.
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
 | `dead_replay_node_stops_expiry` | Open: its fix was undone | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | [Expected failure](../../tests/known_bugs/dead_replay_node_stops_expiry.py) |  |
-| `fork_tails_prolong_split`, `split_needs_controller` | Open | [split-freeze-has-no-bound](membership/split-freeze-has-no-bound.md) | [`fork_tails_prolong_split`](../../tests/known_bugs/fork_tails_prolong_split.py), [`split_needs_controller`](../../tests/known_bugs/split_needs_controller.py) |  |
-| `saturated_link_blocks_elections` | Open | [impaired-leader-keeps-leading](replication/impaired-leader-keeps-leading.md) | [Expected failure](../../tests/known_bugs/saturated_link_blocks_elections.py) |  |
-| `slow_link_keeps_leadership` | Open | [impaired-leader-keeps-leading](replication/impaired-leader-keeps-leading.md) | [Expected failure](../../tests/known_bugs/slow_link_keeps_leadership.py) |  |
-| `hung_segment_write_stops_leader` | Open | [impaired-leader-keeps-leading](replication/impaired-leader-keeps-leading.md) | [Expected failure](../../tests/known_bugs/hung_segment_write_stops_leader.py) |  |
-| `hung_wal_write_blocks_replication` | Open | [impaired-leader-keeps-leading](replication/impaired-leader-keeps-leading.md) | [Expected failure](../../tests/known_bugs/hung_wal_write_blocks_replication.py) |  |
+| `fork_tails_prolong_split`, `split_needs_controller` | Open | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | [`fork_tails_prolong_split`](../../tests/known_bugs/fork_tails_prolong_split.py), [`split_needs_controller`](../../tests/known_bugs/split_needs_controller.py) |  |
 | `pins_block_production` | Open | [pins-block-production](resources/pins-block-production.md) | [Expected failure](../../tests/known_bugs/pins_block_production.py) |  |
 | `rack_consumer_stalls_on_silent_node` | Partly fixed: not with one partition on each leader | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_leader_keeps_one_of_several_partitions_that_one_follower_would_get` | One partition on each leader can cross racks |
 | `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
+| `saturated_link_blocks_elections` | Partly fixed: an election can still take over 10 s | [saturated-links](replication/saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated` | About 27 probes a second to each peer; a burst waits for its window |
 | `forks_fragment_production` | Partly fixed: not beside a stream of new tails | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `logs_that_have_a_chunk_make_no_checkpoint_due` | A checkpoint can take 16 ms of the replication thread |
 | `wide_shard_exhausts_memory` | Partly fixed: up to 16,384 written logs in a shard | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `logs_that_have_a_chunk_make_no_checkpoint_due` | A checkpoint can take 16 ms of the replication thread |
 | `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction` | One more peer call through a replay node |
@@ -645,7 +645,10 @@ The audit, also model-written, read the manual, the tests and the code.
 | `log_append_time_blocks_producer`, `archived_producer_refused_forever` | Fixed | [timestamp-bounds-refuse-new-epoch](producers/timestamp-bounds-refuse-new-epoch.md) | [`timestamp_bounds.rs`](../../crates/simulator/tests/scenarios/timestamp_bounds.rs) | 8 bytes for each recent batch; an archived retry gets no append time |
 | `kafkajs_rack_consumer_stalls_after_restart` | Fixed | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_client_that_names_no_software_is_not_redirected_in_version_11` | kafkajs reads from leaders |
 | `shard_caches_exceed_memory` | Fixed | [shard-caches-exceed-memory](replay-nodes/shard-caches-exceed-memory.md) | `a_replay_node_refuses_the_tails_that_exceed_its_budget_until_others_are_idle` | Nested forks beyond the budget get a retriable error |
+| `hung_segment_write_stops_leader` | Fixed | [hung-writes-stop-leader](replication/hung-writes-stop-leader.md) | `replica_with_one_hung_write_hands_over_and_the_status_names_it` | A timer for each disk operation of a flush |
+| `hung_wal_write_blocks_replication` | Fixed | [hung-writes-stop-leader](replication/hung-writes-stop-leader.md) | `requests_for_an_unknown_file_system_run_on_a_kernel_worker` | A kernel worker for each request, except on ext4 and XFS |
 | `restart_loop_distrusts_disks` | Fixed | [restart-loop-distrusts-disks](replication/restart-loop-distrusts-disks.md) | `failed_starts_leave_the_last_working_boot_and_its_end` | None |
+| `slow_link_keeps_leadership` | Fixed | [saturated-links](replication/saturated-links.md) | `node_whose_link_is_too_slow_for_its_load_stops_leading` | Its pending appends have an unknown outcome |
 | `hung_read_stalls_all_history`, `unreadable_checkpoint_is_never_repaired` | Fixed | [unreadable-files](replication/unreadable-files.md) | [`unreadable_files.rs`](../../crates/simulator/tests/scenarios/unreadable_files.rs) | A timer for each read of a segment |
 | `pass_fills_disks`, `pass_fills_disks_without_store` | Fixed | [background-writes-fill-disks](resources/background-writes-fill-disks.md) | [`background_writes.rs`](../../crates/simulator/tests/scenarios/capacity/background_writes.rs) | On a nearly full disk, a pass reads its input once more |
 | `split_fills_disks`, `stalled_split_fills_disks` | Fixed | [background-writes-fill-disks](resources/background-writes-fill-disks.md) | [`background_writes.rs`](../../crates/simulator/tests/scenarios/capacity/background_writes.rs) | An abandoned split leaves an empty shard |
@@ -717,12 +720,14 @@ The audit, also model-written, read the manual, the tests and the code.
 | `linked_search_misses_key` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_from_before_the_source_grew` | Such a search reads all partitions |
 | `search_ignores_partitioner_config` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_that_another_has_placed` | Such a search reads all partitions |
 | `replay_node_shows_reopened_split_empty` | Fixed | [reopened-split-looks-empty](replay-nodes/reopened-split-looks-empty.md) | `a_shard_that_awaits_its_import_refuses_a_sync` | Not measured |
+| A flush counted twice, and production was refused | Fixed | [flush-counted-twice](resources/flush-counted-twice.md) | `stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows` | A sum for each segment |
 | `former_member_cannot_commit` | Fixed | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `member_that_has_left_commits_after_a_change_of_other_offsets` | None |
 | `drill_on_bucket_copy_stops_original_node` | Fixed | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `test_move_to_the_prefix_of_a_drill_stops_no_node` | None |
 | `recovery_freezes_split_parent` | Fixed | [recovery-freezes-split-parent](restores/recovery-freezes-split-parent.md) | `one_recovery_finishes_a_split_whose_child_has_no_surviving_replica_yet` | Not measured |
 | `anonymous_branch_follows_secured_topic` | Fixed | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | Such a branch needs a new credential |
 | `recovery_keeps_branch_connection` | Fixed | [recovery-keeps-branch-connection](security/recovery-keeps-branch-connection.md) | `test_recovery_closes_the_connections_of_a_branch` | None |
 | `security_files_lost_after_power_loss` | Fixed | [security-init-syncs-no-directory](security/security-init-syncs-no-directory.md) | [`test_durable_files.py`](../../tests/security/test_durable_files.py) | A few syncs |
+| The simulator's workload left a topic behind | Fixed | [workload-leaves-a-topic](testing/workload-leaves-a-topic.md) | None: seed 714192 | None |
 | `corrupt_batch_is_missing_from_commit` | Fixed | [commit-lacks-corrupt-batch](transactions/commit-lacks-corrupt-batch.md) | `test_batch_that_is_damaged_in_transit_is_repeated` | A batch that is always corrupt is retried |
 | `kafkajs_stops_after_abort_and_lost_response` | Fixed | [kafkajs-stops-after-lost-response](transactions/kafkajs-stops-after-lost-response.md) | `test_lost_response_after_an_abort_fails_no_transaction` | None |
 | `recovery_repeats_transaction_epoch` | Fixed | [recovery-repeats-epoch](transactions/recovery-repeats-epoch.md) | `first_epoch_after_a_forced_recovery_takes_a_new_producer_id` | Not measured |
@@ -736,7 +741,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Diffs and descriptions of forks count offsets as records | Open | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | None |  |
 | A flood of large batches passed the memory limit | Fixed | [unflushed-large-entries](resources/unflushed-large-entries.md) | `test_flood_of_large_batches` | A large append waits for a flush earlier |
 | A test's seventh node used another worker's ports | Fixed | [seven-nodes-share-ports](testing/seven-nodes-share-ports.md) | `test_paused_link_stops_after_a_forced_recovery_of_its_source` | None |
-| In simulator seed 910095, a move did not end within 120 s | Open | [planner-follows-temporary-topics](membership/planner-follows-temporary-topics.md) | None |  |
+| In simulator seed 910095, a move did not end within 120 s | Partly fixed: seed 713466 still fails | [short-lived-topics-move-replicas](membership/short-lived-topics-move-replicas.md) | `short_lived_topics_move_no_replica` | A new topic can be balanced up to `load_window_ms` later |
 | Agents that reuse names through shared admin clients are refused | Open | [active-admin-refused-after-reuse](reused-names/active-admin-refused-after-reuse.md) | [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
 
 ### Audit: losses
@@ -794,7 +799,7 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| After a zone's loss on saturated links, shards took no append for 88 s | Open | [impaired-leader-keeps-leading](replication/impaired-leader-keeps-leading.md) | [`saturated_link_blocks_elections`](../../tests/known_bugs/saturated_link_blocks_elections.py) |  |
+| After a zone's loss on saturated links, shards took no append for 88 s | Partly fixed: an election can still take over 10 s | [saturated-links](replication/saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated` | About 27 probes a second to each peer; a burst waits for its window |
 | Wide fetches and other work without a budget exceed the memory limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_fetches_exceed_memory`](../../tests/known_bugs/wide_fetches_exceed_memory.py) |  |
 | A power loss in a late WAL write makes intact disks suspect | Open | [late-write-distrusts-disk](replication/late-write-distrusts-disk.md) | [`change_times.rs`](../../crates/simulator/tests/scenarios/change_times.rs) |  |
 | A `chown` after a crash makes an intact disk suspect | Open | [chown-distrusts-disk](replication/chown-distrusts-disk.md) | [`chown_distrusts_disk`](../../tests/known_bugs/chown_distrusts_disk.py) |  |

@@ -59,9 +59,3 @@ def cut_links(cluster: Cluster, first_ids: Iterable[int], second_ids: Iterable[i
         for source_id, target_id in itertools.permutations(pair):
             rule = f"nft add rule ip faults input ip saddr {get_host(source_id)} drop"
             run_shell(rule, cluster.nodes[target_id].command_prefix)
-
-
-def limit_outbound_rate(cluster: Cluster, node_id: int, rate: str) -> None:
-    """The link queues at most 50 ms of packets, so longer delays arise inside the node."""
-    command = f"tc qdisc replace dev eth0 root tbf rate {rate} burst 64kb latency 50ms"
-    run_shell(command, cluster.nodes[node_id].command_prefix)
