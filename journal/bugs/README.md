@@ -530,13 +530,13 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 37 | 6 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 43 | 3 | 1 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 34 | 7 | 4 | 1 |
-| [Later finds](#later-finds) | 67 | 46 | 9 | 12 | 0 |
+| [Later finds](#later-finds) | 68 | 46 | 9 | 13 | 0 |
 | [Other reports](#other-reports), without a script | 7 | 3 | 2 | 2 | 0 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 14 | 8 | 47 | 12 |
 
 - A bug is partly fixed if its symptom remains in a case that its entry names.
 - It is proven unfixable only once someone other than the proof's author has checked the proof.
-- Many fixes apply only at protocol version 7. Costs are reasoned and not measured, unless the entry has figures.
+- Many fixes apply only at protocol version 7. Costs are reasoned and not measured, unless the entry has figures. A [measurement](../measurements/cost-of-fixes.md) has their total.
 
 ### Set `worst`
 
@@ -676,6 +676,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `resumed_promotion_counts_earlier_transaction` | Open | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | [Expected failure](../../tests/known_bugs/resumed_promotion_counts_earlier_transaction.py) |  |
 | `resumed_promotion_stays_split_after_append` | Open | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | [Expected failure](../../tests/known_bugs/resumed_promotion_stays_split_after_append.py) |  |
 | `search_cursor_refused_during_upgrade` | Open | [search-cursor-refused-during-upgrade](reads/search-cursor-refused-during-upgrade.md) | [Expected failure](../../tests/known_bugs/search_cursor_refused_during_upgrade.py) |  |
+| After a second slow link, a handover takes 19 s | Open | [saturated-links](replication/saturated-links.md) | None |  |
 | `former_member_undoes_reset_after_restart` | Open | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | [Expected failure](../../tests/known_bugs/former_member_undoes_reset_after_restart.py) |  |
 | kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Open: its proof is unchecked | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
 | `split_batch_fails_commit_with_api_version` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | [Expected failure](../../tests/known_bugs/split_batch_fails_commit_with_api_version.py) |  |

@@ -36,3 +36,5 @@ If a fast link slows down abruptly, what is already in the window must drain fir
 
 **Cost.** Protocol version 7; a connection to an older node has no window. Under steady load, about 27 probes a second go to each peer, and each echo wakes the
 replication thread. A burst above the window waits for a round trip for each doubling. A node that steps down leaves its pending appends with an unknown outcome. Throughput was not measured.
+
+**Check.** A model-written tester slowed a second link within 30 s of another node's demotion. Appends then waited 19 s in 2 of 2 runs, against about 6 s in one run before this fix. That is open, and not traced.
