@@ -342,6 +342,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 
 ## Replay nodes
 
+- [A producer that sends nothing stays on a paused replay node](replay-nodes/full-producer-stays-on-paused-node.md)
 - [A follower with a hung disk stalled cold replays](replay-nodes/hung-follower-stalls-replays.md)
 - [A replay node among the seeds blocks `cluster init`](replay-nodes/replay-seed-blocks-init.md)
 - [A replay node could not restart itself after its executable was removed](replay-nodes/replay-restart-needs-program-path.md)
@@ -741,6 +742,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | The console showed 12 wrong or stale states | Partly fixed: "Held by forks" still lags, and says so | [console-misreports](interfaces/console-misreports.md) | [`test_console.py`](../../tests/http_api/test_console.py) | None |
 | Diffs and descriptions of forks count offsets as records | Open | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | None |  |
 | A flood of large batches passed the memory limit | Fixed | [unflushed-large-entries](resources/unflushed-large-entries.md) | `test_flood_of_large_batches` | A large append waits for a flush earlier |
+| A producer that sends nothing stays on a paused replay node | Open | [full-producer-stays-on-paused-node](replay-nodes/full-producer-stays-on-paused-node.md) | `test_clients_leave_a_paused_replay_node` fails rarely | |
 | A test's seventh node used another worker's ports | Fixed | [seven-nodes-share-ports](testing/seven-nodes-share-ports.md) | `test_paused_link_stops_after_a_forced_recovery_of_its_source` | None |
 | In simulator seed 910095, a move did not end within 120 s | Partly fixed: seed 713466 still fails | [short-lived-topics-move-replicas](membership/short-lived-topics-move-replicas.md) | `short_lived_topics_move_no_replica` | A new topic can be balanced up to `load_window_ms` later |
 | Agents that reuse names through shared admin clients are refused | Open | [active-admin-refused-after-reuse](reused-names/active-admin-refused-after-reuse.md) | [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
