@@ -501,6 +501,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [The recorded history omits a read that gave a position](testing/history-omits-empty-read.md)
 - [The workload refreshed the routes of another role](testing/workload-route-of-other-role.md)
 - [Wrong answers that were seen, but not traced](testing/untraced-wrong-answers.md)
+- [Two tests rejected a correct answer](testing/tests-reject-correct-answers.md)
 - [A test's seventh node used another worker's ports](testing/seven-nodes-share-ports.md)
 - [Observations that were not reproduced (open)](testing/unreproduced-observations.md)
 - [Tests that were relaxed or removed, or lack cases (open)](testing/weakened-tests.md)

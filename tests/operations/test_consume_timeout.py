@@ -18,6 +18,10 @@ def test_until_end_times_out_while_a_transaction_has_offsets(cluster: Cluster, n
     result = cluster.attempt_command(*command, "--timeout=3s")
     assert (result.returncode, result.stdout) == (1, "")
     assert f"an open transaction that has offsets of group {name}" in result.stderr
-    assert "no group with members" in cluster.attempt_command("group", "describe", name).stderr
+    # The command has left the group, which is then empty or absent.
+    description = cluster.attempt_command("group", "describe", name)
+    assert (
+        "State     Empty\n" in description.stdout or "no group with members" in description.stderr
+    )
     producer.commit_transaction()
     assert cluster.run_text_command(*command).split() == ["second"]

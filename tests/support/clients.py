@@ -134,6 +134,23 @@ class Client(ABC):
         return sorted(producer.acknowledged)
 
 
+def query_watermarks(
+    consumer: confluent_kafka.Consumer, partition: confluent_kafka.TopicPartition
+) -> tuple[int, int]:
+    """Unlike a fetch, `get_watermark_offsets` does not follow a change of leader."""
+
+    def attempt_query() -> tuple[int, int] | None:
+        try:
+            return consumer.get_watermark_offsets(partition, TIMEOUT_S)
+        except confluent_kafka.KafkaException as error:
+            if error.args[0].code() != confluent_kafka.KafkaError.NOT_LEADER_FOR_PARTITION:
+                raise
+            consumer.list_topics(partition.topic, TIMEOUT_S)
+            return None
+
+    return wait_until(attempt_query, f"the leader of {partition}")
+
+
 class ConfluentProducer(Producer):
     def __init__(self, config: dict[str, Any]) -> None:
         super().__init__()
@@ -235,7 +252,7 @@ class ConfluentClient(Client):
                 confluent_kafka.TopicPartition(topic, index, confluent_kafka.OFFSET_BEGINNING)
                 for index in metadata.partitions
             ]
-            ranges = [reader.consumer.get_watermark_offsets(item, TIMEOUT_S) for item in partitions]
+            ranges = [query_watermarks(reader.consumer, item) for item in partitions]
             reader.consumer.assign(partitions)
             return reader.read_records(sum(end - start for start, end in ranges))
 
