@@ -617,7 +617,8 @@ def test_pages_count_records_and_note_an_open_transaction(
     api.append_records(topic, [{"key": "k", "value": "behind"}])
     page.get_by_role("link", name="Follow").click()
     expect(rows.first).to_contain_text("value-79")
-    expect(page.locator(".notice")).to_contain_text("from offset 324 wait for an open transaction")
+    notice = page.locator(".notice.warning")
+    expect(notice).to_contain_text("from offset 324 wait for an open transaction")
     page.goto(f"/#/records?name={topic}&key=k")
     expect(rows).to_contain_text(["behind"])
     producer.abort_transaction(TIMEOUT_S)
@@ -706,5 +707,6 @@ def test_promotion_counts_no_aborted_record(
         dialog = page.get_by_role("dialog")
         expect(dialog).to_contain_text(re.compile("Appends (the committed records|1 record) to"))
         dialog.get_by_role("button", name="Promote").click()
-        expect(page.locator(".notice.good")).to_contain_text(message)
+        # The dialog has the same notice until its `close` event removes it.
+        expect(page.locator("main > div > .notice.good")).to_contain_text(message)
         api.append_values(fork, ["plain"])
