@@ -31,11 +31,13 @@ from support.cluster import (
     start_process,
 )
 from support.http import HttpClient, get_records_path
-from support.loads import run_loads, wait_for_progress
+from support.loads import MAX_PENDING_RECORDS, run_loads, wait_for_progress
 from support.raw import Connection, ErrorCode, RawClient, build_batch, build_metadata, is_retriable
 from support.waiting import TIMEOUT_S, wait_until
 
 AGENT_ID = "agent-test"
+# Below librdkafka's `queue.buffering.max.messages`.
+PRODUCER_QUEUE_SIZE = 90_000
 
 
 @pytest.fixture
@@ -56,7 +58,9 @@ class DefaultAgent(ConfluentClient):
 
 
 @contextlib.contextmanager
-def run_agent(bootstrap_servers: str, topic: str, fork: str) -> Iterator[Callable[[], None]]:
+def run_agent(
+    bootstrap_servers: str, topic: str, fork: str, max_pending_count: int = MAX_PENDING_RECORDS
+) -> Iterator[Callable[[], None]]:
     """Appends to two forks of a new topic, and follows `fork` in a group.
 
     Yields a function that waits for the progress of all three. Afterwards it checks every record.
@@ -83,7 +87,7 @@ def run_agent(bootstrap_servers: str, topic: str, fork: str) -> Iterator[Callabl
 
     with ThreadPoolExecutor() as executor, contextlib.ExitStack() as cleanup:
         cleanup.callback(stop_event.set)
-        with run_loads(agent, topic, fork, f"{fork}-2") as loads:
+        with run_loads(agent, topic, fork, f"{fork}-2", max_pending_count) as loads:
             future = executor.submit(follow_fork)
             wait_for_consumer()
             yield wait_for_all
@@ -184,7 +188,8 @@ def test_replay_nodes_fail_under_load(cluster: Cluster, name: str, fork: str) ->
 
 
 def test_clients_leave_a_paused_replay_node(cluster: Cluster, name: str, fork: str) -> None:
-    with run_agent(cluster.bootstrap_servers, name, fork) as wait_for_agent:
+    # The producers must still send to node 5 when node 4 leaves the service, however late that is.
+    with run_agent(cluster.bootstrap_servers, name, fork, PRODUCER_QUEUE_SIZE) as wait_for_agent:
         assert {item.leader_id for item in describe_routes(cluster.get_node(), fork)[1]} == {4, 5}
         os.kill(cluster.replay_nodes[4].pid, signal.SIGSTOP)
         try:
@@ -193,6 +198,30 @@ def test_clients_leave_a_paused_replay_node(cluster: Cluster, name: str, fork: s
         finally:
             os.kill(cluster.replay_nodes[4].pid, signal.SIGCONT)
         wait_for_brokers(cluster, {4, 5})
+
+
+@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="docs/known-issues.md")
+def test_waiting_producer_leaves_a_paused_replay_node(
+    cluster: Cluster, name: str, fork: str
+) -> None:
+    agent = DefaultAgent(cluster.bootstrap_servers)
+    agent.create_topic(name, 6)
+    agent.create_fork(fork, name)
+    partitions = describe_routes(cluster.get_node(), fork)[1]
+    index = next(item.partition_index for item in partitions if item.leader_id == 4)
+    producer = confluent_kafka.Producer(agent.get_config() | {"enable.idempotence": True})
+    for item in partitions:
+        producer.produce(fork, b"first", partition=item.partition_index)
+    assert producer.flush(TIMEOUT_S) == 0
+    os.kill(cluster.replay_nodes[4].pid, signal.SIGSTOP)
+    try:
+        producer.produce(fork, b"second", partition=index)
+        wait_for_brokers(cluster, {5})
+        if producer.flush(5):
+            raise TimeoutError("the record still waits for node 4")
+    finally:
+        os.kill(cluster.replay_nodes[4].pid, signal.SIGCONT)
+        producer.flush(TIMEOUT_S)
 
 
 def test_storage_nodes_fail_behind_replay_nodes(cluster: Cluster, name: str, fork: str) -> None:

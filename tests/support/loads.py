@@ -16,9 +16,12 @@ SEND_INTERVAL_S = 0.001
 class Load:
     """Sends numbered values to the partitions of one topic in turn."""
 
-    def __init__(self, producer: Producer, topic: str) -> None:
+    def __init__(
+        self, producer: Producer, topic: str, max_pending_count: int = MAX_PENDING_RECORDS
+    ) -> None:
         self.producer = producer
         self.topic = topic
+        self.max_pending_count = max_pending_count
         self.sent_values: list[bytes] = []
         self.stop_event = threading.Event()
 
@@ -28,7 +31,7 @@ class Load:
                 self.producer.poll_outcomes()
                 pending_count = len(self.sent_values) - len(self.producer.acknowledged)
                 for partition in range(PARTITION_COUNT):
-                    if pending_count < MAX_PENDING_RECORDS:
+                    if pending_count < self.max_pending_count:
                         value = f"{self.topic}-{len(self.sent_values)}".encode()
                         self.sent_values.append(value)
                         self.producer.send_value(self.topic, partition, value)
@@ -60,14 +63,19 @@ class Load:
 
 @contextlib.contextmanager
 def run_loads(
-    client: Client, topic: str, fork: str, second_fork: str | None = None
+    client: Client,
+    topic: str,
+    fork: str,
+    second_fork: str | None = None,
+    max_pending_count: int = MAX_PENDING_RECORDS,
 ) -> Iterator[list[Load]]:
     """Creates a topic and an empty fork of it, and loads both, or the fork and `second_fork`."""
     client.create_topic(topic, PARTITION_COUNT)
     client.create_fork(fork, topic)
     if second_fork:
         client.create_fork(second_fork, topic)
-    loads = [Load(client.open_producer(), log) for log in [second_fork or topic, fork]]
+    logs = [second_fork or topic, fork]
+    loads = [Load(client.open_producer(), log, max_pending_count) for log in logs]
     with ThreadPoolExecutor() as executor:
         futures = [executor.submit(load.send_until_stopped) for load in loads]
         try:
