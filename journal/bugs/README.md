@@ -587,7 +587,7 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `linked_fork_splits_transaction` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | [Expected failure](../../tests/known_bugs/linked_fork_splits_transaction.py) |  |
+| `linked_fork_splits_transaction` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | Expected failure |  |
 | `fork_by_time_lacks_deleted_key` | Partly fixed: not for an old base, or timestamps out of order | [fork-by-time-among-removed-records](forks/fork-by-time-among-removed-records.md) | `test_fork_at_a_time_before_a_transactional_tombstone_is_refused` | One more tombstone stays |
 | `link_misses_tombstone_after_config_change` | Partly fixed: not if the config is changed back | [missed-tombstones](links/missed-tombstones.md) | `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs` | DescribeConfigs after a fetch with holes |
 | `promotion_counts_skipped_offsets` | Partly fixed: `pending_record_count` counts offsets | [offsets-counted-as-records](promotion/offsets-counted-as-records.md) | `test_report_counts_only_offsets_with_records` | None |
@@ -669,8 +669,8 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `added_topic_lacks_output_of_copied_offset` | Open | [added-topic-lacks-output](links/added-topic-lacks-output.md) | [Expected failure](../../tests/known_bugs/added_topic_lacks_output_of_copied_offset.py) |  |
-| `linked_fork_lacks_keys_after_policy_change` | Open | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | [Expected failure](../../tests/known_bugs/linked_fork_lacks_keys_after_policy_change.py) |  |
+| `added_topic_lacks_output_of_copied_offset` | Open | [added-topic-lacks-output](links/added-topic-lacks-output.md) | Expected failure |  |
+| `linked_fork_lacks_keys_after_policy_change` | Open | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | Expected failure |  |
 | `restart_loop_stalls_store_move` | Open | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | [Expected failure](../../tests/known_bugs/restart_loop_stalls_store_move.py) |  |
 | `agent_delays_production_producer` | Open | [agent-delays-production-producer](producers/agent-delays-production-producer.md) | [Expected failure](../../tests/known_bugs/agent_delays_production_producer.py) |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
@@ -782,7 +782,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | With two live nodes, a drifting clock shifts relative times | Open | [two-clocks-shift-relative-times](reads/two-clocks-shift-relative-times.md) | None |  |
 | librdkafka's new records fail beside a resent one | Proven unfixable | [new-records-fail-with-resent-one](producers/new-records-fail-with-resent-one.md) | `test_new_records_do_not_fail_with_a_resent_one` |  |
 | Under a reused name, another log's position is refused | Proven unfixable | [new-name-counts-as-reused](reused-names/new-name-counts-as-reused.md) | `test_position_with_an_earlier_epoch_is_refused_only_under_a_reused_name` |  |
-| A fork of a linked topic has a part of a transaction | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | [`linked_fork_splits_transaction`](../../tests/known_bugs/linked_fork_splits_transaction.py) |  |
+| A fork of a linked topic has a part of a transaction | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `linked_fork_splits_transaction` |  |
 | A link from Kafka before 3.1 appends the records of a recreated topic | Fixed | [source-without-topic-ids](links/source-without-topic-ids.md) | `test_source_that_cannot_fetch_by_topic_id_is_refused` | Such a source is refused |
 | A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: not for transactions, nor after two missed splits | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent` | A second copy |
 | kafka-python reports a stopped fork early | Proven unfixable | [stopped-fork-ends](forks/stopped-fork-ends.md) | [`stopped_fork_interrupts_kafka_python`](../../tests/known_bugs/stopped_fork_interrupts_kafka_python.py) |  |

@@ -118,3 +118,48 @@ def test_group_gets_the_start_while_its_offsets_wait_for_a_transaction(link: Lin
     wait_for_offset(link, link.name, 0)
     producer.commit_transaction(TIMEOUT_S)
     wait_for_offset(link, link.name, 4)
+
+
+def test_failover_refuses_offsets_whose_outputs_an_added_topic_can_lack(link: Link) -> None:
+    source, name, output_name = link.source, link.name, f"{link.name}-output"
+    for topic in (name, output_name):
+        create_topic(source, topic)
+        produce_records(source, topic, 10)
+    commit_offsets(source, name, name, {0: 10})
+    link.create()
+    link.start_process()
+    wait_for_offset(link, name, 10)
+    link.kill_processes()
+    link.create(f"--topics={output_name}")
+    error = link.get_error("cutover", "--accept-data-loss")
+    assert f'["{output_name}"] is incomplete, so the groups ["{name}"]' in error
+    assert link.run_command("status")["state"] == "following"
+    link.target.run_text_command("group", "reset-offsets", name, f"--topic={name}", "--to=start")
+    link.run_command("cutover", "--accept-data-loss", f"--keep-offsets={name}")
+    assert fetch_offset(link.target, name, name) == 0
+
+
+def test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped(link: Link) -> None:
+    source, name = link.source, link.name
+    dropped_id, moved_id = f"{name}-dropped", f"{name}-moved"
+    create_topic(source, name)
+    produce_records(source, name, 10)
+    for group_id in (dropped_id, moved_id):
+        commit_offsets(source, group_id, name, {0: 4})
+    link.create()
+    link.start_process()
+    for group_id in (dropped_id, moved_id):
+        wait_for_offset(link, group_id, 4)
+    admin = open_admin(source)
+    for deletion in admin.delete_consumer_groups([dropped_id, moved_id]).values():
+        deletion.result()
+    # The second round has begun after the deletions, and follows all commits of the first.
+    for offset in (1, 2):
+        commit_offsets(source, name, name, {0: offset})
+        wait_for_offset(link, name, offset)
+    error = link.get_error("cutover", "--accept-data-loss")
+    assert f'["{dropped_id}", "{moved_id}"] have copied offsets' in error
+    link.target.run_text_command("group", "drop", dropped_id)
+    link.run_command("cutover", "--accept-data-loss", f"--keep-offsets={moved_id}")
+    offsets = [fetch_offset(link.target, group_id, name) for group_id in (dropped_id, moved_id)]
+    assert offsets == [None, 4]

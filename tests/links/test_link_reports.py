@@ -82,7 +82,10 @@ def test_local_retention_outlasts_a_change_of_the_source_policy(link: Link) -> N
     assert read_config("retention.ms") == "7200000"
 
 
-def test_partition_stops_if_the_source_has_purged_a_key_with_new_configs(link: Link) -> None:
+@pytest.mark.parametrize("later_policy", ["compact", "delete"])
+def test_partition_stops_if_the_source_has_purged_a_key_with_new_configs(
+    link: Link, later_policy: str
+) -> None:
     create_topic(link.source, link.name)
     write_keys(link, ("deleted", "1"), ("kept", "1"))
     link.create()
@@ -92,12 +95,16 @@ def test_partition_stops_if_the_source_has_purged_a_key_with_new_configs(link: L
     alter_topic(link.source, link.name, COMPACTION | {"delete.retention.ms": "100"})
     write_keys(link, ("deleted", None))
     wait_for_removal(link, 2)
+    alter_topic(link.source, link.name, {"cleanup.policy": later_policy})
     link.start_process()
     link.wait_for_partitions("state", ["stopped"])
     assert "tombstones" in link.list_partitions("stop_reason")[0]
 
 
-def test_fork_among_records_that_the_source_has_compacted_is_refused(link: Link) -> None:
+@pytest.mark.parametrize("later_policy", ["compact", "delete"])
+def test_fork_among_records_that_the_source_has_compacted_is_refused(
+    link: Link, later_policy: str
+) -> None:
     def attempt_fork(suffix: str, parent: str, *options: str) -> str:
         arguments = ["fork", "create", f"{link.name}-{suffix}", f"--parent={parent}", *options]
         result = link.target.attempt_command(*arguments)
@@ -106,6 +113,7 @@ def test_fork_among_records_that_the_source_has_compacted_is_refused(link: Link)
     create_topic(link.source, link.name, 1, COMPACTION)
     write_keys(link, ("account", "first"), ("other", "1"), ("account", "second"))
     wait_for_removal(link, 0)
+    alter_topic(link.source, link.name, {"cleanup.policy": later_policy})
     link.create()
     # The copy's own passes would refuse the point too.
     alter_topic(link.target, link.name, {"cleanup.policy": "delete"})

@@ -3,6 +3,7 @@
 import itertools
 import random
 
+import pytest
 from confluent_kafka import TopicPartition
 
 from support.links import (
@@ -13,7 +14,8 @@ from support.links import (
     open_producer,
     read_contents,
 )
-from support.waiting import TIMEOUT_S
+from support.transactions import start_producer
+from support.waiting import TIMEOUT_S, wait_until
 
 
 def test_copy_has_only_committed_transactions(link: Link) -> None:
@@ -53,3 +55,38 @@ def test_copy_has_only_committed_transactions(link: Link) -> None:
     link.run_command("cutover")
     assert read_contents(link.target, name) == read_contents(source, name)
     assert fetch_offset(link.target, name, name, 1) == 5
+
+
+@pytest.mark.parametrize("kind", ["fork", "branch"])
+def test_end_of_a_copy_is_forked_only_with_whole_transactions(link: Link, kind: str) -> None:
+    source, name, other_name = link.source, link.name, f"{link.name}-other"
+    create_topic(source, name, 2)
+    create_topic(source, other_name)
+    second_topic = name if kind == "fork" else other_name
+    second_partition = 1 if kind == "fork" else 0
+    link.create(f"--topics={other_name}")
+    link.start_process()
+    link.wait_for_partitions("state", ["following"] * 3)
+    # Its open transaction keeps the link from the second record of the committed one.
+    blocker = start_producer(source, f"{name}-blocker")
+    blocker.begin_transaction()
+    blocker.produce(second_topic, b"open", partition=second_partition)
+    assert blocker.flush(TIMEOUT_S) == 0
+    producer = start_producer(source, name)
+    producer.begin_transaction()
+    producer.produce(name, b"debit", partition=0)
+    producer.produce(second_topic, b"credit", partition=second_partition)
+    producer.commit_transaction(TIMEOUT_S)
+    wait_until(lambda: read_contents(link.target, name), "the first record", interval_s=0.1)
+
+    selection = f"--parent={name}" if kind == "fork" else f"--topics={name},{other_name}"
+    arguments = [kind, "create", f"{name}-copy", selection]
+    assert "a part of a transaction" in link.target.attempt_command(*arguments).stderr
+    link.target.run_command(
+        "fork", "create", f"{name}-start", f"--parent={name}", "--offsets=0:0,1:0"
+    )
+    blocker.abort_transaction(TIMEOUT_S)
+    wait_until(lambda: not link.target.attempt_command(*arguments).returncode, f"the {kind}")
+    forks = [f"{name}-copy"] if kind == "fork" else [f"{name}-copy:{t}" for t in (name, other_name)]
+    records = [record for fork in forks for record in read_contents(link.target, fork).values()]
+    assert sorted(value for _, _, value, _ in records) == [b"credit", b"debit"]

@@ -134,6 +134,19 @@ pub struct LinkPosition {
     /// Responses omit it, since a link process of release 0.4 cannot decode it.
     #[tag(1)]
     pub compaction: SourceCompaction,
+    /// Responses omit it too.
+    #[tag(2)]
+    pub transactions: CopiedTransactions,
+}
+
+/// Which of a copy's records can be a part of a transaction whose other records the link lacks.
+#[wire_format]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CopiedTransactions {
+    /// No record of a transaction is at or above this offset.
+    pub end_offset: i64,
+    /// The link has copied all records, in all its partitions, of each transaction below this offset.
+    pub whole_offset: i64,
 }
 
 /// What the reports have shown of the source's compaction.
@@ -144,6 +157,8 @@ pub struct SourceCompaction {
     pub tombstone_retention_ms: Option<i64>,
     /// A record of these offsets can have been removed for a later one of them before it was copied.
     pub offsets: Range<i64>,
+    /// See [`ReadDetails::initial_horizon`].
+    pub initial_horizon: Option<i64>,
 }
 
 #[wire_format]
@@ -180,20 +195,35 @@ pub const READ_DETAILS_PROTOCOL_VERSION: u32 = 7;
 pub struct ReadDetails {
     /// The cluster's append time before the read began. Unlike `age_ms`, it covers the time in transit.
     pub start_time_ms: i64,
-    /// The source's last stable offset, which its compaction does not pass.
+    /// The source's compaction has not passed this offset.
     pub stable_offset: i64,
     /// Compaction can have removed records of the copied range.
     pub has_holes: bool,
     /// The latest known `delete.retention.ms`, if the source compacts the topic.
     pub tombstone_retention_ms: Option<i64>,
+    /// Compaction has passed the start of the copied range, whatever the source's policy is now.
+    pub is_compacted: bool,
+    /// After the read, a forklog source can have removed the tombstones below this offset.
+    pub purged_offset: i64,
+    /// The compaction horizon of a forklog source before the copy's first record was read.
+    pub initial_horizon: Option<i64>,
+    /// The copied range has a record of a transaction.
+    pub has_transactions: bool,
 }
 
 #[wire_format]
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CopyStep {
     Append(SourceReport) = 0,
-    Stop { reason: String } = 1,
-    Resume { accepts_data_loss: bool } = 2,
+    Stop {
+        reason: String,
+    } = 1,
+    Resume {
+        accepts_data_loss: bool,
+    } = 2,
+    /// Raises [`CopiedTransactions::whole_offset`] to the change's `expected_offset`, which can be below
+    /// the copy's end. It needs [`READ_DETAILS_PROTOCOL_VERSION`].
+    ConfirmTransactions = 3,
 }
 
 #[wire_format]
@@ -267,6 +297,12 @@ pub enum LinkRequest {
         epoch: u64,
         groups: LinkedGroups,
     } = 8,
+    /// Returns those of `group_ids` with a copied offset in a topic for which the source has since
+    /// shown them none.
+    ListAbsentGroups {
+        name: String,
+        group_ids: Vec<String>,
+    } = 9,
 }
 
 /// Each variant answers the [`LinkRequest`] variant of the same name.
@@ -283,4 +319,5 @@ pub enum LinkResponse {
     /// Whether each change was applied.
     ChangeCopies(Vec<Result<bool, AdminError>>) = 7,
     CopyOffsets(Vec<String>) = 8,
+    ListAbsentGroups(Vec<String>) = 9,
 }

@@ -110,7 +110,7 @@ define_features! {
     RestoreIsolation since 7,
     /// A forced recovery repeats a split whose import the child's survivor lacks.
     ReopenedSplits since 7,
-    /// A link deletes no copied group offset, and its reports have `ReadDetails`.
+    /// A link marks absent group offsets and confirms transactions, and its reports have `ReadDetails`.
     LinkReadDetails since 7,
     /// A coordinator records refused batches and earlier aborts, and fences the producers of evicted IDs.
     TransactionGuards since 7,

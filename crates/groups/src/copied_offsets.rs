@@ -6,6 +6,8 @@ use crate::{CommittedOffset, GroupCommand, GroupKey, GroupStore, PartitionId};
 
 /// Marks a copied offset, whose epoch in the source means nothing here.
 const COPIED_EPOCH: i32 = i32::MIN;
+/// Marks a copied offset of a topic in which the source no longer shows its group an offset.
+const ABSENT_EPOCH: i32 = i32::MIN + 1;
 
 impl CommittedOffset {
     pub fn create_copy(offset: i64, metadata: String) -> Self {
@@ -14,7 +16,11 @@ impl CommittedOffset {
 
     /// The epoch that clients see.
     pub(crate) fn get_visible_epoch(&self) -> i32 {
-        if self.leader_epoch == COPIED_EPOCH { -1 } else { self.leader_epoch }
+        if self.is_copy() { -1 } else { self.leader_epoch }
+    }
+
+    fn is_copy(&self) -> bool {
+        matches!(self.leader_epoch, COPIED_EPOCH | ABSENT_EPOCH)
     }
 }
 
@@ -23,8 +29,8 @@ impl GroupStore {
     /// whether the group keeps an offset there that `offsets` does not have.
     ///
     /// A copied offset that `offsets` lacks is deleted if they have another of its topic, which shows
-    /// that the source does not hide it. `keeps_absent_offsets` is false only below protocol version 7.
-    /// It is then deleted in any case, and a client's is no conflict.
+    /// that the source does not hide it, and is marked as absent otherwise. `keeps_absent_offsets` is
+    /// false only below protocol version 7. It is then deleted in any case, and a client's is no conflict.
     pub fn copy_offsets(
         &mut self,
         group_id: String,
@@ -40,11 +46,14 @@ impl GroupStore {
         let (mut has_conflict, mut partitions) = (false, Vec::new());
         if let Some(group) = self.get_group(&key) {
             for (id, offset) in group.iter_offsets().filter(|(id, _)| is_linked(id)) {
-                let is_clients =
-                    group.offsets.get_offset(id).is_some_and(|o| o.leader_epoch != COPIED_EPOCH);
+                let stored = group.offsets.get_offset(id);
+                let is_clients = stored.as_ref().is_some_and(|stored| !stored.is_copy());
                 let is_deletable = !is_clients && listed_topic_ids.contains(&id.topic_id);
                 if keeps_absent_offsets && !offsets.contains_key(&id) && !is_deletable {
                     has_conflict = true;
+                    if let Some(copy) = stored.filter(|copy| copy.leader_epoch == COPIED_EPOCH) {
+                        offsets.insert(id, CommittedOffset { leader_epoch: ABSENT_EPOCH, ..copy });
+                    }
                 } else if is_clients {
                     has_conflict |= offsets.remove(&id).is_some_and(|copy| copy.offset != offset);
                 } else if !offsets.contains_key(&id) {
@@ -60,5 +69,15 @@ impl GroupStore {
             self.apply(GroupCommand::CommitOffsets { key, offsets }, now_ms);
         }
         has_conflict
+    }
+
+    /// Whether a production group has an offset in `topic_ids`, which ascend, that is marked as absent.
+    pub fn has_absent_offsets(&self, group_id: String, topic_ids: &[u64]) -> bool {
+        self.get_group(&GroupKey { namespace: String::new(), group_id }).is_some_and(|group| {
+            let ids = group.iter_offsets().map(|(id, _)| id);
+            ids.filter(|id| topic_ids.binary_search(&id.topic_id).is_ok())
+                .filter_map(|id| group.offsets.get_offset(id))
+                .any(|offset| offset.leader_epoch == ABSENT_EPOCH)
+        })
     }
 }

@@ -59,6 +59,7 @@ pub(crate) struct CopiedBatches {
     pub first_batch_offset: Option<i64>,
     /// Compaction can have removed records from the fetched range.
     pub has_holes: bool,
+    pub has_transactions: bool,
 }
 
 impl CopiedBatches {
@@ -96,6 +97,7 @@ pub(crate) fn copy_batches(
             continue;
         }
         copy.has_holes |= *is_sparse || batch.base_offset > offset;
+        copy.has_transactions |= *has_committed_records && batch.is_transactional();
         if *has_committed_records && (*is_sparse || batch.base_offset < offset) {
             let slices = batch.slice_offsets(offset..i64::MAX)?;
             slices.iter().filter(|s| !s.is_control()).try_for_each(|s| copy.append_records(s))?;

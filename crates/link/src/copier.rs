@@ -17,7 +17,7 @@ use crate::Clients;
 use crate::cursor::{Action, Assignment, Cursor};
 use crate::error_log::ErrorLog;
 use crate::fetch_session::FetchSession;
-use crate::source_topics::read_tombstone_retention_ms;
+use crate::source_compaction::{TopicCompaction, read_compactions};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
@@ -137,6 +137,7 @@ impl Copier {
             }
             self.session.take_if(|session| session.connection.is_closed());
             self.load_cursors(&target).await?;
+            self.read_initial_horizons().await;
             self.run_round(&target).await?;
         }
     }
@@ -220,42 +221,55 @@ impl Copier {
             }
             self.handle_action(index, action);
         }
-        self.add_current_retentions().await;
+        self.explain_holes().await;
         self.add_heartbeats(target).await
     }
 
-    /// The source can have changed its configs since the link last followed them, so a report of a
-    /// hole needs those from after its fetch too.
-    async fn add_current_retentions(&mut self) {
-        let (source, mut results) = (self.context.clients.source.clone(), BTreeMap::new());
-        for index in Vec::from_iter(self.changes.keys().copied()) {
-            let Some(CopyStep::Append(SourceReport {
-                tombstone_retention_ms,
-                details: Some(details),
-                ..
-            })) = self.changes.get_mut(&index).map(|change| &mut change.step)
-            else {
-                continue;
-            };
-            if !details.has_holes {
-                continue;
-            }
-            let topic = self.cursors[index].assignment.partition.topic.clone();
-            if !results.contains_key(&topic) {
-                results.insert(topic.clone(), read_tombstone_retention_ms(&source, &topic).await);
-            }
-            match results[&topic].clone() {
-                Ok(current_ms) => {
-                    *tombstone_retention_ms =
-                        tombstone_retention_ms.iter().copied().chain(current_ms).min();
-                    details.tombstone_retention_ms = current_ms;
-                }
+    /// Calls `update` with each of the cursors at `indexes`, and the current state of its topic.
+    async fn query_compactions(
+        &mut self,
+        indexes: Vec<usize>,
+        update: impl Fn(&mut Self, usize, &TopicCompaction),
+    ) {
+        let get_name = |&index: &usize| self.cursors[index].assignment.partition.topic.to_string();
+        let names = Vec::from_iter(indexes.iter().map(get_name));
+        let source = &self.context.clients.source;
+        let results = read_compactions(source, names.iter().cloned().collect()).await;
+        for (index, name) in indexes.into_iter().zip(names) {
+            match &results[&name] {
+                Ok(compaction) => update(self, index, compaction),
                 Err(error) => {
                     self.changes.remove(&index);
-                    self.handle_action(index, Err(error));
+                    self.handle_action(index, Err(error.clone()));
                 }
             }
         }
+    }
+
+    async fn read_initial_horizons(&mut self) {
+        let is_due = |index: &usize| self.cursors[*index].needs_initial_horizon();
+        let indexes = (0..self.cursors.len()).filter(is_due).collect();
+        self.query_compactions(indexes, |copier, index, compaction| {
+            let cursor = &mut copier.cursors[index];
+            let offsets = compaction.find_partition(cursor.assignment.id.partition);
+            cursor.set_initial_horizon(offsets.map(|offsets| offsets.compaction_horizon));
+        })
+        .await
+    }
+
+    /// A report of a hole needs the source's state from after its fetch.
+    async fn explain_holes(&mut self) {
+        let has_holes = |change: &CopyChange| matches!(&change.step, CopyStep::Append(SourceReport { details: Some(d), .. }) if d.has_holes);
+        let changes = self.changes.iter().filter(|(_, change)| has_holes(change));
+        let indexes = changes.map(|(index, _)| *index).collect();
+        self.query_compactions(indexes, |copier, index, compaction| {
+            let change = copier.changes.get_mut(&index).expect("the index is of a change");
+            if let CopyStep::Append(report) = &mut change.step {
+                let partition = change.partition_id.partition;
+                compaction.update_report(partition, change.expected_offset, report);
+            }
+        })
+        .await
     }
 
     fn handle_result(

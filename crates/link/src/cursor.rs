@@ -64,6 +64,9 @@ pub(crate) struct Cursor {
     /// From the last response since the copy's state was read.
     source_end_offset: Option<i64>,
     may_skip_to_start: bool,
+    /// The copy has no record, and has never reached the source's end.
+    is_new: bool,
+    initial_horizon: Option<i64>,
 }
 
 impl Cursor {
@@ -76,6 +79,8 @@ impl Cursor {
             source_epoch: None,
             source_end_offset: None,
             may_skip_to_start: false,
+            is_new: false,
+            initial_horizon: None,
         }
     }
 
@@ -96,6 +101,15 @@ impl Cursor {
     /// Whether it needs a response from the source, also if the partition has not changed.
     pub fn needs_response(&self) -> bool {
         self.get_fetch_position().is_some() && self.source_end_offset.is_none()
+    }
+
+    /// Whether [`Self::set_initial_horizon`] must precede the next fetch.
+    pub fn needs_initial_horizon(&self) -> bool {
+        self.is_new && self.get_fetch_position().is_some()
+    }
+
+    pub fn set_initial_horizon(&mut self, horizon: Option<i64>) {
+        (self.is_new, self.initial_horizon) = (false, horizon);
     }
 
     fn create_change(&self, step: CopyStep, batches: Bytes) -> CopyChange {
@@ -126,6 +140,7 @@ impl Cursor {
             return Err(ClientError::Broker { code: ResponseError::FencedLeaderEpoch, message });
         }
         self.source_end_offset = None;
+        self.is_new = position.last_record.is_none() && !position.has_first_copy;
         self.may_skip_to_start = position.accepts_data_loss
             || (self.assignment.is_initial && position.report_time_ms.is_none());
         (self.phase, self.fetch_offset) = match position.last_record {
@@ -267,10 +282,12 @@ impl Cursor {
                 .tombstone_retention_ms
                 .filter(|_| copy.has_holes),
             details: Some(ReadDetails {
-                start_time_ms: 0,
                 stable_offset: data.last_stable_offset,
                 has_holes: copy.has_holes,
                 tombstone_retention_ms: self.assignment.tombstone_retention_ms,
+                initial_horizon: self.initial_horizon,
+                has_transactions: copy.has_transactions,
+                ..ReadDetails::default()
             }),
         };
         self.source_end_offset = Some(report.end_offset);

@@ -10,8 +10,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::Clients;
 use crate::administration::{confirm_link, get_status, read_copies};
+use crate::failover::check_failover;
 use crate::groups::{
-    commit_offsets, is_read_since, list_active_groups, read_source_ends, read_source_offsets,
+    OffsetRead, commit_offsets, is_read_since, list_active_groups, read_source_ends,
+    read_source_offsets,
 };
 use crate::process::run_process;
 use crate::source_topics::follow_topics;
@@ -73,9 +75,14 @@ pub async fn cut_over(
 }
 
 /// Needs no source. Returns the link's last status, with the lag that is lost.
-pub async fn force_cutover(target: &Client, name: &str) -> Result<LinkStatus> {
+pub async fn force_cutover(
+    target: &Client,
+    name: &str,
+    kept_group_patterns: &[String],
+) -> Result<LinkStatus> {
     let mut link = confirm_link(target, name).await?;
     if link.state != LinkState::CutOver {
+        check_failover(target, &link, kept_group_patterns).await?;
         link = set_state(target, &link, LinkState::Closed).await?;
         complete_group_offsets(target, &link).await?;
     }
@@ -168,7 +175,7 @@ impl Cutover<'_> {
     }
 
     async fn copy_final_offsets(&self, link: &Link) -> Result<()> {
-        let groups = read_source_offsets(self.clients, link, true).await?;
+        let groups = read_source_offsets(self.clients, link, OffsetRead::Final).await?;
         let ends = &self.idle_source.as_ref().expect("the clusters were compared").ends;
         let mut group_ids = commit_offsets(self.clients, link, groups, ends).await?;
         group_ids.retain(|id| !matches_any_pattern(&self.options.kept_group_patterns, id));

@@ -23,7 +23,7 @@ use crate::source_topics::{list_topic_names, read_source_metadata};
 use crate::start_offsets::add_start_offsets;
 
 pub(crate) const CONCURRENT_REQUEST_COUNT: usize = 16;
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// While a round waits for records, it adds start offsets at every so many polls.
 const POLLS_PER_START_CHECK: usize = 4;
 const REQUIRE_STABLE_VERSION: i16 = 7;
@@ -60,18 +60,28 @@ pub(crate) async fn fetch_offsets(
     Ok(offsets)
 }
 
-/// With `is_final`, it also asks for the target's groups, whose offsets the source can lack.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum OffsetRead {
+    /// Only the groups that the source lists.
+    Listed,
+    /// Also the target's groups, whose offsets the source can lack.
+    All,
+    /// Like `All`, and it waits for the offsets of open transactions.
+    Final,
+}
+
 pub(crate) async fn read_source_offsets(
     Clients { source, target }: &Clients,
     link: &Link,
-    is_final: bool,
+    read: OffsetRead,
 ) -> Result<LinkedGroups> {
     let patterns = &link.settings.group_patterns;
     if patterns.is_empty() {
         return Ok(LinkedGroups::new());
     }
     let source_groups = source.list_groups().await.context("cannot list the source's groups")?;
-    let target_groups = if is_final { target.list_groups().await? } else { BTreeMap::new() };
+    let (is_listed, is_final) = (read == OffsetRead::Listed, read == OffsetRead::Final);
+    let target_groups = if is_listed { BTreeMap::new() } else { target.list_groups().await? };
     let group_ids = source_groups.keys().cloned().chain(target_groups.into_keys());
     let group_ids = BTreeSet::from_iter(group_ids.filter(|id| matches_any_pattern(patterns, id)));
     let topic_ids = link.topics.iter().map(|topic| (topic.source.name.as_str(), topic.topic_id));
@@ -110,6 +120,17 @@ pub(crate) async fn read_source_ends(source: &Client, link: &Link) -> Result<Vec
     let ends =
         source.list_offsets(&queries).await.context("cannot read the source's end offsets")?;
     Ok(ends.iter().map(|end| end.offset).collect())
+}
+
+/// Like [`read_source_ends`]. Returns `None` if the source has a partition that `link` lacks.
+pub(crate) async fn read_all_source_ends(source: &Client, link: &Link) -> Result<Option<Vec<i64>>> {
+    let ends = read_source_ends(source, link).await?;
+    for (topic, metadata) in link.topics.iter().zip(read_source_metadata(source, link).await?) {
+        if metadata?.partitions.len() != topic.source.partition_count as usize {
+            return Ok(None);
+        }
+    }
+    Ok(Some(ends))
 }
 
 /// Whether the source serves a fetch at `offset`, which is below its start. A recreated topic of
@@ -173,18 +194,13 @@ pub(crate) async fn commit_offsets(
 
 /// Copies the offsets once. They take effect only after all partitions have reached the ends that
 /// followed them, or a failover would skip inputs whose outputs were not copied.
-pub(crate) async fn follow_groups(clients: &Clients, link: &Link) -> Result<()> {
+pub(crate) async fn follow_groups(clients: &Clients, link: &Link, read: OffsetRead) -> Result<()> {
     let Clients { source, target } = clients;
-    let groups = read_source_offsets(clients, link, false).await?;
+    let groups = read_source_offsets(clients, link, read).await?;
     if groups.is_empty() {
         return Ok(());
     }
-    let ends = read_source_ends(source, link).await?;
-    for (topic, metadata) in link.topics.iter().zip(read_source_metadata(source, link).await?) {
-        if metadata?.partitions.len() != topic.source.partition_count as usize {
-            return Ok(());
-        }
-    }
+    let Some(ends) = read_all_source_ends(source, link).await? else { return Ok(()) };
     let earlier = read_copies(target, link).await?;
     for poll_count in 1.. {
         let copies = read_copies(target, link).await?;
@@ -197,7 +213,7 @@ pub(crate) async fn follow_groups(clients: &Clients, link: &Link) -> Result<()> 
             if find_link(target, &link.settings.name).await?.epoch != link.epoch {
                 break;
             }
-            let current = read_source_offsets(clients, link, false).await?;
+            let current = read_source_offsets(clients, link, OffsetRead::Listed).await?;
             add_start_offsets(target, link, &current).await?;
         }
         if is_stopped {

@@ -23,11 +23,14 @@ mod copier;
 mod cursor;
 mod cutover;
 mod error_log;
+mod failover;
 mod fetch_session;
 mod groups;
 mod process;
+mod source_compaction;
 mod source_topics;
 mod start_offsets;
+mod transactions;
 
 pub use administration::{create_link, find_link, get_status, list_links, resume_partitions};
 pub use cutover::{CutoverOptions, cut_over, force_cutover};

@@ -21,10 +21,11 @@ use crate::administration::{find_link, read_protocol_version};
 use crate::copier::{CopierContext, Leaders, run_copier};
 use crate::cursor::Assignment;
 use crate::error_log::ErrorLog;
-use crate::groups::follow_groups;
+use crate::groups::{OffsetRead, follow_groups};
 use crate::source_topics::{
     follow_topics, get_tombstone_retention_ms, is_recreated, list_topic_names, read_source_metadata,
 };
+use crate::transactions::confirm_transactions;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(400);
 /// Limits the refreshes that the errors of copiers cause.
@@ -76,11 +77,24 @@ pub(crate) async fn run_process(
     };
     let (sender, receiver) = watch::channel(None);
     let topic_step = |link| async move { follow_topics(clients, &link).await.map(drop) };
-    let group_step = |link| async move { follow_groups(clients, &link).await };
+    let context = &*process.context.clone();
+    let group_step = |link| async move {
+        // Below protocol version 7, the target would delete the offsets of a group that the source lacks.
+        let is_current = context.accepts_details.load(Relaxed);
+        let read = if is_current { OffsetRead::All } else { OffsetRead::Listed };
+        follow_groups(clients, &link, read).await
+    };
+    let transaction_step = |link| async move {
+        match context.accepts_details.load(Relaxed) {
+            true => confirm_transactions(clients, &link).await,
+            false => Ok(()),
+        }
+    };
     tokio::select! {
         biased;
         result = process.follow_link(sender) => result,
         never = repeat_step(receiver.clone(), topic_step) => match never {},
+        never = repeat_step(receiver.clone(), transaction_step) => match never {},
         never = repeat_step(receiver, group_step) => match never {},
     }
 }

@@ -16,7 +16,7 @@ use crate::administration::read_protocol_version;
 const MAX_BATCH_BYTES: u64 = 16 << 20;
 
 /// For the configs that decide which records a topic has, it also takes the source's defaults.
-fn select_configs(configs: BTreeMap<String, ConfigEntry>) -> BTreeMap<String, String> {
+pub(crate) fn select_configs(configs: BTreeMap<String, ConfigEntry>) -> BTreeMap<String, String> {
     let selected = configs.iter().filter_map(|(name, ConfigEntry { value, is_default })| {
         let value = value.as_ref().filter(|value| !value.is_empty())?;
         let is_selected = match name.as_str() {
@@ -43,13 +43,6 @@ fn select_configs(configs: BTreeMap<String, ConfigEntry>) -> BTreeMap<String, St
 pub(crate) fn get_tombstone_retention_ms(configs: &BTreeMap<String, String>) -> Option<i64> {
     configs.get("cleanup.policy").filter(|policy| policy.contains("compact"))?;
     configs.get("delete.retention.ms")?.parse().ok()
-}
-
-pub(crate) async fn read_tombstone_retention_ms(
-    source: &Client,
-    topic_name: &str,
-) -> Result<Option<i64>, ClientError> {
-    Ok(get_tombstone_retention_ms(&select_configs(source.describe_configs(topic_name).await?)))
 }
 
 pub(crate) fn is_recreated(topic: &LinkedTopic, metadata: &TopicMetadata) -> bool {

@@ -12,7 +12,10 @@ use crate::administration::read_copies;
 use crate::groups::{CONCURRENT_REQUEST_COUNT, fetch_offsets};
 
 /// Omits the partitions that no process has read, whose start is not known yet.
-async fn read_starts(target: &Client, link: &Link) -> Result<BTreeMap<LinkedPartitionId, i64>> {
+pub(crate) async fn read_starts(
+    target: &Client,
+    link: &Link,
+) -> Result<BTreeMap<LinkedPartitionId, i64>> {
     let queries = Vec::from_iter(link.iter_partitions().map(|(topic, id)| {
         (TopicPartition::new(&topic.source.name, id.partition as i32), OffsetQuery::Earliest)
     }));
@@ -23,6 +26,27 @@ async fn read_starts(target: &Client, link: &Link) -> Result<BTreeMap<LinkedPart
         Some((id, start.offset.max(copy.position.first_offset)))
     });
     Ok(starts.collect())
+}
+
+pub(crate) async fn list_target_groups(target: &Client, link: &Link) -> Result<Vec<String>> {
+    let mut group_ids = Vec::from_iter(target.list_groups().await?.into_keys());
+    group_ids.retain(|group_id| matches_any_pattern(&link.settings.group_patterns, group_id));
+    Ok(group_ids)
+}
+
+/// Returns each group's offsets in the topics of `link`.
+pub(crate) async fn read_target_offsets(
+    target: &Client,
+    link: &Link,
+    group_ids: &[String],
+) -> Result<Vec<Vec<LinkedOffset>>> {
+    let topic_ids = link.topics.iter().map(|topic| (topic.source.name.as_str(), topic.topic_id));
+    let topic_ids = &BTreeMap::from_iter(topic_ids);
+    let reads = Vec::from_iter(group_ids.iter().map(|group_id| {
+        let attempt = move |connection| fetch_offsets(connection, topic_ids, group_id, false);
+        target.retry_on_coordinator(group_id, attempt)
+    }));
+    Ok(futures::stream::iter(reads).buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?)
 }
 
 /// `source_groups` has the partitions for which the source has offsets.
@@ -39,8 +63,7 @@ pub(crate) async fn add_start_offsets(
 
 /// For a failover, which cannot ask the source: covers each topic in which a group has an offset.
 pub(crate) async fn complete_group_offsets(target: &Client, link: &Link) -> Result<()> {
-    let mut group_ids = Vec::from_iter(target.list_groups().await?.into_keys());
-    group_ids.retain(|group_id| matches_any_pattern(&link.settings.group_patterns, group_id));
+    let group_ids = list_target_groups(target, link).await?;
     let list_partitions = |_: &str, offsets: &[LinkedOffset]| {
         let topic_ids =
             BTreeSet::from_iter(offsets.iter().map(|offset| offset.partition_id.topic_id));
@@ -62,20 +85,17 @@ async fn commit_starts(
     if group_ids.is_empty() {
         return Ok(());
     }
-    let topic_ids = link.topics.iter().map(|topic| (topic.source.name.as_str(), topic.topic_id));
-    let (topic_ids, starts) = (&BTreeMap::from_iter(topic_ids), read_starts(target, link).await?);
-    let reads = Vec::from_iter(group_ids.iter().map(|group_id| {
-        let attempt = move |connection| fetch_offsets(connection, topic_ids, group_id, false);
-        target.retry_on_coordinator(group_id, attempt)
-    }));
-    let lists: Vec<_> =
-        futures::stream::iter(reads).buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+    let starts = read_starts(target, link).await?;
+    let lists = read_target_offsets(target, link, &group_ids).await?;
     let mut groups = LinkedGroups::new();
     for (group_id, current) in group_ids.iter().zip(lists) {
-        // Below protocol version 7, a list must also have the offsets that stay.
-        let mut offsets = BTreeMap::from_iter(current.iter().map(|o| (o.partition_id, o.clone())));
+        // A list has all offsets of its topics. Those of any other topic are absent in the source.
+        let partition_ids = list_partitions(group_id, &current);
+        let topic_ids = BTreeSet::from_iter(partition_ids.iter().map(|id| id.topic_id));
+        let listed = current.into_iter().filter(|o| topic_ids.contains(&o.partition_id.topic_id));
+        let mut offsets = BTreeMap::from_iter(listed.map(|o| (o.partition_id, o)));
         let mut has_changed = false;
-        for partition_id in list_partitions(group_id, &current) {
+        for partition_id in partition_ids {
             let Some(&offset) = starts.get(&partition_id) else { continue };
             if offsets.get(&partition_id).is_none_or(|current| current.offset < offset) {
                 let metadata =

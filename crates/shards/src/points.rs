@@ -214,6 +214,7 @@ pub(crate) async fn answer_point_query(
         }
         let meter = CallMeter::new(&service.admission, TrafficClass::Fork, principal_key);
         let counts_promotions = service.cluster.supports(Feature::PromotedOffsetCounts);
+        let reports_purges = !is_for_new_fork && service.cluster.supports(Feature::LinkReadDetails);
         let read_shard = move |machine: &mut ShardMachine, _term, is_confirmed: bool| {
             let _timer = meter.start_timer();
             let read_partition = |(source, point): &PartitionQuery| {
@@ -230,6 +231,10 @@ pub(crate) async fn answer_point_query(
                     let promotions = machine.shard.get_promotions(source.log_id).iter();
                     contents.promoted_offset_count =
                         promotions.map(|p| p.parent_offsets.end - p.parent_offsets.start).sum();
+                }
+                if reports_purges && matches!(point, PointRequest::ResolvedEnd) {
+                    let compaction = machine.shard.get_compaction(source.log_id);
+                    contents.purged_offset = compaction.map_or(0, |state| state.purged_offset);
                 }
                 let (offsets, is_resolved) = (contents.start..contents.end, contents.is_resolved());
                 let cut = Cut { point: *point, history_ms, now_ms };

@@ -16,9 +16,11 @@ for the groups that the source does not list, so it fails until the operator kee
 **Failed attempt.** At first apply deleted nothing. A model-written tester (`failover_uses_offset_of_dropped_group`) dropped a group in the source and let it commit in one
 partition. A failover then used the other partition's old offset, and skipped 100 of 100 records.
 
-**What remains.** A failover cannot ask the source, and still uses the old offsets of a group that was dropped there and has not committed in that topic since.
+**Second fix.** A failover cannot ask the source, so it still used the old offsets of a dropped group that had not committed in that topic since. Each round now also asks the source
+for the target's groups, and apply marks the copied offsets of a topic that the list lacks. A failover refuses a group with such a mark until the operator keeps or drops it, as a cut-over does.
+Moving it to the start was rejected, by reasoning: a group that has moved early would repeat its whole input. A drop that no round has seen is a part of the lost lag.
 
-**Tests.** `test_failover_uses_no_offset_from_before_a_group_restarted`, `test_offset_stays_after_the_source_has_stopped_listing_its_group`, `test_cutover_refuses_an_offset_that_only_the_target_has`.
+**Tests.** `test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped`, `test_failover_uses_no_offset_from_before_a_group_restarted`, `test_offset_stays_after_the_source_has_stopped_listing_its_group`, `test_cutover_refuses_an_offset_that_only_the_target_has`.
 
 **Cost.** A tagged field at protocol version 7. A dropped group stays in the copy until it expires, and a group that has only run on the copy
-needs `--keep-offsets`.
+needs `--keep-offsets`. A failover needs it for each group that the source has dropped within the offsets' retention. Each round lists the target's groups. Not measured.

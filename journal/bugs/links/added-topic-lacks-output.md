@@ -1,10 +1,16 @@
-# A topic that is added to a link lacks the outputs of copied offsets (open)
+# After a failover, an added topic lacked the outputs of copied offsets
 
-**Found by** a model-written tester: `added_topic_lacks_output_of_copied_offset`.
+**Found by** a model-written tester, in release 0.4.0: `added_topic_lacks_output_of_copied_offset.py`.
 
-**Symptom.** A link had copied a group's offset 10. The group's output topic was added, and the source was lost before its first copy. After the failover the group was at 10, and the output was empty.
-The report showed that topic as `not started`.
+**Symptom.** A service's output topic was added to a link, and the source was lost before its first copy. The group continued after inputs whose outputs were missing.
 
-**Cause.** `create_link` adds the topic, and leaves the offsets that were copied without it.
+**Cause.** Offsets wait for the topics that the link has when they are read. Those that were copied earlier stayed.
 
-**Fix to try.** Offsets cannot be moved back to a known point. So a forced cut-over should name or refuse the topics that have had no complete round of `follow_groups`. It was not built.
+**Fix.** A failover is refused while a topic's first copy is incomplete and a group is past the start of an earlier topic. The error names both.
+The operator moves back the groups that write to that topic, and names all in `--keep-offsets`.
+
+**Rejected,** by reasoning: moving the groups to the start automatically. The link does not know which group writes where, so all would repeat their whole input.
+
+**Test.** `test_failover_refuses_offsets_whose_outputs_an_added_topic_can_lack`. The script now ends at the refusal.
+
+**Cost.** Such a failover takes a second command. So does one during a link's first copy, if a matching group has committed in the target.

@@ -10,9 +10,6 @@ the group had no offset there, began at the end, and skipped 8 copied records.
 **Fix.** A partition's start passes nothing, so it need not wait. A round that waits gives it to each group that has an offset only in the source. A failover
 gives it to each group for all other partitions of its topics. Both also raise a copied offset that the copy's retention has passed.
 
-**Not fixed.** `added_topic_lacks_output_of_copied_offset`: a topic that is added to a link lacks the outputs of the offsets that were copied before,
-until its first copy ends. Those offsets cannot be moved back to a known point. The failover's report shows that topic's state.
-
 **Tests.** `test_failover_starts_a_group_in_each_partition_without_a_copied_offset`, `test_group_gets_the_start_while_its_offsets_wait_for_a_transaction`.
 
 **Cost.** While a round waits, the offsets of both clusters are read every 2 s. A failover needs the target's group coordinators. Not measured.

@@ -1,4 +1,4 @@
-# A fork of a linked topic can have a part of a transaction (open)
+# A fork of a linked topic had a part of a transaction
 
 **Found by** a model-written tester: `linked_fork_splits_transaction`.
 
@@ -6,17 +6,22 @@
 
 **Cause.** A link copies each partition by itself, and drops producer IDs and markers.
 
-**Options.** Both were reasoned about, and neither was built.
+**Fix.** A copied record is committed, so all records of its transaction are below any end offsets that the source has later. A link process reads the copies' ends, then
+the source's, and confirms the former once all partitions have reached the latter. A fork or branch at the end waits up to 5 s until its partitions have no unconfirmed
+transactional batch, and is refused otherwise. It needs only Fetch and ListOffsets, so it is the same for Kafka and forklog.
 
-- A forklog source names points with whole transactions, and forks of the copy end at the latest one. Such offsets need not exist. Let each of a chain of
-  transactions write its first record before its predecessor's last: every later offset then lies inside one of them. The source's own forks solve that with
-  cuts, which hide batches by their producer, and the copy has no producers.
-- The copy keeps producers and markers, and stores the source's decisions. That would work for a forklog source. It makes links a second writer of
-  each shard's transaction state, and needs a request that exports the decisions.
+**Rejected,** all by reasoning.
 
-**A Kafka source.** Neither option works. Take one producer whose records are in the partitions 0 and 1, each followed by a commit marker. Before KIP-890, a marker has
-only the producer's ID and epoch, so a reader gets the same batches whether that was one transaction or two. Even where epochs tell them apart, no marker names the other
-partitions, and markers are written at different times. So a fork at the copy's end cannot know that a part is missing, unless the source is idle.
+- Ending the fork at the latest whole point. It would lack records that readers of the copy have seen. And such a point need not exist: let each of a chain of
+  transactions write its first record before its predecessor's last.
+- Keeping producers and markers, so that the fork can have cuts. It makes links a second writer of each shard's transaction state, and no Kafka marker names the other partitions.
+- Comparing the time of each log's last transactional batch with the others' complete times. It needs no round, but compares the clocks of two leaders.
 
-**Check.** A model-written tester refuted that argument, which considers only Fetch. DescribeTransactions names an open transaction's partitions. A copy with transactional batches could also
-refuse forks until a point at which its source was idle. So the bug is open for both kinds of source.
+An earlier entry argued that a fork cannot know of a missing part with a Kafka source. A model-written tester refuted that.
+
+**What remains.** Transactions that were copied before protocol version 7, or by the link of a source that is itself a copy, are unknown. A link confirms only its own topics.
+
+**Test.** `test_end_of_a_copy_is_forked_only_with_whole_transactions`, in which an open transaction holds back one part of a committed one. No real Kafka broker was run.
+
+**Cost.** While a source commits transactions without a pause of about 2 s, each fork at the end of those partitions is refused. So it is while no process runs after a transaction, or another partition
+of the link is stopped or in its first copy. Each such fork of any linked topic takes one more round to its leaders. A link lists the source's ends and commits one more entry in each shard every 2 s. Not measured.

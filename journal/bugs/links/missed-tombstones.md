@@ -12,10 +12,16 @@ the lowest value since it last reached the source's end, so raising the config a
 
 **Rejected.** Checking holes in topics that are not known as compacted. A forklog source serves aborted batches as gaps, so a link that was down for a day would stop needlessly.
 
-**What remains.** A config that is changed and changed back while no process runs leaves no trace in Kafka's protocol.
+**Second fix.** A config that was changed and changed back left no trace. A forklog source now reports the offset below which it has purged tombstones, and the copier reads its
+compaction horizon before the first record. A tombstone below that horizon had already replaced its key, and one below the copy's end was copied. The partition stops if the purged
+offset exceeds both. That needs neither a clock nor a config.
 
-**Tests.** `link_stops_at_a_hole_after_a_delayed_report_or_a_raised_tombstone_retention`, `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs`.
+**What remains.** Kafka and release 0.4 report no such offset. Their fetch has the same hole for a purged tombstone and for an overwritten value, and their configs are as before.
+Two remedies were reasoned about, and not built. Stopping at each hole after any unobserved time would stop nearly every first copy, and a change can fit between two reads.
+Comparing all keys of the source and the copy after a hole would work, and reads the whole partition each time.
 
-**Cost.** Tagged fields at protocol version 7, one read of the target every 2 s for each copier, and one DescribeConfigs for each topic of a fetch with holes. Not measured.
+**Tests.** `link_stops_at_a_hole_after_a_delayed_report_or_a_raised_tombstone_retention`, `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs`,
+`link_stops_only_at_a_purge_beyond_its_end_and_the_horizon_of_its_first_read`.
 
-**Check.** A model-written tester found that this holds only for a Kafka source, and only unless the link stops at any hole after an unobserved time. A forklog source could report its highest purged tombstone. So that case is open.
+**Cost.** Tagged fields at protocol version 7, one read of the target every 2 s for each copier, and one DescribeConfigs for each topic of a fetch with holes. A forklog source
+also describes the topic then, and before a first copy. Not measured.

@@ -58,6 +58,9 @@ pub struct PartitionOffsets {
     /// Compaction has kept only the latest of each key's records below this offset.
     #[serde(default, with = "crate::json_only")]
     pub compaction_horizon: i64,
+    /// Compaction can have removed the tombstones of a topic below this offset.
+    #[serde(default, with = "crate::json_only")]
+    pub purged_offset: i64,
 }
 
 /// The error of a read of a topic up to `end_offset`, which is below the `compaction_horizon` afterwards.

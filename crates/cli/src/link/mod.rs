@@ -104,7 +104,7 @@ struct CutoverArguments {
     /// Fail after this time, and leave the link following its source
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
     max_wait: Duration,
-    /// Groups that have already moved here, and keep the offsets that they have committed here
+    /// Groups that continue from their offsets in this cluster, such as those that have already moved here
     #[arg(long = "keep-offsets", value_name = "PATTERN,...", value_delimiter = ',')]
     kept_group_patterns: Vec<String>,
     /// Fail over at once without the source, and lose what was not copied
@@ -177,7 +177,7 @@ async fn cut_over(
     let link = find_link(target, &arguments.name).await?;
     let name = &link.settings.name;
     if accepts_data_loss {
-        let mut status = forklog_link::force_cutover(target, name).await?;
+        let mut status = forklog_link::force_cutover(target, name, &kept_group_patterns).await?;
         status.state = LinkState::CutOver;
         return output.print_result(&status, || {
             format_status(&status, false)

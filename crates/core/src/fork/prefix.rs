@@ -51,6 +51,9 @@ pub struct Prefix {
     /// its parent, which it does not show.
     #[tag(230)]
     pub promoted_offset_count: i64,
+    /// Only in the resolved end of a topic: tombstones below this offset may have been removed.
+    #[tag(236)]
+    pub purged_offset: i64,
 }
 
 impl Prefix {

@@ -4,7 +4,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use forklog_api::{CopyState, CopyStep, LinkPosition, LinkedGroups, SourceReport};
+use forklog_api::{
+    CopiedTransactions, CopyState, CopyStep, LinkPosition, LinkedGroups, SourceReport,
+};
 use forklog_encoding::wire_format;
 use forklog_groups::{CommittedOffset, GroupKey, PartitionId};
 use forklog_kafka::records::StoredBatch;
@@ -40,6 +42,9 @@ pub enum LinkChange {
     } = 1,
     /// Refuses all later entries of the link that have a lower epoch.
     Fence { split_count: usize } = 2,
+    /// Changes nothing. See [`GroupStore::has_absent_offsets`](forklog_groups::GroupStore::has_absent_offsets).
+    /// It needs [`crate::Feature::LinkReadDetails`].
+    FindAbsentOffsets { topic_ids: Vec<TopicId>, group_ids: Vec<String> } = 3,
 }
 
 #[wire_format]
@@ -76,8 +81,12 @@ fn find_hole_retention(position: &LinkPosition, report: &SourceReport) -> Option
 /// `offsets` are those that `report` has appended.
 fn record_compaction(position: &mut LinkPosition, report: &SourceReport, offsets: Range<i64>) {
     let Some(details) = &report.details else { return };
-    let has_compacted_range = find_hole_retention(position, report).is_some();
+    let has_compacted_range =
+        details.is_compacted || find_hole_retention(position, report).is_some();
     let compaction = &mut position.compaction;
+    if position.last_record.is_none() {
+        compaction.initial_horizon = details.initial_horizon;
+    }
     if has_compacted_range {
         let start =
             if compaction.offsets.is_empty() { offsets.start } else { compaction.offsets.start };
@@ -93,18 +102,30 @@ fn record_compaction(position: &mut LinkPosition, report: &SourceReport, offsets
 fn check_tombstones(
     position: &LinkPosition,
     report: &SourceReport,
+    end_offset: i64,
     time_ms: i64,
 ) -> Option<String> {
+    if position.last_record.is_none() || position.accepts_data_loss {
+        return None;
+    }
+    // The keys of the tombstones below that horizon had no earlier record when the copy began.
+    let horizon = position.compaction.initial_horizon.or(position.has_first_copy.then_some(0));
+    if let Some((horizon, details)) = horizon.zip(report.details.as_ref())
+        && details.purged_offset > horizon.max(end_offset)
+    {
+        return Some(format!(
+            "the source has removed tombstones below offset {}, and the copy ends at {end_offset}",
+            details.purged_offset
+        ));
+    }
     let (retention_ms, lag_ms) =
         (find_hole_retention(position, report)?, time_ms - position.complete_time_ms);
-    (position.last_record.is_some() && !position.accepts_data_loss && lag_ms > retention_ms).then(
-        || {
-            format!(
-                "the copy was {lag_ms} ms behind a source with delete.retention.ms={retention_ms}, \
-                 so compaction may have removed tombstones that it lacks"
-            )
-        },
-    )
+    (lag_ms > retention_ms).then(|| {
+        format!(
+            "the copy was {lag_ms} ms behind a source with delete.retention.ms={retention_ms}, \
+             so compaction may have removed tombstones that it lacks"
+        )
+    })
 }
 
 /// The copy ends at `end_offset` after the append of `report`.
@@ -158,13 +179,17 @@ impl Shard {
 
     /// Fails if a split has moved what `change` concerns.
     fn check_routing(&self, change: &LinkChange) -> Result<(), ReadError> {
+        let check_group = |group_id: &String| {
+            self.check_group(&GroupKey { namespace: String::new(), group_id: group_id.clone() })
+        };
         match change {
             LinkChange::Copies(items) => items.iter().try_for_each(|item| {
                 self.check_partition(item.log_id.owner_id, item.log_id.partition)
             }),
-            LinkChange::GroupOffsets { groups, .. } => groups.keys().try_for_each(|group_id| {
-                self.check_group(&GroupKey { namespace: String::new(), group_id: group_id.clone() })
-            }),
+            LinkChange::GroupOffsets { groups, .. } => groups.keys().try_for_each(check_group),
+            LinkChange::FindAbsentOffsets { group_ids, .. } => {
+                group_ids.iter().try_for_each(check_group)
+            }
             LinkChange::Fence { split_count } => self.check_split_count(*split_count),
         }
     }
@@ -205,6 +230,9 @@ impl Shard {
                     )
                 }))
             }
+            LinkChange::FindAbsentOffsets { topic_ids, group_ids } => Vec::from_iter(
+                group_ids.into_iter().map(|id| self.groups.has_absent_offsets(id, &topic_ids)),
+            ),
             LinkChange::Fence { .. } => {
                 self.changes.set(&Key::LinkFence(&link_name), &epoch);
                 self.link_fences.insert(link_name, epoch);
@@ -223,9 +251,16 @@ impl Shard {
     ) -> bool {
         let copy = self.get_copy_state(log_id, time_ms).ok();
         let is_expected = |copy: &CopyState| {
-            copy.end_offset == expected_offset
-                && copy.position.stop_reason.is_some() == matches!(step, CopyStep::Resume { .. })
-                && !self.is_dropped(log_id.owner_id)
+            let CopiedTransactions { end_offset, whole_offset } = copy.position.transactions;
+            let is_applicable = match step {
+                CopyStep::ConfirmTransactions => whole_offset < end_offset.min(expected_offset),
+                _ => {
+                    let is_resume = matches!(step, CopyStep::Resume { .. });
+                    copy.end_offset == expected_offset
+                        && copy.position.stop_reason.is_some() == is_resume
+                }
+            };
+            is_applicable && !self.is_dropped(log_id.owner_id)
         };
         let Some(CopyState { mut position, .. }) = copy.filter(is_expected) else { return false };
         if self.get_log(log_id).is_none() {
@@ -241,12 +276,17 @@ impl Shard {
                 (position.stop_reason, position.pending_end) = (None, None);
                 position.accepts_data_loss = accepts_data_loss;
             }
+            CopyStep::ConfirmTransactions => position.transactions.whole_offset = expected_offset,
             CopyStep::Append(report) => {
-                position.stop_reason = check_tombstones(&position, &report, time_ms);
+                position.stop_reason =
+                    check_tombstones(&position, &report, expected_offset, time_ms);
                 is_applied = position.stop_reason.is_none();
                 if is_applied {
                     let end_offset = self.append_copies(log_id, batches, time_ms, on_change);
                     record_compaction(&mut position, &report, expected_offset..end_offset);
+                    if report.details.as_ref().is_some_and(|details| details.has_transactions) {
+                        position.transactions.end_offset = end_offset;
+                    }
                     record_report(&mut position, report, end_offset, time_ms);
                     position.last_record = last_record.or(position.last_record);
                 }

@@ -146,6 +146,7 @@ fn create_read(
             stable_offset,
             has_holes,
             tombstone_retention_ms,
+            ..ReadDetails::default()
         }),
         ..SourceReport::default()
     })
@@ -195,4 +196,25 @@ fn link_is_cut_over_only_from_the_epoch_in_which_it_was_closed() {
     assert!(!is_read_only);
     assert_eq!(commit(set_state(epoch, LinkState::Following)), Err(CatalogError::Conflict));
     assert_eq!(commit(creation), Err(CatalogError::Conflict));
+}
+
+#[test]
+fn link_stops_only_at_a_purge_beyond_its_end_and_the_horizon_of_its_first_read() {
+    for (initial_horizon, source_end, purged_offset, expected) in [
+        (Some(5), 9, 5, true),
+        (Some(5), 9, 6, false),
+        (None, 9, 6, true),
+        (None, 1, 1, true),
+        (None, 1, 2, false),
+    ] {
+        let create_step = |purged_offset| {
+            let details =
+                Some(ReadDetails { initial_horizon, purged_offset, ..Default::default() });
+            CopyStep::Append(SourceReport { end_offset: source_end, details, ..Default::default() })
+        };
+        let mut shard = LinkedShard::new();
+        assert_eq!(shard.apply_step(0, create_step(0)), Some(true));
+        let is_applied = shard.apply_step(1, create_step(purged_offset));
+        assert_eq!(is_applied, Some(expected), "{initial_horizon:?}, {purged_offset}");
+    }
 }

@@ -37,7 +37,7 @@ use super::transactions::WholeBranch;
 use crate::edits::{IndexedEdit, apply_edits, group_edits, select_exact_point};
 use crate::forks::{
     PreparedFork, commit_creation, confirm_fork_starts, create_new_fork, prepare_fork,
-    reserve_creation_memory,
+    prepare_linked_forks, reserve_creation_memory,
 };
 use crate::records::TargetReader;
 use crate::topics::DELETION_TIMEOUT;
@@ -281,8 +281,8 @@ async fn commit_branch(
             query_offsets().await?.merge_groups(principal, patterns),
         ),
     };
-    let query_forks =
-        || prepare_forks(access, principal, options, &parents, &start, timestamp, &edits);
+    let prepare = || prepare_forks(access, principal, options, &parents, &start, timestamp, &edits);
+    let query_forks = || prepare_linked_forks(&access.cluster, prepare);
     let prepare_command = || async {
         let (mut forks, mut groups) = (query_forks().await?, start.groups.clone());
         // A group can have processed the deleted input after the query of its output's fork point.

@@ -19,6 +19,7 @@ use forklog_logs::Target;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
+use super::linked_transactions::list_linked_ends;
 use super::options::ForkOptions;
 use super::parent_starts::confirm_fork_starts;
 use super::points::{query_points, query_prefixes};
@@ -292,6 +293,7 @@ pub(crate) async fn prepare_fork(
         .iter()
         .map(|partition| (*partition, select_point(*partition, get_point(partition))))
         .collect();
+    let linked_ends = list_linked_ends(&access.cluster, parent, &points);
     let rows = query_points(access, principal, parent, &points, (options.history_ms, true)).await?;
     check_continuous_depth(&rows)?;
     let prefixes = build_prefix_table(&access.cluster, &rows)?;
@@ -313,7 +315,7 @@ pub(crate) async fn prepare_fork(
         request_digest: compute_request_digest(principal, configs, &[]),
         ..create_new_fork(&access.cluster, principal, name, prefixes)
     };
-    Ok(PreparedFork::new(fork, &rows))
+    Ok(PreparedFork::new(fork, &rows, linked_ends))
 }
 
 /// Returns how far the topics of `forks` can be trimmed without moving a fork point that is a time.

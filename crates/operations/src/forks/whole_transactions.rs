@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use forklog_access::{LogAccess, Principal};
 use forklog_admission::{MemoryPermit, MemoryUse};
+use forklog_api::LinkedPartitionId;
 use forklog_cluster::{Cluster, ObservedLogs, RequestError, Result, TransactionObserver};
 use forklog_core::LogId;
 use forklog_core::catalog::NewFork;
@@ -14,6 +15,7 @@ use forklog_logs::Target;
 use tokio::time::{Instant, sleep};
 
 use super::creation::build_prefix_table;
+use super::linked_transactions::prepare_linked_forks;
 
 /// An open transaction's write to one log, on its leader, in a response, and on this node.
 const OBSERVED_BYTES_PER_CUT: usize = 512;
@@ -28,10 +30,16 @@ pub(crate) struct PreparedFork {
     /// The partitions that it inherits.
     partitions: Vec<u32>,
     cut_count: usize,
+    /// The partitions of linked topics that it inherits up to their ends.
+    pub(super) linked_ends: Vec<LinkedPartitionId>,
 }
 
 impl PreparedFork {
-    pub(super) fn new(fork: NewFork, rows: &[(u32, Prefix)]) -> Self {
+    pub(super) fn new(
+        fork: NewFork,
+        rows: &[(u32, Prefix)],
+        linked_ends: Vec<LinkedPartitionId>,
+    ) -> Self {
         let transactional_ends = rows.iter().flat_map(|&(partition, ref prefix)| {
             let end_offsets = prefix.activity.iter().flat_map(|activity| &activity.end_offsets);
             end_offsets.map(move |&(owner_id, end)| (LogId { owner_id, partition }, end))
@@ -41,6 +49,7 @@ impl PreparedFork {
             transactional_ends: transactional_ends.collect(),
             partitions: rows.iter().map(|(partition, _)| *partition).collect(),
             cut_count: rows.iter().map(|(_, prefix)| prefix.cuts.len()).sum(),
+            linked_ends,
         }
     }
 
@@ -181,7 +190,11 @@ pub(super) async fn prepare_whole_fork<F: Future<Output = Result<PreparedFork>>>
     parent: &Target,
     prepare: impl Fn() -> F,
 ) -> Result<NewFork> {
-    let prepared = prepare().await?;
+    let prepare = || async {
+        let prepare_list = || async { Ok(vec![prepare().await?]) };
+        Ok(prepare_linked_forks(&access.cluster, prepare_list).await?.remove(0))
+    };
+    let prepared: PreparedFork = prepare().await?;
     if !prepared.has_transactions() || prepared.partitions.len() == 1 {
         return Ok(prepared.fork);
     }

@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_access::{Direction, LogAccess, Principal};
 use forklog_api::{
-    CopyChange, CopyState, CopyStep, Link, LinkState, LinkedGroups, LinkedPartitionId,
+    CopyChange, CopyState, CopyStep, Link, LinkState, LinkedGroups, LinkedPartitionId, SourceReport,
 };
 use forklog_cluster::protocol::{CommitLinkEntry, GetCopyStates, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, find_group_shard};
 use forklog_core::shard::{CopyItem, LinkChange, LinkEntry};
-use forklog_core::{Feature, LogId, ShardId};
+use forklog_core::{Feature, LogId, ShardId, TopicId};
 use forklog_groups::GroupKey;
 use forklog_kafka::records::split_batches;
 use forklog_logs::{MAX_BATCH_BYTES, Target};
@@ -19,7 +19,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
 /// Above the time for which a node looks for a shard's leader.
-pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_STOP_REASON_LENGTH: usize = 500;
 
 fn convert_id(LinkedPartitionId { topic_id, partition }: LinkedPartitionId) -> LogId {
@@ -72,14 +72,15 @@ pub(super) async fn commit_entry(
 }
 
 /// A quorum or a lease confirms each state.
-pub(super) async fn read_copies(
+pub(crate) async fn read_copies(
     cluster: &Cluster,
+    class: TrafficClass,
     ids: &[LinkedPartitionId],
     max_wait: Duration,
 ) -> Vec<Result<CopyState>> {
     let items = ids.iter().map(|id| Ok((find_shard(cluster, *id)?, convert_id(*id)))).collect();
     call_shards(items, |shard_id, log_ids| async move {
-        let (class, request) = (TrafficClass::Production, GetCopyStates { shard_id, log_ids });
+        let request = GetCopyStates { shard_id, log_ids };
         timeout(max_wait, cluster.call_shard_leader(class, shard_id, request)).await?
     })
     .await
@@ -110,7 +111,7 @@ fn validate_change(change: &CopyChange) -> Result<(CopyItem, Vec<Bytes>)> {
     let is_valid = match &change.step {
         CopyStep::Append(_) => byte_count == change.batches.len(),
         CopyStep::Stop { reason } => batches.is_empty() && reason.len() <= MAX_STOP_REASON_LENGTH,
-        CopyStep::Resume { .. } => batches.is_empty(),
+        CopyStep::Resume { .. } | CopyStep::ConfirmTransactions => batches.is_empty(),
     };
     if !is_valid {
         return Err(RequestError::invalid_request("the change has excess bytes"));
@@ -141,9 +142,11 @@ pub(super) async fn change_copies(
                 "this node's map of the link lacks the partition",
             ));
         }
-        if matches!(&change.step, CopyStep::Append(report) if report.details.is_some())
-            && !cluster.supports(Feature::LinkReadDetails)
-        {
+        let has_details = matches!(
+            change.step,
+            CopyStep::Append(SourceReport { details: Some(_), .. }) | CopyStep::ConfirmTransactions
+        );
+        if has_details && !cluster.supports(Feature::LinkReadDetails) {
             return Err(RequestError::not_leader(
                 "this node's map has an earlier protocol version",
             ));
@@ -183,26 +186,55 @@ pub(super) async fn copy_offsets(
     if link.epoch != epoch || link.state == LinkState::CutOver {
         return Err(RequestError::refused("the link changed while its offsets were read"));
     }
-    let mut groups_by_shard = BTreeMap::<ShardId, LinkedGroups>::new();
-    for (group_id, offsets) in groups {
+    let keeps_absent_offsets = cluster.supports(Feature::LinkReadDetails);
+    let create_change = |topic_ids, group_ids: Vec<String>| {
+        let select_offsets = |group_id: String| {
+            let offsets = groups[&group_id].iter();
+            let offsets = offsets.filter(|offset| link.has_partition(offset.partition_id));
+            (group_id, offsets.cloned().collect())
+        };
+        let groups = group_ids.into_iter().map(select_offsets).collect();
+        LinkChange::GroupOffsets { topic_ids, groups, keeps_absent_offsets }
+    };
+    commit_to_groups(cluster, link, groups.keys(), create_change).await
+}
+
+pub(super) async fn list_absent_groups(
+    cluster: &Cluster,
+    link: &Link,
+    group_ids: &[String],
+) -> Result<Vec<String>> {
+    cluster.require_feature(Feature::LinkReadDetails, "a list of absent groups")?;
+    let create_change =
+        |topic_ids, group_ids| LinkChange::FindAbsentOffsets { topic_ids, group_ids };
+    commit_to_groups(cluster, link, group_ids.iter(), create_change).await
+}
+
+/// Commits one change in each shard of `group_ids`, and returns the groups whose flags it has set.
+/// `create_change` takes the link's topics and the shard's groups, in the order of `group_ids`.
+async fn commit_to_groups(
+    cluster: &Cluster,
+    link: &Link,
+    group_ids: impl Iterator<Item = &String>,
+    create_change: impl Fn(Vec<TopicId>, Vec<String>) -> LinkChange,
+) -> Result<Vec<String>> {
+    let mut groups_by_shard = BTreeMap::<ShardId, Vec<String>>::new();
+    for group_id in group_ids {
         let key = GroupKey { namespace: String::new(), group_id: group_id.clone() };
         let shard_id = find_group_shard(&cluster.map.load(), &key)
             .ok_or_else(|| RequestError::not_leader("the cluster has not formed"))?;
-        let offsets = offsets.iter().filter(|offset| link.has_partition(offset.partition_id));
-        groups_by_shard
-            .entry(shard_id)
-            .or_default()
-            .insert(key.group_id, offsets.cloned().collect());
+        groups_by_shard.entry(shard_id).or_default().push(key.group_id);
     }
-    let commit_groups = |(shard_id, groups): (ShardId, LinkedGroups)| async move {
-        let group_ids = Vec::from_iter(groups.keys().cloned());
+    let commit_groups = |(shard_id, group_ids): (ShardId, Vec<String>)| {
         let topic_ids = link.topics.iter().map(|topic| topic.topic_id).collect();
-        let keeps_absent_offsets = cluster.supports(Feature::LinkReadDetails);
-        let change = LinkChange::GroupOffsets { topic_ids, groups, keeps_absent_offsets };
-        let conflicts = commit_entry(cluster, shard_id, (link, epoch), change, Vec::new()).await?;
-        let groups = group_ids.into_iter().zip(conflicts).filter(|(_, is_conflict)| *is_conflict);
-        Result::Ok(Vec::from_iter(groups.map(|(group_id, _)| group_id)))
+        let change = create_change(topic_ids, group_ids.clone());
+        async move {
+            let flags =
+                commit_entry(cluster, shard_id, (link, link.epoch), change, Vec::new()).await?;
+            let groups = group_ids.into_iter().zip(flags).filter(|(_, is_set)| *is_set);
+            Result::<_>::Ok(Vec::from_iter(groups.map(|(group_id, _)| group_id)))
+        }
     };
-    let group_ids: Result<_> = try_join_all(groups_by_shard.into_iter().map(commit_groups)).await;
-    Ok(group_ids?.concat())
+    let commits = Vec::from_iter(groups_by_shard.into_iter().map(commit_groups));
+    Ok(try_join_all(commits).await?.concat())
 }

@@ -10,10 +10,11 @@ use std::sync::Arc;
 
 use forklog_access::{MapDependence, Principal};
 use forklog_api::{Link, LinkRequest, LinkResponse};
-use forklog_cluster::{Cluster, RequestError, Result};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::Feature;
 use forklog_kafka::protocol::ResponseError;
 
+pub(crate) use self::copies::{READ_TIMEOUT, read_copies};
 pub(crate) use self::metrics::LinkMetrics;
 pub(crate) use self::processes::LinkProcesses;
 pub(crate) use self::status::summarize_links;
@@ -76,7 +77,11 @@ async fn dispatch_request(
             LinkResponse::RegisterProcess(process_ids)
         }
         LinkRequest::GetCopies { partition_ids } => {
-            let states = copies::read_copies(cluster, partition_ids, copies::READ_TIMEOUT).await;
+            let class = TrafficClass::Production;
+            let mut states = read_copies(cluster, class, partition_ids, READ_TIMEOUT).await;
+            for state in states.iter_mut().flatten() {
+                state.position.transactions = Default::default();
+            }
             LinkResponse::GetCopies(states.into_iter().map(|state| Ok(state?)).collect())
         }
         LinkRequest::ChangeCopies { name, changes } => {
@@ -87,6 +92,9 @@ async fn dispatch_request(
         }
         LinkRequest::CopyOffsets { name, epoch, groups } => LinkResponse::CopyOffsets(
             copies::copy_offsets(cluster, &*find_link(cluster, name)?, *epoch, groups).await?,
+        ),
+        LinkRequest::ListAbsentGroups { name, group_ids } => LinkResponse::ListAbsentGroups(
+            copies::list_absent_groups(cluster, &*find_link(cluster, name)?, group_ids).await?,
         ),
     })
 }

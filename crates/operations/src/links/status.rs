@@ -6,7 +6,7 @@ use forklog_api::{
     Link, LinkState, LinkStatus, LinkedPartitionId, LinkedPartitionState, LinkedPartitionStatus,
     LinkedTopicStatus,
 };
-use forklog_cluster::Cluster;
+use forklog_cluster::{Cluster, TrafficClass};
 use forklog_core::catalog::ClusterMap;
 use futures::future::join_all;
 
@@ -25,8 +25,14 @@ pub(super) async fn describe_link(
     let ids = link.iter_partitions().map(|(_, id)| id).filter(|id| is_selected(*id));
     let ids = Vec::from_iter(ids);
     let is_writable = link.state == LinkState::CutOver;
-    let mut copies =
-        read_copies(cluster, if is_writable { &[] } else { &ids }, max_wait).await.into_iter();
+    let mut copies = read_copies(
+        cluster,
+        TrafficClass::Production,
+        if is_writable { &[] } else { &ids },
+        max_wait,
+    )
+    .await
+    .into_iter();
     let mut ids = ids.iter().peekable();
     let topics = link.topics.iter().map(|topic| {
         let topic_ids = std::iter::from_fn(|| ids.next_if(|id| id.topic_id == topic.topic_id));

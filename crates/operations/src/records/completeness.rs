@@ -15,8 +15,9 @@ const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) fn describe_partition((partition, contents): (u32, Prefix)) -> PartitionOffsets {
-    let Prefix { start: start_offset, end: end_offset, base, .. } = contents;
-    PartitionOffsets { partition, start_offset, end_offset, compaction_horizon: base.horizon }
+    let Prefix { start: start_offset, end: end_offset, base, purged_offset, .. } = contents;
+    let compaction_horizon = base.horizon;
+    PartitionOffsets { partition, start_offset, end_offset, compaction_horizon, purged_offset }
 }
 
 /// A reader with these cuts sees what was committed when `contents` were queried.
