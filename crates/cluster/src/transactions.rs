@@ -25,7 +25,7 @@ pub fn get_transaction_error_code(error: TransactionError) -> ResponseError {
         TransactionError::NoTransaction
         | TransactionError::OtherOutcome
         | TransactionError::RefusedBatch => ResponseError::InvalidTxnState,
-        TransactionError::Unconfirmed { .. } => ResponseError::CoordinatorLoadInProgress,
+        TransactionError::Unconfirmed { .. } | TransactionError::NoProducerId => ResponseError::CoordinatorLoadInProgress,
         TransactionError::TooManyOffsets => ResponseError::InvalidCommitOffsetSize,
         TransactionError::TooManyParticipants
         | TransactionError::MixedLogs

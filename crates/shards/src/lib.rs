@@ -22,7 +22,6 @@ mod moves;
 mod paging;
 mod points;
 mod producer_archival;
-mod producer_ids;
 mod promotion;
 mod promotion_resources;
 mod reader;

@@ -7,7 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use super::append::create_batch;
 use super::command::decode_entry;
 use super::producer::ProducerTable;
-use super::producer_ids::allocate_plain_id;
+use super::producer_ids::{allocate_plain_id, has_unused_id};
 use super::{AppendError, Shard, ShardCommand, ShardOutput};
 use crate::LogId;
 
@@ -66,8 +66,12 @@ impl Shard {
             }
 
             // Producers
-            ShardCommand::AllocateProducerId { time_ms, needs_tag } => {
+            ShardCommand::AllocateProducerId { time_ms, needs_tag, is_fork_work } => {
                 let next_sequence = &mut self.counters.next_producer_sequence;
+                if needs_tag && !has_unused_id(*next_sequence, self.shard_id, time_ms, is_fork_work)
+                {
+                    return ShardOutput::TransactionRefused(super::TransactionError::NoProducerId);
+                }
                 let producer_id =
                     allocate_plain_id(next_sequence, self.shard_id, time_ms, needs_tag);
                 return ShardOutput::ProducerId(producer_id);

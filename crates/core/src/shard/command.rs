@@ -134,6 +134,9 @@ pub enum ShardCommand {
         /// The cluster supports [`Feature::TaggedProducerIds`].
         #[tag(174)]
         needs_tag: bool,
+        /// It is false without `needs_tag`.
+        #[tag(186)]
+        is_fork_work: bool,
     } = 1,
     Group {
         time_ms: i64,

@@ -1,29 +1,30 @@
 //! Requests about idempotent producers.
 
 use forklog_cluster::protocol::{AllocateProducerId, ListEarlierBatches};
-use forklog_cluster::{Result, convert_batch_error};
+use forklog_cluster::{Result, TrafficClass, convert_batch_error};
 use forklog_core::Feature;
 use forklog_core::shard::{EarlierBatch, ShardCommand, ShardOutput, tag_producer_id};
 use forklog_kafka::records::BatchHeader;
 
 use crate::machine::ShardMachine;
-use crate::producer_ids::wait_for_allocation_time;
 use crate::service::ShardService;
 
 pub(super) async fn allocate_producer_id(
     service: &ShardService,
     AllocateProducerId { shard_id, class }: AllocateProducerId,
 ) -> Result<i64> {
+    let needs_tag = service.cluster.supports(Feature::TaggedProducerIds);
     let command = ShardCommand::AllocateProducerId {
         time_ms: service.cluster.gossip.get_view().clock.get_time_ms(),
-        needs_tag: service.cluster.supports(Feature::TaggedProducerIds),
+        needs_tag,
+        is_fork_work: needs_tag && class != TrafficClass::Production,
     };
     match service.commit_to_shard(class.get_priority(), shard_id, &command).await? {
         ShardOutput::ProducerId(plain_id) => {
-            wait_for_allocation_time(&service.cluster, plain_id).await;
             let cluster_uid = service.cluster.map.load().cluster_uid;
-            Ok(if cluster_uid == 0 { plain_id } else { tag_producer_id(plain_id, cluster_uid) })
+            Ok(if cluster_uid == 0 { plain_id } else { tag_producer_id(plain_id, cluster_uid, needs_tag) })
         }
+        ShardOutput::TransactionRefused(error) => Err(error.into()),
         output => unreachable!("an allocation returned {output:?}"),
     }
 }

@@ -15,7 +15,6 @@ use forklog_core::{Feature, ShardId, encode};
 use super::admission::{ClientRequest, admit_fork_work, pace_participants};
 use super::delivery::deliver_command;
 use crate::machine::ShardMachine;
-use crate::producer_ids::wait_for_allocation_time;
 use crate::service::ShardService;
 
 /// The class of the work on `participants`, which are never topics and forks together.
@@ -142,9 +141,6 @@ async fn run_command(
                 }
             }
             (None, _) => {}
-        }
-        if state.producer.epoch == 0 && !matches!(command, CoordinatorCommand::Add { .. }) {
-            wait_for_allocation_time(&service.cluster, state.producer.producer_id).await;
         }
         return Ok(Ok(CoordinatorReply { producer: state.producer, number }));
     }

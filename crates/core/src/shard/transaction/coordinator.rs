@@ -11,7 +11,7 @@ use forklog_groups::is_within_share;
 
 use super::{Outcome, Participant, Transaction, TransactionError, TransactionId, TransactionKey};
 use crate::membership::TERM_AND_VERSION_STEP;
-use crate::shard::producer_ids::{allocate_plain_id, can_tag_ids, has_tag};
+use crate::shard::producer_ids::{allocate_plain_id, can_tag_ids, has_tag, has_unused_id};
 use crate::shard::{Shard, is_foreign_producer_id, tag_producer_id};
 
 /// Partitions and groups together.
@@ -241,6 +241,7 @@ impl Shard {
                 return Err(TransactionError::Fenced);
             }
             (None, CoordinatorCommand::Initialize { .. }) => {
+                self.check_unused_id(&key, context)?;
                 self.make_room_for_key(&key)?;
                 let producer = ProducerEpoch { producer_id: -1, epoch: MAX_EPOCH };
                 CoordinatorState { producer, ..CoordinatorState::default() }
@@ -254,6 +255,9 @@ impl Shard {
                         return Ok(state);
                     }
                     state.check_producer(expected)?;
+                }
+                if self.needs_new_id(&state, context) {
+                    self.check_unused_id(&key, context)?;
                 }
                 state.decide_transaction(Outcome::Aborted);
                 state.timeout_ms = timeout_ms;
@@ -305,28 +309,47 @@ impl Shard {
         Ok(state)
     }
 
-    /// Takes a new producer ID after the last epoch or a forced recovery, and unless the ID has this
-    /// cluster's tag.
-    fn advance_epoch(
-        &mut self,
-        state: &mut CoordinatorState,
-        previous: Option<(ProducerEpoch, Option<Outcome>)>,
+    fn check_unused_id(
+        &self,
+        key: &TransactionKey,
+        CommandContext { time_ms, has_guards, .. }: CommandContext,
+    ) -> Result<(), TransactionError> {
+        let next_sequence = self.counters.next_producer_sequence;
+        (!has_guards || has_unused_id(next_sequence, self.shard_id, time_ms, !key.is_production()))
+            .then_some(())
+            .ok_or(TransactionError::NoProducerId)
+    }
+
+    /// True after the last epoch or a forced recovery, and unless the ID has this cluster's tag.
+    fn needs_new_id(
+        &self,
+        state: &CoordinatorState,
         CommandContext { cluster_uid, term, time_ms, has_guards }: CommandContext,
-    ) {
+    ) -> bool {
         let ProducerEpoch { producer_id, epoch } = state.producer;
-        state.previous = previous;
         let needs_tag = is_foreign_producer_id(producer_id, cluster_uid)
             || (has_guards && !has_tag(producer_id) && can_tag_ids(self.shard_id, time_ms));
         // The lost replicas can have started later epochs.
         let may_be_recovered = has_guards && term >= state.epoch_term + TERM_AND_VERSION_STEP;
-        state.epoch_term = if has_guards { term } else { 0 };
-        state.producer = if epoch < MAX_EPOCH && !needs_tag && !may_be_recovered {
-            ProducerEpoch { producer_id, epoch: epoch + 1 }
-        } else {
+        epoch >= MAX_EPOCH || needs_tag || may_be_recovered
+    }
+
+    fn advance_epoch(
+        &mut self,
+        state: &mut CoordinatorState,
+        previous: Option<(ProducerEpoch, Option<Outcome>)>,
+        context @ CommandContext { cluster_uid, term, time_ms, has_guards }: CommandContext,
+    ) {
+        state.producer = if self.needs_new_id(state, context) {
             let next_sequence = &mut self.counters.next_producer_sequence;
             let plain_id = allocate_plain_id(next_sequence, self.shard_id, time_ms, has_guards);
-            ProducerEpoch { producer_id: tag_producer_id(plain_id, cluster_uid), epoch: 0 }
+            let producer_id = tag_producer_id(plain_id, cluster_uid, has_guards);
+            ProducerEpoch { producer_id, epoch: 0 }
+        } else {
+            ProducerEpoch { epoch: state.producer.epoch + 1, ..state.producer }
         };
+        state.previous = previous;
+        state.epoch_term = if has_guards { term } else { 0 };
     }
 
     fn add_participants(

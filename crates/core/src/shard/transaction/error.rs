@@ -34,4 +34,6 @@ pub enum TransactionError {
     TooManyOffsets = 9,
     #[error("a batch of the transaction was refused, so it can only be aborted")]
     RefusedBatch = 10,
+    #[error("the shard has issued all producer IDs of this second; retry")]
+    NoProducerId = 11,
 }
