@@ -280,6 +280,16 @@ impl GroupBackend for Backend {
         {
             *group_epoch = 0;
         }
+        if !self.access.cluster.supports(forklog_core::Feature::ResetMarks) {
+            match &mut command {
+                GroupCommand::CommitOffsets { offsets, .. }
+                | GroupCommand::CommitRetainedOffsets { offsets, .. } => {
+                    offsets.iter_mut().for_each(|(_, offset)| offset.is_reset = false);
+                }
+                GroupCommand::ClearMemberships { marks_offsets, .. } => *marks_offsets = false,
+                _ => {}
+            }
+        }
         let command = ShardCommand::Group { time_ms, command };
         self.storage.commit_command(self.class, shard_id, term, &command)
     }

@@ -122,6 +122,8 @@ define_features! {
     TaggedProducerIds since 7,
     /// A shard stores the highest epoch of its groups' members.
     EpochFloors since 7,
+    /// A group's offset shows whether a reset or a restore has set it.
+    ResetMarks since 7,
     /// Copied offsets and branch points have the offsets' metadata, and a rerun's groups start every
     /// other partition at its first record.
     CompleteCopiedOffsets since 7,

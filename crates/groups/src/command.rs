@@ -75,6 +75,9 @@ pub struct CommittedOffset {
     /// The offset expires once its group has been idle for this long, which is below the default.
     #[tag(110)]
     pub retention_ms: Option<u32>,
+    /// A restore or a client outside the group has set it. It needs `Feature::ResetMarks`.
+    #[tag(187)]
+    pub is_reset: bool,
 }
 
 /// An assignment strategy that a member supports, with the member's input to it.
@@ -172,6 +175,9 @@ pub enum GroupCommand {
     /// backup from which that cluster was restored.
     ClearMemberships {
         cluster_uid: u64,
+        /// Sets [`CommittedOffset::is_reset`] in each group that has had members.
+        #[tag(188)]
+        marks_offsets: bool,
     } = 70,
     /// The groups whose members consume the topic start the next topic of `name` at its first
     /// record. It and the next need `Feature::RecreatedTopicOffsets`.

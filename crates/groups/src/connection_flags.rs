@@ -22,8 +22,9 @@ impl ConnectionFlag {
     }
 }
 
-/// Its value is the hash of a group ID.
+/// The value of each is the hash of a group ID.
 const FORMER_MEMBER_KEY: u64 = 0;
+const FETCHED_GROUP_KEY: u64 = 1;
 
 fn compute_hash(name: &str) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(("", name))
@@ -59,6 +60,16 @@ impl ConnectionFlags {
             let value = if is_former_member { compute_hash(group_id) } else { 0 };
             self.0.lock().insert(FORMER_MEMBER_KEY, value);
         }
+    }
+
+    /// Whether the connection's last OffsetFetch was for this group.
+    pub(crate) fn has_fetched_offsets(&self, group_id: &str) -> bool {
+        self.0.lock().get(&FETCHED_GROUP_KEY) == Some(&compute_hash(group_id))
+    }
+
+    pub(crate) fn record_offset_fetch(&self, group_id: &str) {
+        self.set_former_member(group_id, false);
+        self.0.lock().insert(FETCHED_GROUP_KEY, compute_hash(group_id));
     }
 
     pub fn set_flag(&self, flag: ConnectionFlag) {

@@ -11,7 +11,7 @@ const ABSENT_EPOCH: i32 = i32::MIN + 1;
 
 impl CommittedOffset {
     pub fn create_copy(offset: i64, metadata: String) -> Self {
-        Self { offset, leader_epoch: COPIED_EPOCH, metadata, retention_ms: None }
+        Self { offset, leader_epoch: COPIED_EPOCH, metadata, retention_ms: None, is_reset: false }
     }
 
     /// The epoch that clients see.

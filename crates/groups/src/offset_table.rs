@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::{CommittedOffset, PartitionId};
 
-const PARTITIONS_PER_PAGE: u32 = 256;
+const PARTITIONS_PER_PAGE: u32 = 1 << u8::BITS;
 /// A page with one offset, and its group's entries in the store's indexes.
 const PAGE_BYTES: usize = 768;
 const METADATA_ENTRY_BYTES: usize = 48;
@@ -13,7 +13,9 @@ const RETENTION_ENTRY_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Entry {
-    index: u32,
+    /// The partition within its page.
+    index: u8,
+    is_reset: bool,
     leader_epoch: i32,
     offset: i64,
 }
@@ -30,14 +32,14 @@ struct Page {
 
 impl Page {
     fn find_position(&self, index: u32) -> Result<usize, usize> {
-        self.entries.binary_search_by_key(&index, |entry| entry.index)
+        self.entries.binary_search_by_key(&(index as u8), |entry| entry.index)
     }
 
     fn get_offset(&self, index: u32) -> Option<CommittedOffset> {
-        let Entry { leader_epoch, offset, .. } = self.entries[self.find_position(index).ok()?];
+        let Entry { is_reset, leader_epoch, offset, .. } = self.entries[self.find_position(index).ok()?];
         let metadata = self.metadata.get(&index).map(Arc::to_string).unwrap_or_default();
         let retention_ms = self.retentions_ms.get(&index).copied();
-        Some(CommittedOffset { offset, leader_epoch, metadata, retention_ms })
+        Some(CommittedOffset { offset, leader_epoch, metadata, retention_ms, is_reset })
     }
 }
 
@@ -55,7 +57,7 @@ fn iter_page_offsets<'a>(
 ) -> impl Iterator<Item = (PartitionId, i64)> + 'a {
     page.entries
         .iter()
-        .map(move |entry| (PartitionId { index: entry.index, ..page_id }, entry.offset))
+        .map(move |entry| (PartitionId { index: page_id.index + u32::from(entry.index), ..page_id }, entry.offset))
 }
 
 /// What the quota charges for. Memory holds a changed page twice until the next checkpoint, and each
@@ -135,10 +137,10 @@ impl OffsetTable {
     }
 
     pub fn insert_offset(&mut self, partition: PartitionId, committed: CommittedOffset) {
-        let (index, CommittedOffset { offset, leader_epoch, metadata, retention_ms }) =
+        let (index, CommittedOffset { offset, leader_epoch, metadata, retention_ms, is_reset }) =
             (partition.index, committed);
         let page = Arc::make_mut(self.pages.entry(get_page_id(partition)).or_default());
-        let entry = Entry { index, leader_epoch, offset };
+        let entry = Entry { index: index as u8, is_reset, leader_epoch, offset };
         match page.find_position(index) {
             Ok(position) => page.entries[position] = entry,
             Err(position) => {
@@ -162,6 +164,12 @@ impl OffsetTable {
         };
         self.subtract_retentions(old_retention_ms);
         self.usage.page_count = self.pages.len();
+    }
+
+    /// Sets [`CommittedOffset::is_reset`] in all offsets.
+    pub fn mark_reset(&mut self) {
+        let entries = self.pages.values_mut().flat_map(|page| &mut Arc::make_mut(page).entries);
+        entries.for_each(|entry| entry.is_reset = true);
     }
 
     fn subtract_retentions(&mut self, retentions_ms: impl IntoIterator<Item = u32>) {

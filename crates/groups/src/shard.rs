@@ -95,7 +95,8 @@ impl<B: GroupBackend> Shard<B> {
     pub async fn load_groups(self: &Arc<Self>) -> KafkaResult<()> {
         let load = || async {
             if let Some(cluster_uid) = self.dependencies.backend.get_restored_uid() {
-                self.commit_command(GroupCommand::ClearMemberships { cluster_uid }).await?;
+                let command = GroupCommand::ClearMemberships { cluster_uid, marks_offsets: true };
+ self.commit_command(command).await?;
             }
             let is_production = self.dependencies.pool != Pool::Fork;
             // Production's namespace is the empty string, which sorts first.

@@ -77,8 +77,8 @@ impl GroupStore {
                 self.store_membership(&key, scope, membership, now_ms);
             }
             GroupCommand::DeleteGroup { key } => self.delete_group(&key),
-            GroupCommand::ClearMemberships { cluster_uid } => {
-                self.clear_memberships(cluster_uid, now_ms)
+            GroupCommand::ClearMemberships { cluster_uid, marks_offsets } => {
+                self.clear_memberships(cluster_uid, marks_offsets, now_ms)
             }
             GroupCommand::ExpireGroups => self.expire_groups(now_ms),
             GroupCommand::RecordTopicDeletion { topic_id, name } => {
@@ -393,17 +393,25 @@ impl GroupStore {
         self.free_group_if_empty(key);
     }
 
-    fn clear_memberships(&mut self, cluster_uid: u64, now_ms: i64) {
+    fn clear_memberships(&mut self, cluster_uid: u64, marks_offsets: bool, now_ms: i64) {
         if self.restored_uid.replace(cluster_uid) == Some(cluster_uid) {
             return;
         }
         self.is_restored_uid_changed = true;
-        let groups = self.groups.iter().filter(|(_, group)| group.has_members());
+        // Members can have joined an idle group after the backup.
+        let groups = self.groups.iter().filter(|(_, group)| {
+            group.has_members() || (marks_offsets && !group.header.protocol_type.is_empty())
+        });
         for key in Vec::from_iter(groups.map(|(key, _)| key.clone())) {
             self.mark_changed(&key);
             self.update_group(&key, |group| {
+                if group.has_members() {
+                    group.header.idle_since_ms = group.header.idle_since_ms.max(now_ms);
+                }
                 (group.memberships, group.consumers, group.silences) = Default::default();
-                group.header.idle_since_ms = group.header.idle_since_ms.max(now_ms);
+                if marks_offsets {
+                    group.offsets.mark_reset();
+                }
             });
             self.free_group_if_empty(&key);
         }

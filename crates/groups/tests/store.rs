@@ -23,6 +23,7 @@ fn create_commit(key: GroupKey, topic_id: u64, index: u32, offset: i64) -> Group
         leader_epoch: 1,
         metadata: "m".repeat(offset as usize % 3),
         retention_ms: None,
+        is_reset: false,
     };
     GroupCommand::CommitOffsets { key, offsets: vec![(PartitionId { topic_id, index }, offset)] }
 }
@@ -78,7 +79,7 @@ fn generate_command() -> impl Strategy<Value = GroupCommand> {
                 10 => {
                     let (metadata, retention_ms) = (String::new(), Some(offset as u32 % 3 * 1000));
                     let offset =
-                        CommittedOffset { offset, leader_epoch: 1, metadata, retention_ms };
+                        CommittedOffset { offset, leader_epoch: 1, metadata, retention_ms, is_reset: offset % 2 == 0 };
                     let offsets = vec![(PartitionId { topic_id, index }, offset)];
                     GroupCommand::CommitOffsets { key, offsets }
                 }

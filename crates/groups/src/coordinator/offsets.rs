@@ -21,6 +21,7 @@ use uuid::Uuid;
 use super::offset_fetch_response::{
     FetchedOffset, FetchedOffsets, NO_OFFSET, RequestedPartitions, RequestedTopic, ResponseFormat,
 };
+use super::reset_offsets::{check_reset_offsets, is_aiokafka_commit};
 use super::topic_ids::{
     FIRST_TOPIC_ID_VERSION, Resolution, check_resolved_id, get_missing_topic_error,
 };
@@ -147,6 +148,12 @@ impl<B: GroupBackend> Coordinator<B> {
             reservation = admission.await.map(Some);
         }
 
+        let is_standalone = generation < 0 && producer.is_none();
+        if is_standalone {
+            check_reset_offsets(context, (&key, &shard), request, &resolutions).await?;
+        }
+        let is_reset = is_standalone && !is_aiokafka_commit(context);
+
         let names = Vec::from_iter(request.topics.iter().map(|topic| topic.name.as_str()));
         let create_standalone_effects = |tolerates_refusal| {
             let partitions = request.topics.iter().flat_map(|topic| {
@@ -155,8 +162,7 @@ impl<B: GroupBackend> Coordinator<B> {
             RequestEffects::for_standalone_commit(&key, &names, partitions, tolerates_refusal)
         };
         // aiokafka commits its old position in this form before it joins again.
-        let former_member_effects = (generation < 0
-            && producer.is_none()
+        let former_member_effects = (is_standalone
             && context.connection_flags.is_former_member(&key.group_id))
         .then(|| create_standalone_effects(true));
         let effects = match (&producer, generation) {
@@ -217,10 +223,8 @@ impl<B: GroupBackend> Coordinator<B> {
                 };
                 results.extend(partitions.iter().map(|partition| {
                     let partition_id = require_partition(log.topic, partition.partition_index)?;
-                    offsets.insert(
-                        partition_id,
-                        admit_offset(log, parse_offset(request, partition)?)?,
-                    );
+                    let offset = admit_offset(log, parse_offset(request, partition)?)?;
+                    offsets.insert(partition_id, CommittedOffset { is_reset, ..offset });
                     Ok(())
                 }));
             }
@@ -282,7 +286,7 @@ impl<B: GroupBackend> Coordinator<B> {
             (indexes_by_id.get(&partition.topic_id))
                 .is_some_and(|indexes| indexes.contains(&partition.index.cast_signed()))
         };
-        context.connection_flags.set_former_member(group_id, false);
+        context.connection_flags.record_offset_fetch(group_id);
         let initial_offsets =
             self.get_initial_offsets(context, group_id, group, is_requested, true).await?;
         let offsets = topics.zip(grants).zip(&names).map(
@@ -611,6 +615,7 @@ fn parse_offset(
         leader_epoch: partition.committed_leader_epoch,
         metadata: metadata.to_owned(),
         retention_ms: get_short_retention_ms(request),
+        is_reset: false,
     })
 }
 

@@ -1,5 +1,6 @@
 //! Requests of a client whose membership has ended, or whose coordinator has changed.
 
+use forklog_groups::GroupCommand;
 use kafka_protocol::ResponseError::*;
 
 use crate::client::*;
@@ -107,4 +108,47 @@ async fn member_leaves_the_scope_with_which_it_shares_no_fork() {
     assert_eq!(reconcile_consumers(&mut [&mut moved, &mut other]).await, [4, 4]);
     let mut second = Consumer::new(&client, "second", &["fork-a"]).with_instance_id("worker");
     assert_eq!(reconcile_consumers(&mut [&mut moved, &mut other, &mut second]).await, [4, 2, 2]);
+}
+
+/// Returns a new connection of aiokafka.
+fn reconnect_aiokafka(member: &Client) -> Client {
+    Client { retries_refusals: true, ..member.create_peer(&[]) }
+}
+
+async fn commit_as_aiokafka(client: &Client, topic: &'static str, offset: i64) -> KafkaResult<()> {
+    let request = client.create_commit_request(topic, offset);
+    let response = client.coordinator.commit_offsets(&client.create_context(3), request).await;
+    check_code(response.topics[0].partitions[0].error_code)
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_member_on_a_new_connection_replaces_no_reset_or_restored_offset() {
+    for is_restored in [false, true] {
+        let mut member = Client::start_production();
+        rebalance_clients(&mut [&mut member]).await;
+        member.commit_offset("orders", 0).await.unwrap();
+        member.leave_group().await.unwrap();
+        if is_restored {
+            let command = GroupCommand::ClearMemberships { cluster_uid: 1, marks_offsets: true };
+            member.backend.state.lock().store.apply(command, 0);
+        } else {
+            reset_offset(&member).await;
+        }
+        member.backend.set_term(Some(2));
+        let client = reconnect_aiokafka(&member);
+        assert_eq!(commit_as_aiokafka(&client, "orders", 100).await, Err(UnknownMemberId));
+        assert_eq!(member.create_peer(&[]).fetch_offset("orders").await, Ok(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn aiokafka_with_its_own_assignment_commits_across_connections() {
+    let first = reconnect_aiokafka(&Client::start_production());
+    reset_offset(&Client { retries_refusals: false, ..first.clone() }).await;
+    assert_eq!(commit_as_aiokafka(&first, "sensors", 1).await, Ok(()));
+    assert_eq!(first.fetch_offset("orders").await, Ok(0));
+    assert_eq!(commit_as_aiokafka(&first, "orders", 1).await, Ok(()));
+    for topic in ["orders", "sensors"] {
+        assert_eq!(commit_as_aiokafka(&reconnect_aiokafka(&first), topic, 2).await, Ok(()));
+    }
 }
