@@ -180,7 +180,7 @@ pub enum GroupCommand {
         marks_offsets: bool,
     } = 70,
     /// The groups whose members consume the topic start the next topic of `name` at its first
-    /// record. It and the next need `Feature::RecreatedTopicOffsets`.
+    /// record. It and the next two need `Feature::RecreatedTopicOffsets`.
     RecordTopicDeletion {
         topic_id: u64,
         name: String,
@@ -190,6 +190,12 @@ pub enum GroupCommand {
         key: GroupKey,
         names: Vec<String>,
     } = 81,
+    /// Like [`Self::RecordTopicDeletion`], for the topic of the branch whose groups have `namespace`.
+    RecordBranchTopicDeletion {
+        namespace: String,
+        topic_id: u64,
+        name: String,
+    } = 82,
 }
 
 impl GroupCommand {
@@ -206,7 +212,8 @@ impl GroupCommand {
             | Self::StoreConsumersWithSilences { key, .. } => Some(key),
             Self::ExpireGroups
             | Self::ClearMemberships { .. }
-            | Self::RecordTopicDeletion { .. } => None,
+            | Self::RecordTopicDeletion { .. }
+            | Self::RecordBranchTopicDeletion { .. } => None,
         }
     }
 }

@@ -24,6 +24,8 @@ pub const MAX_COMPILED_PATTERN_BYTES: usize = 1 << 20;
 pub const MAX_OFFSET_METADATA_BYTES: usize = 4_096;
 /// Bounds the state of a group whose pattern matches many short-lived topics.
 pub const MAX_DELETED_TOPICS_PER_GROUP: usize = 1_024;
+/// In one shard, in the groups of all agents and branches.
+pub const MAX_DELETED_TOPICS_OF_AGENTS: usize = 1_024;
 
 pub const MAX_SCOPES_PER_SHARD: usize = 20_000;
 /// Only primary scopes are created above this count, so that forks cannot exhaust the limit.

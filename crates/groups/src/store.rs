@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::consumer::EpochFloor;
 use crate::consumer_protocol::PROTOCOL_TYPE;
+use crate::limits::MAX_DELETED_TOPICS_OF_AGENTS;
 use crate::offset_table::OffsetTable;
 use crate::stored_group::{EntryId, Header};
 use crate::{
@@ -84,18 +85,15 @@ impl GroupStore {
             GroupCommand::RecordTopicDeletion { topic_id, name } => {
                 let groups = self.groups.iter();
                 let groups = groups.filter(|(key, group)| group.is_consuming(key, topic_id, &name));
-                for key in Vec::from_iter(groups.map(|(key, _)| key.clone())) {
-                    self.mark_changed(&key);
-                    self.update_group(&key, |group| group.record_deletion(topic_id, &name));
-                }
+                let keys = Vec::from_iter(groups.map(|(key, _)| key.clone()));
+                self.record_deletion(&keys, topic_id, &name);
             }
-            GroupCommand::ClearTopicDeletions { key, names } => {
-                self.mark_changed(&key);
-                self.update_group(&key, |group| {
-                    names.iter().for_each(|name| _ = group.deleted_topics.remove(name));
-                });
-                self.free_group_if_empty(&key);
+            GroupCommand::RecordBranchTopicDeletion { namespace, topic_id, name } => {
+                let keys = self.list_consuming_groups(&namespace, topic_id, &name);
+                self.record_deletion(&keys, topic_id, &name);
+                self.evict_agent_deletions();
             }
+            GroupCommand::ClearTopicDeletions { key, names } => self.clear_deletions(&key, &names),
             GroupCommand::StoreConsumers { key, scope, changes, group_epoch } => {
                 self.epoch_floor.record_epoch(group_epoch);
                 self.store_consumers(&key, scope, changes, Silences::new(), now_ms);
@@ -253,6 +251,52 @@ impl GroupStore {
     /// The earliest time at which [`GroupCommand::ExpireGroups`] deletes offsets, and their group.
     pub(crate) fn get_next_expiry(&self) -> Option<(i64, GroupKey)> {
         self.idle_groups.first().cloned()
+    }
+
+    /// The groups of `namespace` whose members consume the topic.
+    pub fn list_consuming_groups(
+        &self,
+        namespace: &str,
+        topic_id: u64,
+        name: &str,
+    ) -> Vec<GroupKey> {
+        let first_key = GroupKey { namespace: namespace.to_owned(), group_id: String::new() };
+        let groups = self.groups.range(first_key..).take_while(|(k, _)| k.namespace == namespace);
+        let groups = groups.filter(|(key, group)| group.is_consuming(key, topic_id, name));
+        groups.map(|(key, _)| key.clone()).collect()
+    }
+
+    fn record_deletion(&mut self, keys: &[GroupKey], topic_id: u64, name: &str) {
+        for key in keys {
+            self.mark_changed(key);
+            self.update_group(key, |group| group.record_deletion(topic_id, name));
+        }
+    }
+
+    fn clear_deletions(&mut self, key: &GroupKey, names: &[String]) {
+        self.mark_changed(key);
+        self.update_group(key, |group| {
+            names.iter().for_each(|name| _ = group.deleted_topics.remove(name));
+        });
+        self.free_group_if_empty(key);
+    }
+
+    /// No quota counts the names of deleted topics, so agents' groups keep only the latest ones.
+    fn evict_agent_deletions(&mut self) {
+        // Production's namespace is the empty string, which sorts first.
+        let first_key = GroupKey { namespace: "\0".into(), group_id: String::new() };
+        let mut deletions = Vec::from_iter(self.groups.range(first_key..).flat_map(|(key, group)| {
+            group.deleted_topics.iter().map(move |(name, &topic_id)| (topic_id, key, name))
+        }));
+        let excess_count = deletions.len().saturating_sub(MAX_DELETED_TOPICS_OF_AGENTS);
+        if excess_count == 0 {
+            return;
+        }
+        deletions.select_nth_unstable(excess_count);
+        let evicted = deletions[..excess_count].iter();
+        for (key, name) in Vec::from_iter(evicted.map(|&(_, key, name)| (key.clone(), name.clone()))) {
+            self.clear_deletions(&key, &[name]);
+        }
     }
 
     fn commit_offsets(

@@ -20,7 +20,7 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use tokio::time::{sleep, timeout};
 
-use crate::branches::create_private_topic;
+use crate::branches::{create_private_topic, record_topic_deletion};
 use crate::compaction_configs::{COMPACTION_CONFIGS, abort_earlier_passes};
 use crate::forks::confirm_topic_starts;
 use crate::kafka_configs::{check_compaction_lags, is_legacy_default};
@@ -297,7 +297,8 @@ pub async fn drop_topic_or_fork(
         AuditedAction::new(action, target.get_name()),
         command,
     );
-    if target.is_fork() {
+    if let Target::Fork { descriptor, .. } = &target {
+        record_topic_deletion(access, descriptor).await?;
         commit_command(&access.cluster, TrafficClass::Fork, command).await?.result?;
         return Ok(target);
     }

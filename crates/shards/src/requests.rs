@@ -39,6 +39,7 @@ impl ShardService {
 
                 GetGroupOffsets => groups::get_offsets,
                 ListGroupOffsets => groups::list_offsets,
+                RecordBranchTopicDeletion => groups::record_branch_topic_deletion,
 
                 ListProductionOffsets => branch_points::list_production_offsets,
                 GetEndOffsets => branch_points::read_end_offsets,

@@ -46,6 +46,14 @@ define_requests! {
             #[tag(120)] split_count: usize,
             #[tag(220)] name: Option<String>,
         } -> () = 2;
+        /// See the `GroupCommand` of this name. It needs `Feature::RecreatedTopicOffsets`.
+        RecordBranchTopicDeletion {
+            shard_id: ShardId,
+            split_count: usize,
+            namespace: String,
+            topic_id: TopicId,
+            name: String,
+        } -> () = 186;
         /// With `fork_id`, it leaves out the tails of other live forks.
         GetHoldings { shard_id: ShardId, fork_id: Option<TopicId> } -> ShardHoldings = 3;
         /// Commits `command`, and then the `Begin` or `End` that it causes. This and the next six

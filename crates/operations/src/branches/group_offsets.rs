@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 
 use forklog_access::{LogAccess, Principal};
-use forklog_api::{BranchSummary, matches_any_pattern};
-use forklog_cluster::protocol::{GetCopiedOffsets, GroupOffsets, ListGroupOffsets};
+use forklog_api::{BRANCH_SEPARATOR, BranchSummary, matches_any_pattern};
+use forklog_cluster::protocol::{GetCopiedOffsets, GroupOffsets, ListGroupOffsets, RecordBranchTopicDeletion};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::catalog::CopiedOffsets;
-use forklog_core::fork::{CopiedOffset, TransactionSelection};
-use forklog_core::{TopicId, encode};
+use forklog_core::fork::{CopiedOffset, ForkDescriptor, TransactionSelection};
+use forklog_core::{Feature, TopicId, encode};
 use forklog_groups::PartitionId;
 use forklog_logs::Target;
 use futures::{StreamExt, TryStreamExt};
@@ -183,4 +183,27 @@ pub async fn clamp_copied_offsets(
         *offset = (*offset).clamp(inherited.start, inherited.end);
     }
     Ok(())
+}
+
+/// Call it before `fork` is dropped. If that is a branch's topic, its running groups then start the
+/// next topic of its name at the first record.
+pub(crate) async fn record_topic_deletion(access: &LogAccess, fork: &ForkDescriptor) -> Result<()> {
+    let is_supported = access.cluster.supports(Feature::RecreatedTopicOffsets);
+    let branch_id = fork.branch_id.filter(|_| is_supported);
+    let Some((branch_id, (_, name))) = branch_id.zip(fork.name.split_once(BRANCH_SEPARATOR)) else {
+        return Ok(());
+    };
+    let map = access.cluster.map.load_full();
+    let record_in_shard = |shard_id| {
+        let request = RecordBranchTopicDeletion {
+            shard_id,
+            split_count: map.shard_table.count_splits(shard_id),
+            namespace: Principal::format_branch_namespace(branch_id),
+            topic_id: fork.id,
+            name: name.to_owned(),
+        };
+        access.cluster.call_shard_leader(TrafficClass::Fork, shard_id, request)
+    };
+    let calls = futures::stream::iter(map.list_coordinator_shards()).map(record_in_shard);
+    calls.buffered(CONCURRENT_SHARD_QUERIES).try_collect().await
 }

@@ -28,6 +28,7 @@ impl Services {
             ShardRequest::GetHoldings(_)
             | ShardRequest::GetGroupOffsets(_)
             | ShardRequest::ListGroupOffsets(_)
+            | ShardRequest::RecordBranchTopicDeletion(_)
             | ShardRequest::AllocateProducerId(_)
             | ShardRequest::GetCoordinatorState(_)
             | ShardRequest::ListCoordinatorStates(_)
