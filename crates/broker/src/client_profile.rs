@@ -8,6 +8,8 @@ use forklog_kafka::protocol::messages::ApiKey;
 const PYTHON_PACKAGE_NAME: &str = "forklog-python";
 /// The default `client_id` of aiokafka's producers starts with it.
 const AIOKAFKA_PRODUCER_PREFIX: &str = "aiokafka-producer-";
+/// Likewise for kafka-python, which sends no software name with an `api_version` below 2.4.
+const KAFKA_PYTHON_PRODUCER_PREFIX: &str = "kafka-python-producer-";
 /// `forklog-client` sends at least these three versions, and aiokafka older ones.
 const MIN_FORKLOG_METADATA_VERSION: i16 = 12;
 const MIN_FORKLOG_FETCH_VERSION: i16 = 16;
@@ -83,7 +85,8 @@ impl ClientProfile {
         self.librdkafka_version =
             parse_librdkafka_version(version).filter(|_| self.library == ClientLibrary::Librdkafka);
         self.has_software_name = !name.is_empty();
-        self.is_kafka_python = name == "kafka-python";
+        self.is_kafka_python =
+            name == "kafka-python" || client_id.starts_with(KAFKA_PYTHON_PRODUCER_PREFIX);
         if name == PYTHON_PACKAGE_NAME {
             self.bound_fork_id = version.strip_prefix("fork-").and_then(|text| text.parse().ok());
         }
@@ -143,7 +146,8 @@ impl ClientProfile {
 
     /// kafkajs partitions a send again after any retriable error, and then loses or repeats records.
     pub fn may_be_kafkajs(&self) -> bool {
-        self.library == ClientLibrary::Other && !self.has_software_name && !self.has_api_versions_0
+        self.library == ClientLibrary::Other
+            && !(self.has_software_name || self.has_api_versions_0 || self.is_kafka_python)
     }
 
     /// Whether the client sends the parts of a batch that MESSAGE_TOO_LARGE has refused.

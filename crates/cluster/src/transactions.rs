@@ -25,7 +25,9 @@ pub fn get_transaction_error_code(error: TransactionError) -> ResponseError {
         TransactionError::NoTransaction
         | TransactionError::OtherOutcome
         | TransactionError::RefusedBatch => ResponseError::InvalidTxnState,
-        TransactionError::Unconfirmed { .. } | TransactionError::NoProducerId => ResponseError::CoordinatorLoadInProgress,
+        TransactionError::Unconfirmed { .. } | TransactionError::NoProducerId => {
+            ResponseError::CoordinatorLoadInProgress
+        }
         TransactionError::TooManyOffsets => ResponseError::InvalidCommitOffsetSize,
         TransactionError::TooManyParticipants
         | TransactionError::MixedLogs

@@ -36,7 +36,8 @@ impl Page {
     }
 
     fn get_offset(&self, index: u32) -> Option<CommittedOffset> {
-        let Entry { is_reset, leader_epoch, offset, .. } = self.entries[self.find_position(index).ok()?];
+        let Entry { is_reset, leader_epoch, offset, .. } =
+            self.entries[self.find_position(index).ok()?];
         let metadata = self.metadata.get(&index).map(Arc::to_string).unwrap_or_default();
         let retention_ms = self.retentions_ms.get(&index).copied();
         Some(CommittedOffset { offset, leader_epoch, metadata, retention_ms, is_reset })
@@ -55,9 +56,9 @@ fn count_metadata_bytes(metadata: &str) -> usize {
 fn iter_page_offsets<'a>(
     (&page_id, page): (&'a PartitionId, &'a Arc<Page>),
 ) -> impl Iterator<Item = (PartitionId, i64)> + 'a {
-    page.entries
-        .iter()
-        .map(move |entry| (PartitionId { index: page_id.index + u32::from(entry.index), ..page_id }, entry.offset))
+    page.entries.iter().map(move |entry| {
+        (PartitionId { index: page_id.index + u32::from(entry.index), ..page_id }, entry.offset)
+    })
 }
 
 /// What the quota charges for. Memory holds a changed page twice until the next checkpoint, and each

@@ -96,7 +96,7 @@ impl<B: GroupBackend> Shard<B> {
         let load = || async {
             if let Some(cluster_uid) = self.dependencies.backend.get_restored_uid() {
                 let command = GroupCommand::ClearMemberships { cluster_uid, marks_offsets: true };
- self.commit_command(command).await?;
+                self.commit_command(command).await?;
             }
             let is_production = self.dependencies.pool != Pool::Fork;
             // Production's namespace is the empty string, which sorts first.

@@ -285,16 +285,19 @@ impl GroupStore {
     fn evict_agent_deletions(&mut self) {
         // Production's namespace is the empty string, which sorts first.
         let first_key = GroupKey { namespace: "\0".into(), group_id: String::new() };
-        let mut deletions = Vec::from_iter(self.groups.range(first_key..).flat_map(|(key, group)| {
-            group.deleted_topics.iter().map(move |(name, &topic_id)| (topic_id, key, name))
-        }));
+        let mut deletions =
+            Vec::from_iter(self.groups.range(first_key..).flat_map(|(key, group)| {
+                group.deleted_topics.iter().map(move |(name, &topic_id)| (topic_id, key, name))
+            }));
         let excess_count = deletions.len().saturating_sub(MAX_DELETED_TOPICS_OF_AGENTS);
         if excess_count == 0 {
             return;
         }
         deletions.select_nth_unstable(excess_count);
         let evicted = deletions[..excess_count].iter();
-        for (key, name) in Vec::from_iter(evicted.map(|&(_, key, name)| (key.clone(), name.clone()))) {
+        for (key, name) in
+            Vec::from_iter(evicted.map(|&(_, key, name)| (key.clone(), name.clone())))
+        {
             self.clear_deletions(&key, &[name]);
         }
     }

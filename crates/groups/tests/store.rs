@@ -78,8 +78,13 @@ fn generate_command() -> impl Strategy<Value = GroupCommand> {
                 }
                 10 => {
                     let (metadata, retention_ms) = (String::new(), Some(offset as u32 % 3 * 1000));
-                    let offset =
-                        CommittedOffset { offset, leader_epoch: 1, metadata, retention_ms, is_reset: offset % 2 == 0 };
+                    let offset = CommittedOffset {
+                        offset,
+                        leader_epoch: 1,
+                        metadata,
+                        retention_ms,
+                        is_reset: offset % 2 == 0,
+                    };
                     let offsets = vec![(PartitionId { topic_id, index }, offset)];
                     GroupCommand::CommitOffsets { key, offsets }
                 }

@@ -14,7 +14,7 @@ use crate::target::Target;
 pub struct RecordSummary {
     min_timestamp: i64,
     max_timestamp: i64,
-    has_null_key: bool,
+    pub has_null_key: bool,
 }
 
 impl Default for RecordSummary {

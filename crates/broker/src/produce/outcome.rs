@@ -35,6 +35,8 @@ pub(super) struct PartitionAppend {
     pub is_forwarded: bool,
     /// A sequence error is final, if the batch has a transaction.
     pub is_gap_confirmed: bool,
+    /// See [`super::validate::PreparedBatch::may_be_repartitioned`].
+    pub may_be_repartitioned: bool,
     pub result: Result<Appended>,
 }
 
@@ -49,6 +51,7 @@ impl PartitionAppend {
             shard_error: None,
             is_forwarded: false,
             is_gap_confirmed: false,
+            may_be_repartitioned: false,
             result: Err(RequestError::timed_out("")),
         }
     }

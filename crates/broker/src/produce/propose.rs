@@ -42,7 +42,8 @@ impl ShardEntries {
         partition_index: usize,
         append: &mut PartitionAppend,
     ) {
-        let PreparedBatch { key, item, batch, evidence, refusal } = prepared;
+        let PreparedBatch { key, item, batch, evidence, refusal, may_be_repartitioned } = prepared;
+        append.may_be_repartitioned = may_be_repartitioned;
         if let Some(refusal) = refusal {
             append.result = Err(refusal);
         }

@@ -76,6 +76,11 @@ impl TransactionalSender {
             {
                 error.code = ResponseError::NotEnoughReplicas.code();
             }
+            if append.may_be_repartitioned
+                && append.shard_error == Some(AppendError::UnconfirmedAfterAbort)
+            {
+                append.result = Err(AppendError::AmbiguousAfterAbort.into());
+            }
             let target = &outcome.topics[append.topic_index].1;
             let Some(producer) = self.find_refused_producer(append, target) else { continue };
             let recording = match last_recording.take() {

@@ -39,6 +39,8 @@ pub(super) struct PreparedBatch {
     pub evidence: Option<BatchEvidence>,
     /// The answer unless the shard has stored the batch, which `item` then only looks up.
     pub refusal: Option<RequestError>,
+    /// After a retriable error, the client can send its records to other partitions, or omit them.
+    pub may_be_repartitioned: bool,
 }
 
 pub(super) async fn prepare_batch(
@@ -143,7 +145,16 @@ pub(super) async fn prepare_batch(
         may_skip_sequences: history.may_skip_sequences,
         stored_digest: history.stored_digest,
     });
-    Ok(PreparedBatch { key: (class, shard_id), item, batch, evidence, refusal })
+    let may_be_repartitioned =
+        item.presumes_session && summary.has_null_key && target.get_placement().partition_count > 1;
+    Ok(PreparedBatch {
+        key: (class, shard_id),
+        item,
+        batch,
+        evidence,
+        refusal,
+        may_be_repartitioned,
+    })
 }
 
 /// Returns the refusal of a batch that an earlier attempt can have stored, under other limits.

@@ -16,7 +16,11 @@ use crate::replica::Replica;
 /// Few producers, epochs and sequences give appends, retries and refusals within one entry.
 fn generate_entry(cluster: &Cluster, topic_id: u64, random: &mut StdRng) -> Bytes {
     if random.random_ratio(1, 100) {
-        return encode(&ShardCommand::AllocateProducerId { time_ms: 1, needs_tag: false, is_fork_work: false });
+        return encode(&ShardCommand::AllocateProducerId {
+            time_ms: 1,
+            needs_tag: false,
+            is_fork_work: false,
+        });
     }
     let (mut items, mut evidence, mut batches) = (Vec::new(), Vec::new(), Vec::new());
     for _ in 0..random.random_range(1..4) {

@@ -190,7 +190,11 @@ fn producer_ids_are_unique_across_shards_restarts_and_clock_jumps() {
         for shard_index in 0..2 {
             match cluster.commit_to_shard(
                 shard_index,
-                &ShardCommand::AllocateProducerId { time_ms, needs_tag: false, is_fork_work: false },
+                &ShardCommand::AllocateProducerId {
+                    time_ms,
+                    needs_tag: false,
+                    is_fork_work: false,
+                },
             ) {
                 ShardOutput::ProducerId(id) => assert!(id >= 0 && producer_ids.insert(id)),
                 output => panic!("an allocation returned {output:?}"),

@@ -13,8 +13,13 @@ use uuid::Uuid;
 
 use crate::{CommittedOffset, KafkaResult};
 
-pub(super) const NO_OFFSET: CommittedOffset =
-    CommittedOffset { offset: -1, leader_epoch: -1, metadata: String::new(), retention_ms: None, is_reset: false };
+pub(super) const NO_OFFSET: CommittedOffset = CommittedOffset {
+    offset: -1,
+    leader_epoch: -1,
+    metadata: String::new(),
+    retention_ms: None,
+    is_reset: false,
+};
 /// `RD_KAFKA_OFFSET_STORED`. If its assignment has changed since the request, librdkafka starts an
 /// unstable partition at the response's offset: -1 applies `auto.offset.reset`, and this one asks again.
 const STORED_OFFSET: i64 = -1000;

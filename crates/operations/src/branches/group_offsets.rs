@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use forklog_access::{LogAccess, Principal};
 use forklog_api::{BRANCH_SEPARATOR, BranchSummary, matches_any_pattern};
-use forklog_cluster::protocol::{GetCopiedOffsets, GroupOffsets, ListGroupOffsets, RecordBranchTopicDeletion};
+use forklog_cluster::protocol::{
+    GetCopiedOffsets, GroupOffsets, ListGroupOffsets, RecordBranchTopicDeletion,
+};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::catalog::CopiedOffsets;
 use forklog_core::fork::{CopiedOffset, ForkDescriptor, TransactionSelection};

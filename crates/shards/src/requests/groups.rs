@@ -1,6 +1,8 @@
 //! Requests about consumer groups' offsets.
 
-use forklog_cluster::protocol::{GetGroupOffsets, ListGroupOffsets, RecordBranchTopicDeletion, ResponseTo};
+use forklog_cluster::protocol::{
+    GetGroupOffsets, ListGroupOffsets, RecordBranchTopicDeletion, ResponseTo,
+};
 use forklog_core::shard::ShardCommand;
 use forklog_groups::GroupCommand;
 use forklog_replication::Priority;

@@ -22,7 +22,11 @@ pub(super) async fn allocate_producer_id(
     match service.commit_to_shard(class.get_priority(), shard_id, &command).await? {
         ShardOutput::ProducerId(plain_id) => {
             let cluster_uid = service.cluster.map.load().cluster_uid;
-            Ok(if cluster_uid == 0 { plain_id } else { tag_producer_id(plain_id, cluster_uid, needs_tag) })
+            Ok(if cluster_uid == 0 {
+                plain_id
+            } else {
+                tag_producer_id(plain_id, cluster_uid, needs_tag)
+            })
         }
         ShardOutput::TransactionRefused(error) => Err(error.into()),
         output => unreachable!("an allocation returned {output:?}"),
