@@ -80,7 +80,7 @@ librdkafka 2.16 sends EndTxn once it has sent AddPartitionsToTxn, whatever becam
 fatal `INVALID_TXN_STATE`, as 0.3% of the transactions did behind a proxy that dropped connections. `test_abort_succeeds_after_a_lost_addition` shows it.
 
 The refusal stays. A client that has missed the response to its commit, and then aborts, sends the same request on a new connection. A success would make its application repeat committed records.
-librdkafka does that only after a permanent error of the repeated commit, but the outcome would then rest on recognizing the client. The changelog of librdkafka 2.17 has a fix (#5678), which we have not tested.
+librdkafka does that only after a permanent error of the repeated commit, but the outcome would then rest on recognizing the client. librdkafka 2.17 has a fix (#5678), and passes that test.
 
 ## "Skipped sequence numbers"
 

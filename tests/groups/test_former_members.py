@@ -1,15 +1,19 @@
 """Groups whose topic is recreated, or whose member has lost its membership."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterator
 
+import aiokafka
 import confluent_kafka
 import pytest
+from confluent_kafka.admin import AdminClient, NewTopic
 from kafka.protocol.consumer import HeartbeatRequest
 from kafka.protocol.metadata import FindCoordinatorRequest
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, run_cluster
+from support.proxy import HookProxy
 from support.raw import Connection, retry_request
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -42,6 +46,61 @@ def test_running_group_starts_at_the_first_record_of_a_recreated_topic(
     with open_consumer() as successor:
         partition = confluent_kafka.TopicPartition(name, 0)
         assert successor.committed([partition], TIMEOUT_S)[0].offset == 3
+
+
+@pytest.mark.parametrize("protocol", ["classic", "consumer"])
+def test_running_group_of_a_branch_starts_at_the_first_record_of_a_recreated_topic(
+    cluster: Cluster, confluent: ConfluentClient, name: str, protocol: str
+) -> None:
+    confluent.create_topic(name, 1)
+    config = cluster.run_command("branch", "create", name, f"--topics={name}")["kafka_config"]
+    admin = AdminClient(config)
+
+    def open_consumer(group_id: str) -> contextlib.closing[confluent_kafka.Consumer]:
+        settings = {"group.id": group_id, "group.protocol": protocol}
+        return contextlib.closing(confluent_kafka.Consumer(config | settings))
+
+    with open_consumer("running") as member:
+        member.subscribe([name])
+        wait_until(lambda: member.poll(0.1) is None and member.assignment(), "the assignment")
+        admin.delete_topics([name])[name].result(TIMEOUT_S)
+    admin.create_topics([NewTopic(name, 1)])[name].result(TIMEOUT_S)
+    partition = confluent_kafka.TopicPartition(name, 0)
+    with open_consumer("running") as successor, open_consumer("new") as other:
+        first_offset, _ = successor.get_watermark_offsets(partition, TIMEOUT_S)
+        assert successor.committed([partition], TIMEOUT_S)[0].offset == first_offset
+        assert other.committed([partition], TIMEOUT_S)[0].offset == confluent_kafka.OFFSET_INVALID
+
+
+def test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    confluent.create_topic(name, 1)
+    confluent.produce_values(name, {0: [b"order"] * 10})
+
+    def reset_group() -> None:
+        command = ["group", "reset-offsets", name, f"--topic={name}", "--to=start"]
+        wait_until(lambda: cluster.attempt_command(*command).returncode == 0, "the reset")
+        proxy.close_connections()
+
+    async def process_records() -> None:
+        async with aiokafka.AIOKafkaConsumer(
+            name,
+            bootstrap_servers=proxy.bootstrap_servers,
+            group_id=name,
+            auto_offset_reset="earliest",
+            enable_auto_commit=False,
+            max_poll_interval_ms=1000,
+            heartbeat_interval_ms=200,
+        ) as consumer:
+            await consumer.getone()
+            await asyncio.to_thread(reset_group)
+            with pytest.raises(aiokafka.errors.CommitFailedError):
+                await consumer.commit()
+            assert await consumer.committed(aiokafka.TopicPartition(name, 0)) == 0
+
+    with contextlib.closing(HookProxy(cluster)) as proxy:
+        asyncio.run(asyncio.wait_for(process_records(), 2 * TIMEOUT_S))
 
 
 def test_replay_node_remembers_that_its_client_has_lost_its_membership(

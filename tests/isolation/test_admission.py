@@ -15,6 +15,8 @@ from support.clients import ConfluentClient
 from support.cluster import Cluster, run_cluster
 from support.http import HttpClient
 from support.raw import RawClient, build_batch, build_produce
+from support.transactions import start_producer
+from support.waiting import TIMEOUT_S
 
 CLIENT_ID = "agent-admission"
 PRODUCE_API_KEY = 0
@@ -112,6 +114,21 @@ def test_storage_nodes_charge_a_producer_id_through_a_replay_node(tmp_path: Path
         ConfluentClient(cluster.bootstrap_servers).create_topic("orders")
         with contextlib.closing(RawClient(cluster)) as raw:
             assert measure_cost(cluster, raw.allocate_producer_id) >= 16 << 10
+
+
+def test_abort_is_charged_for_each_partition(
+    cluster: Cluster, agent: HttpClient, name: str
+) -> None:
+    partition_count, participant_bytes, fork = 500, 512, f"{name}-fork"
+    cluster.create_topic(name, partition_count)
+    agent.create_fork(fork, name)
+    producer = start_producer(cluster, name, **{"client.id": CLIENT_ID})
+    producer.begin_transaction()
+    for partition in range(partition_count):
+        producer.produce(fork, b"value", partition=partition)
+    assert producer.flush(TIMEOUT_S) == 0
+    cost = measure_cost(cluster, partial(producer.abort_transaction, TIMEOUT_S))
+    assert cost >= partition_count * participant_bytes
 
 
 def test_every_route_is_charged(cluster: Cluster, agent: HttpClient, topic: str, fork: str) -> None:

@@ -1,4 +1,4 @@
-"""A forced recovery repeats no producer ID, although a burst has taken those of later seconds."""
+"""A forced recovery repeats no producer ID of a burst."""
 
 import contextlib
 from pathlib import Path

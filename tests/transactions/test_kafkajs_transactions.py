@@ -1,6 +1,7 @@
 """Transactions of kafkajs, which never repeats EndTxn, and partitions each retry again."""
 
 import contextlib
+import json
 import queue
 import socket
 import subprocess
@@ -145,6 +146,32 @@ def test_lost_response_after_an_abort_fails_no_transaction(
     steps = ["transaction.commit()", "begin()", "send('3')", "transaction.commit()"]
     assert set(run_steps(*steps)) == {"ok"}
     assert read_committed(cluster, topic) == [b"0", b"1", b"2", b"3"]
+
+
+@pytest.mark.parametrize("has_keys", [False, True])
+def test_reconnection_within_a_transaction_after_an_abort_loses_no_record(
+    cluster: Cluster, name: str, run_steps: RunSteps, has_keys: bool
+) -> None:
+    """One partition accepts the new connection as its first, and the others do not."""
+    cluster.create_topic(name, 3)
+    cluster.wait_until_healthy()
+
+    def format_send(values: list[str], partitions: list[int]) -> str:
+        messages = [{"value": value} for value in values]
+        messages = [item | {"key": item["value"]} if has_keys else item for item in messages]
+        messages += [{"value": "other", "key": "", "partition": index} for index in partitions]
+        return f"transaction.send({{ topic, messages: {json.dumps(messages)} }})"
+
+    values = [str(index) for index in range(10)]
+    steps = ["begin()", format_send([], [0, 1, 2]), "transaction.abort()"]
+    steps += ["begin()", format_send([], [0, 1, 2]), "transaction.commit()"]
+    steps += ["begin()", format_send([], [0, 1]), "producer.disconnect()", "producer.connect()"]
+    assert set(run_steps(*steps)) == {"ok"}
+    results = run_steps(format_send(values, []), "transaction.commit()")
+    assert results == ["ok" if has_keys else "INVALID_TXN_STATE"] * 2
+    start_producer(cluster, name)
+    stored = [value.decode() for _, _, value, _ in read_contents(cluster, name).values()]
+    assert sorted(value for value in stored if value != "other") == (values if has_keys else [])
 
 
 def select_group_id(raw: RawClient, name: str) -> str:

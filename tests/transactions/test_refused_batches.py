@@ -22,9 +22,9 @@ LARGE_VALUE = b"x" * 20_000
 
 
 class KafkaPythonProducer:
-    def __init__(self, cluster: Cluster | HookProxy, name: str) -> None:
+    def __init__(self, cluster: Cluster | HookProxy, name: str, **config: Any) -> None:
         self.producer = kafka.KafkaProducer(
-            bootstrap_servers=cluster.bootstrap_servers, transactional_id=name
+            bootstrap_servers=cluster.bootstrap_servers, transactional_id=name, **config
         )
         self.producer.init_transactions()
 
@@ -123,14 +123,32 @@ def test_commit_fails_after_the_recreation_of_a_topic(
     assert read_committed(cluster, topic) == []
 
 
+@pytest.mark.parametrize("api_version", [None, (2, 3)])
 def test_kafka_python_commits_the_parts_of_an_oversized_batch(
-    cluster: Cluster, name: str, limited_topic: str
+    cluster: Cluster, name: str, limited_topic: str, api_version: tuple[int, int] | None
 ) -> None:
     values = [bytes([index]) * 4000 for index in range(3)]
-    with contextlib.closing(KafkaPythonProducer(cluster, name)) as producer:
+    producer = KafkaPythonProducer(cluster, name, api_version=api_version, linger_ms=200)
+    with contextlib.closing(producer):
         producer.run_call("begin_transaction")
         commit_records(producer, [(limited_topic, value) for value in values])
     assert read_committed(cluster, limited_topic) == values
+
+
+def test_unrecognized_kafka_python_reports_no_commit_after_a_sequence_error(
+    cluster: Cluster, name: str, topic: str, limited_topic: str
+) -> None:
+    """The oversized record leaves a gap in its partition's sequences."""
+    producer = KafkaPythonProducer(cluster, name, api_version=(2, 3), client_id="billing")
+    with contextlib.closing(producer):
+        producer.run_call("begin_transaction")
+        for value in [b"first", LARGE_VALUE]:
+            producer.run_call("send", limited_topic, value)
+            producer.run_call("flush")
+        with pytest.raises(CLIENT_ERRORS):
+            commit_records(producer, [(topic, b"debit"), (limited_topic, b"credit")])
+    start_producer(cluster, name)
+    assert read_committed(cluster, topic) == []
 
 
 @pytest.mark.parametrize("cause", ["size", "recreation"])

@@ -186,3 +186,23 @@ fn checkpoint_keeps_the_epoch_of_a_group_that_is_gone() {
     assert_eq!(restored, store);
     assert_ne!(restored, GroupStore::default());
 }
+
+#[test]
+fn branches_keep_only_their_latest_topic_deletions() {
+    let mut store = GroupStore::default();
+    let create_key = |topic_id: u64| GroupKey {
+        namespace: format!("branch-{topic_id}"),
+        group_id: "billing".into(),
+    };
+    for topic_id in 1..=1030 {
+        let (key, scope) = (create_key(topic_id), Scope::Primary);
+        let members = vec![MemberRecord { log_ids: vec![topic_id, 0], ..Default::default() }];
+        let membership = Some(Arc::new(Membership { members, ..Default::default() }));
+        store.apply(GroupCommand::StoreMembership { key: key.clone(), scope, membership }, 0);
+        let (namespace, name) = (key.namespace.clone(), "orders".into());
+        store.apply(GroupCommand::RecordBranchTopicDeletion { namespace, topic_id, name }, 0);
+        store.apply(GroupCommand::StoreMembership { key, scope, membership: None }, 0);
+    }
+    let kept_ids = (1..=1030).filter(|&id| store.get_group(&create_key(id)).is_some());
+    assert!(kept_ids.eq(7..=1030));
+}

@@ -36,6 +36,9 @@ asks B again and keeps A's answer. If B also listed the shard that it has lost, 
 The audit of 0.4.0 proposed that a shard's first live voter lists it, for `group_list_retries_one_node`. That was not built. Each node has its own view of the live nodes, so two can
 disagree on that voter, and a node that returns would list groups before clients know it. Every change of the broker list would then need the refusals above.
 
+A review by someone other than the author tried refusing both histories: B refuses a client until that client has asked A again. The first history then ends with an error, as it should.
+But a client that asks the nodes in turn, and stops at an error, would never reach A. Ending that refusal after a time only moves the bound again. So the argument holds.
+
 **Tests.** `test_group_list_is_complete_if_metadata_lacks_a_coordinator`, `each_node_lists_all_groups_for_java`, `group_list_is_complete_while_its_coordinator_is_replaced` and `stock_client_must_reconnect_to_list_groups_after_an_election`.
 
 **Cost.** A listing by Java takes a request from each node to each coordinator (not measured). No list while such a shard has no leader. With a node killed every 10 s, 442 of librdkafka's 1,272 listings failed, and none of the command's 641.

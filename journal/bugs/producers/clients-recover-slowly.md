@@ -10,3 +10,8 @@
 | `sarama_producer_stalls`: sarama fails sends for 10 s, and 1.22 abandons a partition | [Its circuit breaker, and its end-of-retries marker](../../testing/client-fault-matrix.md) | Report it upstream |
 | kafka-python 3.0's `commit_transaction` hangs once its coordinator refuses a connection, and aiokafka's producer ends if a node dies during its lookup | kafka-python drops the request after the exception, and aiokafka takes the failure for fatal | Report them upstream |
 | Kafka Connect's retry can store a record twice in its three internal topics | Connect turns idempotence off | None is known |
+
+`tests/transactions/test_python_client_faults.py` shows the two transactional cases. No response precedes either failure, so only the clients can fix them. These are their newest releases:
+
+- In kafka-python 3.0.13, `Sender._maybe_send_pending_request` queues its request again only if `target_node` is `None`. When `await_ready` raises, the handler leaves `target_node` set, and the request is dropped.
+- In aiokafka 0.15.0, `Sender._find_coordinator` retries three errors. `KafkaConnectionError` is not among them, and ends the sender's task.

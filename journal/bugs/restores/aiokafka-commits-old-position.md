@@ -10,19 +10,23 @@
 After a LeaveGroup they pass while no other connection has changed those offsets. The first version compared all offsets of the group, so one commit of another
 partition refused the client for good (`former_member_cannot_commit`, by a model-written tester; `member_that_has_left_commits_after_a_change_of_other_offsets`). A replay node keeps that state across a change of coordinator. No format changes.
 
-**What remains** is an open bug: the connection fails between the loss of the membership and the commit. With manual commits, that interval is the application's
-whole stall, so a rolling restart suffices. A model-written tester showed that with `former_member_undoes_reset_after_restart`, in 3 of 3 runs.
+**A new connection** knew nothing of that, so a rolling restart during the application's stall still undid a reset. A model-written tester showed it with
+`former_member_undoes_reset_after_restart`, and refuted the argument that this commit looks like an operator's: reset tools send other versions of ApiVersions and OffsetCommit.
 
-The manual first called it a limit, since the commit looks like an operator's reset. That tester refuted the argument: a reset tool differs from aiokafka in its
-ApiVersions and OffsetCommit versions, so the other history needs an aiokafka consumer that assigns its own partitions. The fix to try refuses both: store a mark with an offset
-from a reset or a restore, and refuse an aiokafka connection's commit over it that has neither a membership nor an earlier OffsetFetch.
+From protocol 7, an offset has a mark if a client other than aiokafka has set it without a generation, or if a restore has found it in a group that has had members.
+aiokafka's commit without a generation cannot replace it on a connection that has not fetched the group's offsets. The next accepted commit clears the mark.
+A mark for the whole group was rejected by reasoning: another library that commits other partitions would refuse aiokafka after each reconnection.
+
+**What remains** needs that lost connection too. The offset has no mark if it was deleted, if the backup lacks it, if aiokafka has reset it, or if a member has committed since the reset.
+The commit then equals that of an aiokafka consumer with its own assignment after a reconnection. Refusing both would stop such a consumer for good, since it never fetches its offsets again.
 
 Two wider rules were not built. Refusing all such commits after a restore until a member has joined also refuses the reset with a stock tool, just when it is needed.
 Refusing by client ID and host refuses an admin client that has its library's default ID.
 
-**Tests.** `test_running_aiokafka_member_continues_from_the_restored_offset`, `former_member_does_not_undo_a_reset` and `test_replay_node_remembers_that_its_client_has_lost_its_membership`.
+**Tests.** `test_running_aiokafka_member_continues_from_the_restored_offset`, `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection`, `former_member_on_a_new_connection_replaces_no_reset_or_restored_offset` and `test_replay_node_remembers_that_its_client_has_lost_its_membership`.
 
 **Cost.** An evicted aiokafka member gets the records since its last commit again. A former member that assigns its own partitions at explicit offsets must fetch the group's offsets before it commits.
+So must an aiokafka consumer with its own assignment whose first commit after a reset is on a new connection. Its commits on such a connection take a confirmed read, and a mark takes 13 bytes on disk. Not measured.
 
 One run of each client unsubscribed, assigned its own partition, and committed. Java, kafka-python and aiokafka now get `CommitFailed` if another client has committed that partition in between and they
 seek to an explicit offset. They pass without that other commit, or if they start at the group's offset. librdkafka gets `UNKNOWN_MEMBER_ID` in all three cases, as in release 0.4. kafkajs cannot assign its own partitions.

@@ -6,8 +6,8 @@
 
 **Cause.** Only the first 128 IDs that a shard issued in one second had room for the cluster's tag. A transactional ID kept an untagged one in all later epochs.
 
-**Fix.** From protocol 7, the shard continues with the IDs of the next second, and a new epoch replaces an untagged ID.
+**Fix.** From protocol 7, further IDs have a layout of their own, with the tag, and a new epoch replaces an untagged ID.
 
-**Tests.** `burst_continues_with_the_tagged_ids_of_later_seconds`, `initialization_replaces_a_producer_id_without_a_tag`.
+**Tests.** `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production`, `initialization_replaces_a_producer_id_without_a_tag`.
 
-**Cost.** A shard issues 128 IDs a second, and [further producers wait](../producers/recovery-repeats-producer-id.md). Not measured.
+**Cost.** [A limit on the IDs of each second](../producers/agent-delays-production-producer.md). Not measured.

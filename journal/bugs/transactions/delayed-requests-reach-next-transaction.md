@@ -19,6 +19,10 @@ A group's leader records each abort, and refuses the offsets of that epoch from 
 
 **What remains.** kafkajs's EndTxn is still refused on a connection that has been idle since before its coordinator moved there: a delayed EndTxn of the previous transaction looks the same. Its additions are not refused for a move alone, since a retry can lose records, so one that is delayed while the coordinator moves away and back can still time out a transaction.
 
+Two fixes of that EndTxn were reasoned, and not built. kafkajs starts no transaction after a failed EndTxn, so its own needs no confirmation. But other clients without a software name repeat theirs,
+and a wrong guess would commit a part of a transaction. Or the other nodes could refuse its FindCoordinator, which precedes each EndTxn, until it asks the coordinator on that connection.
+That is safe, but would stop any client without a name that keeps asking one node.
+
 **Tests.** `tests/transactions/test_delayed_coordinator_requests.py`; `test_commit_succeeds_on_a_new_connection` and `test_delayed_offsets_of_an_abort_do_not_join_the_next_transaction` in `test_kafkajs_transactions.py`.
 
 **Cost.** One more call between nodes for each coordinator request through a replay node. Not measured.

@@ -10,7 +10,10 @@
 
 **Rejected,** by reasoning: letting the node repeat the batch while its connection is open. A proxy keeps the node's end open after the client has left, as the tests' does.
 
-**What remains.** A delayed batch of the aborted transaction can commit if kafkajs adds its partition, and a second fault keeps each of its own batches from that log, and it commits anyway. That takes records without a key or partition, or an application that ignores a failed `send`. A reconnection in the middle of a later transaction still gets the retriable error.
+**A reconnection within a later transaction** still got the retriable error, so that transaction could lose records in the same way. The node now makes the error final, and records it,
+if the batch has a record without a key and the topic has several partitions. Records with keys are repeated as before.
+
+**What remains.** A delayed batch of the aborted transaction can commit if kafkajs adds its partition, and a second fault keeps each of its own batches from that log, and it commits anyway. That takes records without a key or partition, or an application that ignores a failed `send`.
 
 `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` shows it, and is expected to fail. It passes on release 0.4, which has the loss above instead.
 No fix for both was found. A log receives the same request, with the same epoch and sequence, on a connection without an earlier request, in two histories:
@@ -21,6 +24,17 @@ No fix for both was found. A log receives the same request, with the same epoch 
 In both, kafkajs then sends nothing more to that log, and commits. Only a refusal tells them apart, and kafkajs cannot start a new epoch.
 The connection's age or its closure would show most delayed batches, but none that a proxy holds. That was reasoned, and not built.
 
-**Tests.** `test_send_to_several_partitions_is_exact_after_an_abort` and `test_delayed_batch_that_arrives_first_commits_only_if_it_equals_the_own_one` in `tests/transactions/test_kafkajs_transactions.py`.
+A review by someone other than its author tried to break this argument, against the source of kafkajs 2.2, and found that it holds. These options were reasoned, and not built:
 
-**Cost.** After an abort, kafkajs must abort a transaction in which it uses a new connection and then loses it, [unless its batch was stored](kafkajs-stops-after-lost-response.md). Not measured.
+| Option | Why it fails |
+| --- | --- |
+| Refuse both histories, by fencing the epoch at the abort | It is safe. But kafkajs sends InitProducerId once, so each abort would end the producer, without any fault. |
+| Refuse the batch once, and commit only if it is then repeated | A send without keys is not repeated alike. Its transaction aborts, and that abort needs the next confirmation. |
+| Do that only in a log that was added to the aborted transaction and got no batch | It passes the test above, and fixes nothing else: the delayed batch can follow a stored one, on the same connection. Each failed send would fail another transaction. |
+| Confirm only batches with keys | The retry partitions the whole send again, so one that mixes both kinds would lose records without a fault. |
+| Use the batch's timestamps | The application can set them, and no request has the client's time of the abort. |
+
+**Tests.** `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` and `test_delayed_batch_that_arrives_first_commits_only_if_it_equals_the_own_one` in `tests/transactions/test_kafkajs_transactions.py`.
+
+**Cost.** After an abort, kafkajs must abort a transaction in which it uses a new connection and then loses it, [unless its batch was stored](kafkajs-stops-after-lost-response.md).
+It must also abort one in which it reconnects or a leader moves, and then sends records without keys, even with a `partition`. Not measured.

@@ -261,6 +261,17 @@ fn initialization_replaces_a_producer_id_without_a_tag() {
 }
 
 #[test]
+fn agent_that_exhausts_its_producer_ids_leaves_some_to_production() {
+    let mut cluster = Cluster::new();
+    let initialize = |index| cluster.initialize(&create_key("agent-1", index), None).err();
+    assert_eq!((0..900).find_map(initialize), Some(TransactionError::NoProducerId));
+    assert!(cluster.initialize(&create_key("", "orders"), None).is_ok());
+    assert!(cluster.initialize(&create_key("agent-1", 0), None).is_ok(), "it keeps its ID");
+    cluster.time_ms += 1000;
+    assert!(cluster.initialize(&create_key("agent-1", "next"), None).is_ok());
+}
+
+#[test]
 fn agent_with_many_ids_evicts_only_its_own_idle_ones() {
     let mut cluster = Cluster::new();
     let keys = [("", "idle"), ("agent-1", "idle"), ("agent-2", "open"), ("agent-2", "idle")]
@@ -268,7 +279,10 @@ fn agent_with_many_ids_evicts_only_its_own_idle_ones() {
     let producers = keys.each_ref().map(|key| cluster.initialize(key, None).unwrap());
     cluster.add_logs(&keys[2], producers[2], 1).unwrap();
     for index in 0..MAX_KEY_COUNTS[1] {
-        cluster.initialize(&create_key("agent-2", index), None).unwrap();
+        // Each attempt advances the time.
+        while let Err(error) = cluster.initialize(&create_key("agent-2", index), None) {
+            assert_eq!(error, TransactionError::NoProducerId);
+        }
     }
     cluster.restart();
     assert_eq!(cluster.shards[0][1].shard.iter_coordinator_states().count(), 1 + MAX_KEY_COUNTS[1]);
