@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 from kafka.protocol.admin import DeleteGroupsRequest
 from kafka.protocol.consumer import OffsetCommitRequest
-from kafka.protocol.metadata import FindCoordinatorRequest
+from kafka.protocol.metadata import ApiVersionsRequest, FindCoordinatorRequest
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, run_cluster
@@ -73,3 +73,22 @@ def test_deletion_undoes_a_later_commit_only_if_its_sender_still_waits(
         abandoning.socket.shutdown(socket.SHUT_WR)
         assert abandoning.receive_response().results[0].error_code == COORDINATOR_LOAD_IN_PROGRESS
         assert waiting.call(deletion).results[0].error_code == 0
+
+
+def test_deletion_by_java_is_refused_once_after_a_later_commit(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    confluent.create_topic(name, 1)
+    coordinator = find_coordinator(cluster, "service", name)
+    address = f"{coordinator.host}:{coordinator.port}"
+    with (
+        contextlib.closing(Connection(address)) as consumer,
+        contextlib.closing(Connection(address)) as admin,
+    ):
+        commit_offset(consumer, name)
+        software = {"client_software_name": "apache-kafka-java", "client_software_version": "4.3.1"}
+        admin.call(ApiVersionsRequest(version=3, **software))
+        commit_offset(consumer, name)
+        deletion = DeleteGroupsRequest(version=1, groups_names=[name])
+        assert admin.call(deletion).results[0].error_code == COORDINATOR_LOAD_IN_PROGRESS
+        retry_request(lambda: admin.call(deletion).results[0])

@@ -38,6 +38,8 @@ pub(crate) struct Client {
     pub discovery: DiscoveryState,
     pub named_controller: NamedController,
     pub accept_time: Instant,
+    /// No request after the handshake was sent before this catalog index.
+    pub handshake_index: Option<u64>,
     /// From the group requests that this node has forwarded.
     pub peer_clock_readings: Arc<PeerClockReadings>,
     /// Set once a request was refused as late.
@@ -59,6 +61,7 @@ impl Client {
             can_use_aliases: false,
             profile: ClientProfile::default(),
             accept_time: Instant::now(),
+            handshake_index: None,
             named_controller: NamedController::default(),
             discovery: DiscoveryState::new(&access.cluster),
             peer_clock_readings: Arc::default(),
@@ -176,8 +179,14 @@ impl Client {
     /// A late request that is further back in the link looks like a retry if it arrives after the
     /// refusal. So the refusal ends the connection.
     pub fn handle_late_refusal<T>(&self, result: Result<T>) -> Result<T> {
-        self.late_refusal_flag.fetch_or(is_refused_as_late(&result), Ordering::Relaxed);
+        if is_refused_as_late(&result) {
+            self.record_late_refusal();
+        }
         result
+    }
+
+    pub fn record_late_refusal(&self) {
+        self.late_refusal_flag.store(true, Ordering::Relaxed);
     }
 
     /// Whether the connection ends after the responses that are due.

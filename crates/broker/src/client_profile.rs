@@ -121,6 +121,11 @@ impl ClientProfile {
         self.is_forklog_client
     }
 
+    /// Whether it repeats a group's deletion or reset after COORDINATOR_LOAD_IN_PROGRESS.
+    pub fn retries_group_refusals(&self) -> bool {
+        self.is_forklog_client || self.library == ClientLibrary::Java
+    }
+
     /// Whether the client looks up the address of a leader that a Fetch response names without one.
     /// kafka-python raises an error instead. aiokafka's Fetch versions have no such field.
     pub fn resolves_leader_hints(&self) -> bool {

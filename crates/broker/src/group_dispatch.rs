@@ -20,7 +20,7 @@ pub(crate) fn prepare_group_request(
     connection_flags: &ConnectionFlags,
     key: ApiKey,
 ) -> io::Result<()> {
-    if client.profile.is_forklog_client() {
+    if client.profile.retries_group_refusals() {
         connection_flags.set_flag(ConnectionFlag::RetriesRefusals);
     }
     if key == ApiKey::ListGroups {

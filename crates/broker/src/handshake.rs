@@ -73,7 +73,8 @@ impl Handshake<'_> {
             }
             let first_request = self.identify_principal(&mut stream, &mut slot).await?;
             self.reader.set_max_request_size(MAX_REQUEST_SIZE);
-            self.reader.record_handshake();
+            self.client.handshake_index =
+                Some(self.reader.origin_tracker.get_origin().catalog_index);
             let has_own_password_reset = self.client.has_own_password_reset.clone();
             let stream = slot.guard_stream(&self.client.principal, has_own_password_reset, stream);
             Ok((stream, first_request))

@@ -1,7 +1,7 @@
 # Stricter rules for late requests refuse admin clients without a fault
 
 **Found by** the audit of 0.4.0, which showed that three limits are bugs: `late_deletion_erases_commit`, `test_request_after_a_response_counts_as_recent`, and
-`admin_clients_take_turns` with `active_admin_refused_after_reuse`. **They are still open.**
+`admin_clients_take_turns` with `active_admin_refused_after_reuse`. **They are open, apart from the two parts under "What was kept".**
 
 **Cause.** A Kafka request has no send time, and most admin clients do not repeat a refused one.
 
@@ -22,10 +22,41 @@ Five admin clients ran at once on their defaults, against three nodes without a 
 | 12 by two clients in turn | 5, 5, 0 | 0, 0, 0 | 0, 6, 0 | 7, 6, 7 | 0, 0, 0 |
 | The same, each after DescribeConfigs | 0, 6, 0 | 0, 0, 0 | 0, 6, 0 | 5, 6, 8 | 0, 0, 0 |
 
-**Why none was kept.** Changes 1 and 2 alone fail every ordinary deletion or reset by librdkafka and kafka-python. Change 3 removes most of those refusals, but a request can cross the close:
+**Why the prototype was not kept.** Changes 1 and 2 alone fail every ordinary deletion or reset by librdkafka and kafka-python. Change 3 removes most of those refusals, but a request can cross the close:
 both failed deletions in its column were closed connections. Any request can, also one that has nothing to do with the change. It also closes the bootstrap connections of consumers
 and producers, and does nothing after an expired session or a commit without membership. Why it did not help aiokafka was not traced.
 
-**What to try next.** Close only a connection that has sent an administration request, and only for a group or topic whose change would refuse it. That needs the name in the broadcast.
+**What was kept.** Java repeats a refusal, as its column shows, so it gets change 1 (`test_deletion_by_java_is_refused_once_after_a_later_commit`). An idempotent producer's
+[appends](pipelined-append-reaches-newer-log.md) get change 2, without a close.
 
-**Cost.** None, since nothing changed.
+## Why no server can do both
+
+The claim is that no server both stops every late request, and completes every call of a run without faults, for a client with these properties. librdkafka's admin client has all three.
+
+- It sends a call's request once, and reports any error or lost connection to its caller.
+- The request has no send time and no value from an earlier response.
+- It keeps its connection after a timeout, and sends on any connection that it believes to be open.
+
+Let X be the request: a group's deletion, or a lower retention. Let Y be another client's conflicting change: a commit, or a higher retention. The admin client's connection is open and idle at time 0, and the server acknowledges Y at time 3.
+
+1. The client sends X at 4, and waits.
+2. It sends X at 0.1 and reports a timeout at 2. The network holds X until 4, and the other client sends Y because of that timeout.
+
+Until X arrives, the server's inputs are equal, and so is all that it does. It has these choices:
+
+| The server | Fails in |
+| --- | --- |
+| Runs X | History 2, which loses Y. |
+| Refuses X, whatever the error | History 1, which has no fault. |
+| Holds X until the connection proves to be alive or current | Both get the same proof. The client is alive in both, and acknowledges the same packets. The protocol has no request from a server, and a later request of the client follows X in both. If none comes, the hold is a refusal. |
+| Closes the connection before X arrives | History 3: as 1, but the client sends its request just before the close reaches it. That request can be any call, also one that has nothing to do with Y. |
+
+Delaying Y's acknowledgement until the client has confirmed the close does not remove history 3, since the client's calls do not depend on Y. Neither does running the request that crosses the close, because its response
+cannot follow the close. Choosing the connections by name does not help: before its first deletion of a group, a client need not have named that group. And a server that never closes is in one of the first three rows.
+
+For a pipelined X, add a request R that is answered at 3.5. In history 1 the client sends R at 3.4 and X after its response. In history 2 it sends both at 0.1, and the network delivers them at the same times. The table is unchanged.
+
+So the choice is between a loss that needs a delay beyond the sender's timeout, and failures in plain use. A close makes those failures rarer for librdkafka, whose thread notices it at once, but spreads them to unrelated calls.
+The nodes refuse wherever the client repeats, or the conflict is with a request of the same kind. Nobody else has checked this argument yet.
+
+**Cost.** Java's deletion or reset takes one more attempt after a commit that follows its connection's last response.

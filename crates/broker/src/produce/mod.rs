@@ -7,6 +7,7 @@ mod new_epoch;
 mod outcome;
 mod propose;
 mod refused_transaction;
+mod request_age;
 mod resolve;
 mod respond;
 mod retries;

@@ -15,6 +15,7 @@ use forklog_kafka::records::BatchHeader;
 use forklog_logs::Target;
 
 use super::outcome::{RequestedTopic, ResolvedTopic};
+use super::request_age::RequestAge;
 use crate::client::Client;
 
 const MAX_CHECKED_ID_COUNT: usize = 256;
@@ -25,6 +26,7 @@ pub(super) struct TargetResolver {
     targets: HashMap<RequestedTopic, Target>,
     /// The targets that have passed the check for a reused name.
     checked_ids: HashSet<TopicId>,
+    age: RequestAge,
 }
 
 impl TargetResolver {
@@ -64,7 +66,7 @@ impl TargetResolver {
                 targets[index].1 = result;
             }
         }
-        for (_, result) in &mut targets {
+        for ((_, result), data) in targets.iter_mut().zip(&request.topic_data) {
             if let (Ok(Target::Topic(_)), Err(error)) = (&*result, &lease) {
                 *result = Err(error.clone());
             }
@@ -75,7 +77,8 @@ impl TargetResolver {
                 *result = Err(error);
             }
             if let Ok(target) = &*result
-                && let Err(error) = self.check_name_not_reused(client, target).await
+                && let Err(error) =
+                    self.check_name_not_reused(client, target, (data, request.acks)).await
             {
                 *result = Err(error);
             }
@@ -97,12 +100,24 @@ impl TargetResolver {
     }
 
     /// A target is checked once, since the connection's later requests are no older.
-    async fn check_name_not_reused(&mut self, client: &Client, target: &Target) -> Result<()> {
+    async fn check_name_not_reused(
+        &mut self,
+        client: &Client,
+        target: &Target,
+        (data, acks): (&TopicProduceData, i16),
+    ) -> Result<()> {
         let checked_ids = &mut self.checked_ids;
         if !target.may_have_predecessor() || checked_ids.contains(&target.get_id()) {
             return Ok(());
         }
-        client.check_name_not_reused(target).await?;
+        let names_id = !data.topic_id.is_nil() || client.profile.get_bound_fork_id().is_some();
+        // kafkajs gives a retry new sequences.
+        let is_repeatable =
+            acks != 0 && RequestAge::is_repeatable(data) && !client.profile.may_be_kafkajs();
+        match is_repeatable && !names_id {
+            true => Box::pin(self.age.check_name_not_reused(client, target, data)).await?,
+            false => client.check_name_not_reused(target).await?,
+        }
         if checked_ids.len() >= MAX_CHECKED_ID_COUNT {
             checked_ids.clear();
         }

@@ -40,8 +40,6 @@ impl RawRequest {
 pub(crate) struct RequestReader {
     frames: FrameReader,
     pub origin_tracker: OriginTracker,
-    /// No request after the handshake was sent before this catalog index.
-    handshake_index: Option<u64>,
     /// The memory of the frame that is being read, until it has `permit`.
     start_permits: Vec<BytePermit>,
     /// The memory of the frame that is being read, or of the last one until its request starts.
@@ -54,7 +52,6 @@ impl RequestReader {
         Self {
             frames: FrameReader::new(MAX_REQUEST_SIZE),
             origin_tracker: OriginTracker::new(environment, catalog_index),
-            handshake_index: None,
             start_permits: Vec::new(),
             permit: None,
         }
@@ -62,10 +59,6 @@ impl RequestReader {
 
     pub fn set_max_request_size(&mut self, max_size: usize) {
         self.frames.set_max_frame_size(max_size);
-    }
-
-    pub fn record_handshake(&mut self) {
-        self.handshake_index = Some(self.origin_tracker.get_origin().catalog_index);
     }
 
     /// Call it before the response is written.
@@ -121,7 +114,7 @@ impl RequestReader {
         client: &mut Client,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> io::Result<RawRequest> {
-        let Self { frames, origin_tracker, start_permits, permit, handshake_index } = self;
+        let Self { frames, origin_tracker, start_permits, permit } = self;
         // A wait for memory does not show that the socket is empty, so the tracker does not see it.
         let frame = match origin_tracker.observe_read(frames.peek_frame_size(stream)).await? {
             Some(frame_size) if frame_size > MAX_UNRESERVED_BYTES => {
@@ -135,7 +128,7 @@ impl RequestReader {
         client.set_client_id(header.client_id.as_deref().unwrap_or_default());
         client.principal.attempt.origin = Some(origin_tracker.get_origin());
         client.principal.attempt.handshake_index =
-            handshake_index.filter(|_| is_log_administration(&header));
+            client.handshake_index.filter(|_| is_log_administration(&header));
         Ok(RawRequest { header, body })
     }
 }
