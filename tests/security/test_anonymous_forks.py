@@ -42,3 +42,6 @@ def test_securing_a_cluster_confines_earlier_forks_and_branches(tmp_path: Path) 
         cluster.run_command("user", "alter", USER_NAME, "--read=")
         assert [read_status(user["token"], name) for name in names] == [403, 403, 200, 200]
         assert read_status(branch["token"], "orders") == 401
+        for name in ("child", "severed"):
+            cluster.run_command("fork", "drop", name)
+        assert [read_status(user["token"], name) for name in names[1::2]] == [403, 200]

@@ -5,6 +5,7 @@ import dataclasses
 import http.client
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -86,6 +87,7 @@ def test_only_services_are_served_without_the_controller(tmp_path: Path) -> None
             role: cluster.run_command("user", "create", role, f"--role={role}", "--read=*")["token"]
             for role in ("agent", "service")
         }
+        admin_token = cluster.run_command("user", "create", "operator", "--role=admin")["token"]
         cluster.wait_until_healthy()
         partitions = cluster.run_command("topic", "describe", "orders")["partitions"]
         index = next(item["partition"] for item in partitions if {4, 5} <= set(item["replicas"]))
@@ -97,5 +99,20 @@ def test_only_services_are_served_without_the_controller(tmp_path: Path) -> None
         cluster.kill_nodes([1, 2, 3])
         time.sleep(AGENT_LEASE_S)
         wait_until(lambda: wait_for_status(service, path) == 200, "the service's read")
-        assert wait_for_status(agent, path) == 503
-        assert list_partitions(cluster, 4, tokens["agent"]) == []
+        options = {"token": admin_token, "node_ids": [4]}
+        recover = ["recover", "--lost-nodes=1,2,3", "--survivors=4,5", "--accept-data-loss"]
+        # Each refusal takes seconds.
+        with ThreadPoolExecutor() as executor:
+            apis = [agent, open_api(cluster, 4, admin_token)]
+            statuses = executor.map(lambda api: wait_for_status(api, path), apis)
+            partition_lists = executor.map(
+                lambda token: list_partitions(cluster, 4, token), [tokens["agent"], admin_token]
+            )
+            recovery = executor.submit(
+                cluster.attempt_command, "cluster", *recover, "--timeout=4s", **options
+            )
+            wait_until(
+                lambda: cluster.attempt_command("cluster", "status", **options).stdout, "the status"
+            )
+        assert (list(statuses), list(partition_lists)) == ([503, 503], [[], []])
+        assert recovery.result().returncode == 1

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use forklog_api::CONFIG_ADMIN_NAME;
 use forklog_cluster::protocol::{Lookup, Resolve, TopicKey};
-use forklog_cluster::{Identity, RequestError, Result};
+use forklog_cluster::{Cluster, Identity, RequestError, Result};
 use forklog_core::TopicId;
 use forklog_core::catalog::{ClusterMap, ForkScope, UserReference};
 use forklog_core::fork::ForkDescriptor;
@@ -80,35 +80,26 @@ async fn find_revoked_reader(
     Ok(None)
 }
 
-/// Whether `fork` receives the new records of its root topic, through ancestors that still exist.
-async fn follows_topic(directory: &LogDirectory, mut fork: Arc<ForkDescriptor>) -> Result<bool> {
-    while fork.prefixes.is_continuous() && !fork.root_name.is_empty() {
-        if fork.parent_id == fork.placement.root_id {
-            return Ok(true);
-        }
-        match directory.revalidate(fork.parent_id).await {
-            Ok(Target::Fork { descriptor, .. }) => fork = descriptor,
-            Err(error) if !error.is_not_found() => return Err(error),
-            _ => break,
-        }
+/// Whether `fork` receives the new records of its root topic.
+fn follows_topic(fork: &ForkDescriptor) -> bool {
+    let mut is_follower = false;
+    if fork.prefixes.is_continuous() && !fork.root_name.is_empty() {
+        fork.prefixes.visit_rows(|_, row| is_follower |= row.get_follower_id(fork.id).is_some());
     }
-    Ok(false)
+    is_follower
 }
 
 impl Principal {
-    /// A fork that was created without a credential lists no source. Once authentication is required, this
-    /// principal's user needs the grant for the topic. Returns its name if it lacks that.
-    async fn find_unlisted_reader(
-        &self,
-        directory: &LogDirectory,
-        fork: &Arc<ForkDescriptor>,
-    ) -> Result<Option<String>> {
-        let (cluster, name) = (&directory.cluster, self.get_owner_name());
+    /// If the topic's first follower was created without a credential, no source names the topic. Once
+    /// authentication is required, this principal's user needs the grant. Returns its name if it lacks that.
+    fn find_unlisted_reader(&self, cluster: &Cluster, fork: &ForkDescriptor) -> Option<String> {
+        let (name, root_id) = (self.get_owner_name(), fork.placement.root_id);
         let is_refused = fork.prefixes.is_continuous()
             && cluster.is_authentication_required()
+            && fork.followed_sources.iter().all(|source| source.source_id != root_id)
             && !cluster.find_user(name).is_some_and(|user| user.can_read_topic(&fork.root_name))
-            && Box::pin(follows_topic(directory, fork.clone())).await?;
-        Ok(is_refused.then(|| name.into()))
+            && follows_topic(fork);
+        is_refused.then(|| name.into())
     }
 
     pub async fn authorize_followed_sources(
@@ -120,10 +111,8 @@ impl Principal {
         if matches!(self.get_fork_scope(), ForkScope::All) {
             return Ok(());
         }
-        let reader_name = match descriptor.followed_sources.is_empty() {
-            true => self.find_unlisted_reader(directory, descriptor).await?,
-            false => find_revoked_reader(directory, descriptor).await?,
-        };
+        let reader_name = (find_revoked_reader(directory, descriptor).await?)
+            .or_else(|| self.find_unlisted_reader(&directory.cluster, descriptor));
         let Some(reader_name) = reader_name else { return Ok(()) };
         let message = format!(
             "the continuous fork {} follows a topic or fork that the user {reader_name} may no longer read",

@@ -4,7 +4,7 @@ use std::fmt;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use forklog_api::{BRANCH_SEPARATOR, BRANCH_USER_PREFIX, Role};
+use forklog_api::{BRANCH_SEPARATOR, BRANCH_USER_PREFIX, CONFIG_ADMIN_NAME, Role};
 use forklog_cluster::protocol::{ForkUse, PartitionAddress, TopicKey, UsedForks};
 use forklog_cluster::{
     Cluster, Identity, RequestError, Result, TrafficClass, get_role_of_client_id,
@@ -115,11 +115,23 @@ impl Principal {
         Ok(())
     }
 
-    /// Like [`Self::check_unchanged`]. An agent also needs the controller's lease, which bounds how long
-    /// a node that is cut off can miss its revocation. Production must work without the controller.
+    /// Like [`Self::check_unchanged`]. An agent or a stored administrator also needs the controller's
+    /// lease, which bounds how long a node that is cut off can miss its revocation. Services must work
+    /// without the controller.
     pub async fn confirm_unchanged(&self, cluster: &Cluster) -> Result<()> {
-        if self.is_agent() && self.is_authenticated() {
-            cluster.wait_for_agent_lease().await?;
+        match self.role {
+            _ if !self.is_authenticated() => {}
+            Role::Agent => cluster.wait_for_agent_lease(TrafficClass::Fork).await?,
+            Role::Admin if &*self.name != CONFIG_ADMIN_NAME => {
+                cluster.wait_for_agent_lease(TrafficClass::Production).await.map_err(|_| {
+                    RequestError::not_leader(format!(
+                        "the controller has not confirmed that {} is still an administrator; retry, \
+                         or log in as {CONFIG_ADMIN_NAME}",
+                        self.name
+                    ))
+                })?
+            }
+            Role::Admin | Role::Service => {}
         }
         self.check_unchanged(cluster)
     }

@@ -33,7 +33,7 @@ pub(crate) const REPLAY_MAP_LEASE: LeaseDuration =
 const REPLAY_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 /// An append renews a lease that ends sooner, so that a steady producer never waits for one.
 const RENEWAL_MARGIN: Duration = Duration::from_millis(225);
-/// A node serves a revoked agent for this long at most, whichever nodes it reaches.
+/// A node serves a revoked agent or administrator for this long at most, whichever nodes it reaches.
 pub(crate) const AGENT_LEASE: LeaseDuration =
     LeaseDuration::from_holder_duration(Duration::from_secs(5));
 
@@ -168,11 +168,11 @@ impl Cluster {
     }
 
     /// Afterwards, the cached map has each revocation that is older than `AGENT_LEASE`.
-    pub async fn wait_for_agent_lease(&self) -> Result<()> {
+    pub async fn wait_for_agent_lease(&self, class: TrafficClass) -> Result<()> {
         if self.freshness.agent_lease.is_valid(self.environment.get_time_since_boot()) {
             return Ok(());
         }
-        Box::pin(self.read_map(Freshness::Linearizable(TrafficClass::Fork))).await.map(drop)
+        Box::pin(self.read_map(Freshness::Linearizable(class))).await.map(drop)
     }
 
     /// Whether the cached map may authorize a request. A revocation waits for each storage node, so

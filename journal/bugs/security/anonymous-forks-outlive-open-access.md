@@ -7,12 +7,12 @@ through a continuous fork that it had created without its token.
 
 **Cause.** An anonymous creation records no user, so nothing revoked the branch, and the fork listed no source whose grant could be checked.
 
-**Fix.** While authentication is required, a branch without a user is revoked, as an anonymous client is. A continuous fork that lists no source, and whose
-continuous ancestors lead to a topic, needs its reader's grant for that topic.
+**Fix.** While authentication is required, a branch without a user is revoked, as an anonymous client is. A continuous fork that follows its topic, and lists no source for
+that topic, needs its reader's grant.
 
-**Not covered.** If such a fork's anonymous parent is dropped, the descriptor no longer shows whether that had followed a topic. Refusing it would also refuse
-the continuous child of any dropped, severed fork that was made from a share.
+**First attempt.** It looked up the fork's continuous ancestors, so it missed a topic behind a dropped parent. The fork's own prefix shows the same without a lookup: it has a tail exactly if
+an ancestor is severed.
 
 **Test.** `test_securing_a_cluster_confines_earlier_forks_and_branches`.
 
-**Cost.** A reader without the grant looks up the continuous ancestors of its own fork. Not measured.
+**Cost.** A reader without the grant scans the fork's prefix table in each request. Not measured.

@@ -157,9 +157,16 @@ impl Connection {
                 let _uses = self.fetcher.track_forks(&self.client);
                 Box::pin(self.client.access.admit_fork_work(&self.client.principal, work)).await;
             }
-            // An administration request checks for itself, since some work without a current map.
-            if next_key.is_some_and(|key| key != ADMIN_API_KEY) {
-                self.client.check_principal().await?;
+            match next_key {
+                // An administration request checks for itself, since some work without a current map.
+                None | Some(ADMIN_API_KEY) => {}
+                // It precedes such a request.
+                Some(key) if key == ApiKey::DescribeCluster as i16 => {
+                    let Client { principal, access, .. } = &self.client;
+                    let result = principal.check_unchanged(&access.cluster);
+                    result.map_err(|error| io::Error::other(error.message))?;
+                }
+                Some(_) => self.client.check_principal().await?,
             }
             match self.next_request.take() {
                 Some(request) if request.has_key(ApiKey::Produce) => {

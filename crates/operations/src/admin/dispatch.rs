@@ -76,9 +76,14 @@ pub async fn execute_admin(
     if dependence != MapDependence::None {
         access.cluster.wait_for_first_map().await?;
         access.cluster.wait_for_map_lease().await?;
-        principal.confirm_unchanged(&access.cluster).await?;
     }
-    principal.check_unchanged(&access.cluster)?;
+    match request {
+        // These explain an outage.
+        AdminRequest::ClusterStatus
+        | AdminRequest::GetThroughput { .. }
+        | AdminRequest::GetTraffic { .. } => principal.check_unchanged(&access.cluster)?,
+        _ => principal.confirm_unchanged(&access.cluster).await?,
+    }
     let _uses = access.track_admin_request(principal, &request);
     if !is_open_to_all_roles(&request) {
         let check_role = || async { principal.require_admin() };
