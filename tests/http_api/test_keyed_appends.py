@@ -1,6 +1,6 @@
 """One call appends to many partitions, and a promotion of its records skips their conflicts."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import forklog
@@ -9,7 +9,7 @@ import pytest
 
 from support.clients import Client, ConfluentClient
 from support.cluster import Cluster, run_cluster
-from support.http import HttpClient, Response
+from support.http import HttpClient, Response, get_records_path
 
 CONFIGS = {"partitioner": "murmur2", "fork.promote.enable": "true"}
 
@@ -141,3 +141,26 @@ def test_key_cannot_serve_one_partition_and_several(
     assert append_by_key(api, name, second, "key").get_error() == (422, "idempotency_key_reused")
     assert append_by_key(api, name, first, "key").parse_json() == receipt
     assert len(api.search_records(name)) == len(first)
+
+
+def test_refused_one_of_two_overlapping_bodies_appends_nothing(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    confluent.create_topic(name, 12, CONFIGS)
+    api, expected_values = cluster.open_failover_http(), []
+
+    def append_single_record(key: str) -> Response:
+        body = {"records": [{"value": f"{key}-single"}]}
+        return api.send_request("POST", get_records_path(name), body, {"Idempotency-Key": key})
+
+    with ThreadPoolExecutor() as executor:
+        for index in range(60):
+            key = str(index)
+            wide = executor.submit(append_by_key, api, name, create_records(range(50), key), key)
+            # The offset only varies the overlap; every order is correct.
+            wait([wide], index / 2000)
+            statuses = append_single_record(key).status, wide.result().status
+            assert sorted(statuses) == [200, 422]
+            expected_values += [f"{key}-single"] if statuses[0] == 200 else [key] * 50
+    values = [record["value"] for record in api.search_records(name)]
+    assert sorted(values) == sorted(expected_values)

@@ -7,9 +7,11 @@
 **Cause.** An append to several partitions stores its key for each shard, and an append to one stores it for that partition. Neither looked at the other.
 
 **Fix.** Each item carries the digest of its key in the other scope, and the shard refuses it if that has appended (protocol 7). An append that spans shards
-first asks all of them, since one shard's refusal would not stop the others. Two such requests that overlap in time can still leave the refused one partly
-appended, but no partition gets both.
+first reserves the key in all of them, since one shard's refusal would not stop the others.
 
-**Test.** `test_key_cannot_serve_one_partition_and_several`.
+**First attempt.** That round only looked the key up. An append to one partition could then take the key before the second round, which left the refused request appended in the other shards.
+Sixty overlapping pairs left 533 such records.
+
+**Test.** `test_key_cannot_serve_one_partition_and_several`, `test_refused_one_of_two_overlapping_bodies_appends_nothing` and `reservation_refuses_the_other_scope_but_not_its_own_append`.
 
 **Cost.** An append that spans shards takes one more round of commits, without records. Each item with a key has 29 more bytes. Not measured.

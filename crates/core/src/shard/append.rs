@@ -65,6 +65,7 @@ impl Shard {
                 });
             }
             self.idempotency_keys.check_other_scope(key, item)?;
+            self.idempotency_keys.record_reservation(key, append_time_ms, &mut self.changes);
         }
         let end_check = expected_offset.map(|offset| self.check_end_offset(item, offset));
         // No attempt can succeed once the log has passed its `expected_offset`.

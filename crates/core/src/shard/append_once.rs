@@ -26,6 +26,7 @@ impl Shard {
             self.idempotency_keys.check_other_scope(key, item)?;
             self.check_run_count(item.log_id, self.get_parent_end(item)?)?;
         }
+        self.idempotency_keys.record_reservation(key, append_time_ms, &mut self.changes);
         Ok(false)
     }
 

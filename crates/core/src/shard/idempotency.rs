@@ -69,6 +69,9 @@ pub enum KeyRouting {
     /// They selected it under a lower version. The attempt appends nothing here, and fences all
     /// attempts below `version`.
     Superseded { version: u32 } = 2,
+    /// A lookup that keeps the key's text from an append to one partition. It needs
+    /// [`Feature::ExclusiveKeyScopes`](crate::Feature::ExclusiveKeyScopes).
+    Reserving = 3,
 }
 
 #[wire_format]
@@ -76,6 +79,7 @@ pub enum KeyRouting {
 pub(super) enum KeyState {
     Appended { base_offset: i64 } = 0,
     Fenced { min_version: u32 } = 1,
+    Reserved = 2,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -170,6 +174,7 @@ impl IdempotencyKeys {
         let min_version = match entry.map(|entry| entry.state) {
             Some(KeyState::Appended { base_offset }) => return Ok(Some(base_offset)),
             Some(KeyState::Fenced { min_version }) => min_version,
+            Some(KeyState::Reserved) => 0,
             None => self.reserve_slot(key, changes).map(|()| 0)?,
         };
         match key.routing {
@@ -181,11 +186,11 @@ impl IdempotencyKeys {
             KeyRouting::Selected { version } if version < min_version => {
                 Err(AppendError::KeyFenced)
             }
-            KeyRouting::Selected { .. } | KeyRouting::Named => Ok(None),
+            KeyRouting::Selected { .. } | KeyRouting::Named | KeyRouting::Reserving => Ok(None),
         }
     }
 
-    /// Fails if another request has appended with the text of `key` in the other scope of `item`.
+    /// Fails if another request has appended with or reserved the text of `key` in the other scope of `item`.
     pub fn check_other_scope(
         &self,
         key: &IdempotencyKey,
@@ -193,10 +198,22 @@ impl IdempotencyKeys {
     ) -> Result<(), AppendError> {
         let entries = &self.0[usize::from(key.is_fork_work)].entries;
         match item.other_key_digest.and_then(|digest| entries.get(&digest)) {
-            Some(KeyEntry { state: KeyState::Appended { .. }, .. }) => {
+            Some(KeyEntry { state: KeyState::Appended { .. } | KeyState::Reserved, .. }) => {
                 Err(AppendError::IdempotencyKeyReused)
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Call it once `key` has passed both checks.
+    pub fn record_reservation(
+        &mut self,
+        key: &IdempotencyKey,
+        time_ms: i64,
+        changes: &mut ChangeList,
+    ) {
+        if matches!(key.routing, KeyRouting::Reserving) {
+            self.record_key(key, KeyState::Reserved, time_ms, changes);
         }
     }
 

@@ -29,6 +29,15 @@ fn append(
     key: IdempotencyKey,
     expected_offset: Option<i64>,
 ) -> Result<i64, AppendError> {
+    append_beside_key(replica, (key, None), expected_offset)
+}
+
+/// `other_key` has the text of `key` in the other scope.
+fn append_beside_key(
+    replica: &mut Replica,
+    (key, other_key): (IdempotencyKey, Option<IdempotencyKey>),
+    expected_offset: Option<i64>,
+) -> Result<i64, AppendError> {
     let batch = build_batch(&[7], ProducerStamp::NONE);
     let log_id = LogId { owner_id: 1, partition: 0 };
     let command = ShardCommand::AppendAt {
@@ -42,7 +51,7 @@ fn append(
             transaction_key_digest: 0,
             presumes_session: false,
             records_gap: false,
-            other_key_digest: None,
+            other_key_digest: other_key.map(|key| key.key_digest),
             first_offset: 0,
         },
         condition: AppendCondition { expected_offset, idempotency_key: Some(key) },
@@ -64,6 +73,22 @@ fn answers_a_retry_with_its_original_offset() {
     assert_eq!(append(&mut replica, key, Some(0)), Ok(0));
     let reused_key = IdempotencyKey { request_digest: 2, ..key };
     assert_eq!(append(&mut replica, reused_key, None), Err(AppendError::IdempotencyKeyReused));
+}
+
+#[test]
+fn reservation_refuses_the_other_scope_but_not_its_own_append() {
+    let (mut replica, [shard_key, partition_key]) =
+        (Replica::new(0), [1, 2].map(|i| create_key(i, 0)));
+    let reservation = IdempotencyKey { routing: KeyRouting::Reserving, ..shard_key };
+    let lookup_offset = Some(AppendCondition::LOOKUP_OFFSET);
+    append_beside_key(&mut replica, (reservation, Some(partition_key)), lookup_offset).unwrap_err();
+    replica.take_checkpoint();
+    replica.restart();
+    let result = append_beside_key(&mut replica, (partition_key, Some(shard_key)), None);
+    assert_eq!(result, Err(AppendError::IdempotencyKeyReused));
+    for key in [shard_key, reservation, shard_key] {
+        assert_eq!(append_beside_key(&mut replica, (key, Some(partition_key)), None), Ok(0));
+    }
 }
 
 #[test]

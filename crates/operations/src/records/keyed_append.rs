@@ -112,12 +112,12 @@ impl KeyedAppend<'_> {
     }
 
     /// Whether an append to one of `partitions` alone has used the key. It appends nothing.
-    async fn is_key_reused(&self, partitions: BTreeSet<u32>) -> Result<bool> {
+    async fn is_key_reused(&self, partitions: BTreeSet<u32>, routing: KeyRouting) -> Result<bool> {
         let batch = build_placeholder_batch();
         let batches = BTreeMap::from_iter(partitions.iter().map(|&index| (index, batch.clone())));
         let (lookup_offset, pending) =
             (Some(AppendCondition::LOOKUP_OFFSET), Mutex::new(partitions));
-        let result = self.append_batches(&batches, lookup_offset, &pending).await?;
+        let result = self.append_batches(&batches, (lookup_offset, routing), &pending).await?;
         Ok(result == Err(AppendError::IdempotencyKeyReused))
     }
 
@@ -126,13 +126,13 @@ impl KeyedAppend<'_> {
     async fn append_batches(
         &self,
         batches: &BTreeMap<u32, Bytes>,
-        expected_offset: Option<i64>,
+        (expected_offset, routing): (Option<i64>, KeyRouting),
         pending_partitions: &Mutex<BTreeSet<u32>>,
     ) -> Result<Result<(), AppendError>> {
         let Self { access, principal, target, .. } = *self;
         let partitions = batches.keys().copied().collect();
         let inherited = &resolve_inherited_offsets(access, principal, target, partitions).await?;
-        let key = self.create_key(SHARD_SCOPE, self.records_digest, KeyRouting::Named);
+        let key = self.create_key(SHARD_SCOPE, self.records_digest, routing);
         let condition = Some(AppendCondition { expected_offset, idempotency_key: Some(key) });
         let class = principal.get_class(target);
         let append_to_shard = move |target: Target, shard_id, partitions: Vec<u32>| async move {
@@ -219,14 +219,6 @@ pub(crate) async fn append_keyed_records(
         return append_records(access, principal, request).await.map(Into::into);
     }
 
-    // One shard's refusal would not stop the others.
-    if access.cluster.supports(Feature::ExclusiveKeyScopes)
-        && append.group_by_shard(partitions.keys().copied()).len() > 1
-        && Box::pin(append.is_key_reused(partitions.keys().copied().collect())).await?
-    {
-        return Err(convert_refusal(AppendError::IdempotencyKeyReused));
-    }
-
     let is_undated = request.records.iter().any(|record| record.timestamp_ms.is_none());
     let now_ms = access.cluster.read_current_time_ms(is_undated).await?;
     let batches =
@@ -234,13 +226,22 @@ pub(crate) async fn append_keyed_records(
     let mut batches = BTreeMap::from_iter(batches);
     // A limit does not refuse the retry of a stored append.
     let limit_error = append.prepare_batches(&mut batches).err();
+    // One shard's refusal would not stop the others, so each first reserves the key.
+    let routing = if limit_error.is_some() { KeyRouting::Named } else { KeyRouting::Reserving };
+    if access.cluster.supports(Feature::ExclusiveKeyScopes)
+        && append.group_by_shard(batches.keys().copied()).len() > 1
+        && Box::pin(append.is_key_reused(batches.keys().copied().collect(), routing)).await?
+    {
+        return Err(convert_refusal(AppendError::IdempotencyKeyReused));
+    }
     let expected_offset = limit_error.as_ref().map(|_| AppendCondition::LOOKUP_OFFSET);
     if limit_error.is_some() {
         batches.values_mut().for_each(|batch| *batch = build_placeholder_batch());
     }
     let pending_partitions = Mutex::new(batches.keys().copied().collect());
-    if let Err(refusal) =
-        append.append_batches(&batches, expected_offset, &pending_partitions).await?
+    if let Err(refusal) = append
+        .append_batches(&batches, (expected_offset, KeyRouting::Named), &pending_partitions)
+        .await?
     {
         let mut error = limit_error.map_or_else(|| convert_refusal(refusal), Into::into);
         let pending_count = pending_partitions.into_inner().expect("no holder panics").len();
