@@ -9,7 +9,7 @@ use forklog_api::{
     PageLimits, ReadRequest, describe_late_compaction, execute_admin, parse_partition_ranges,
     parse_partitions,
 };
-use forklog_client::{Client, OffsetQuery, TopicPartition};
+use forklog_client::{Client, OffsetQuery, TopicMetadata, TopicPartition};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -33,15 +33,15 @@ pub async fn confirm_partitions(client: &Client, name: &str) -> anyhow::Result<(
     Ok(())
 }
 
-/// Fails if compaction has passed the end of one of `ranges`, which were read. Unlike a description,
-/// it needs no controller.
+/// Fails if compaction has passed the end of one of `ranges`, which were read, or if the name of `topic`
+/// has another log by now. Unlike a description, it needs no controller.
 pub async fn check_compaction(
     client: &Client,
-    name: &str,
+    topic: &TopicMetadata,
     ranges: &BTreeMap<u32, Range<i64>>,
 ) -> anyhow::Result<()> {
     const MAX_CONCURRENT_READS: usize = 32;
-    let expected_id = Some(client.get_topic_metadata(name).await?.topic_id.as_u64_pair().1);
+    let (name, expected_id) = (topic.name.as_str(), Some(topic.topic_id.as_u64_pair().1));
     let check_partition = async |(&partition, &Range { end, .. })| {
         let limits = PageLimits { record_count: 1, byte_count: 1, max_value_bytes: None };
         let request = ReadRequest {
@@ -50,9 +50,8 @@ pub async fn check_compaction(
             needs_bounds: true,
             ..ReadRequest::new(name.into(), partition, limits)
         };
-        let page = execute_admin!(client, ReadRecords(request)).with_context(|| {
-            format!("cannot confirm that compaction has removed no key of {name}")
-        })?;
+        let page = execute_admin!(client, ReadRecords(request))
+            .with_context(|| format!("cannot confirm that the output has all records of {name}"))?;
         let is_late = page.bounds.is_some_and(|bounds| bounds.compaction_horizon > end);
         ensure!(!is_late, describe_late_compaction(name, partition, end));
         Ok(())

@@ -88,6 +88,7 @@ pub async fn run_consume(
     }
     let partitions =
         select_partitions(client, &arguments.name, arguments.partitions.as_deref()).await?;
+    let topic = client.get_topic_metadata(&arguments.name).await?;
     let ranges = fetch_offset_ranges(client, &arguments.name, &partitions).await?;
     let mut printer = RecordPrinter::new(&arguments.print_options, output);
     let result = match &arguments.group_id {
@@ -102,7 +103,7 @@ pub async fn run_consume(
     }
     // A group's next run prints the later records.
     if arguments.until_end && arguments.group_id.is_none() && !printer.is_complete() {
-        check_compaction(client, &arguments.name, &ranges).await?;
+        check_compaction(client, &topic, &ranges).await?;
     }
     Ok(())
 }
