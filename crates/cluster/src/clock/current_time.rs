@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 
-use super::{STEP_CONFIRMATION, is_within_report_lag};
+use super::{MAX_STEP_MS, STEP_CONFIRMATION, is_within_report_lag};
 use crate::cluster::Cluster;
 use crate::{RequestError, Result};
 
@@ -18,6 +18,9 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Views are built every second, so a longer interval means that the node was paused or had no peer.
 const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A clock drifts by at most this fraction of the elapsed time, as the leases assume.
+const DRIFT_DIVISOR: i64 = 10;
+
 /// The wall time of the clocks' majority. It advances with the time since boot, which also counts a suspend.
 #[derive(Clone, Copy)]
 pub(super) struct CurrentTime {
@@ -26,11 +29,30 @@ pub(super) struct CurrentTime {
     updated_at: Duration,
     /// Since when the median has been behind the estimate.
     step_start: Option<Duration>,
+    /// The upper median less the lower one.
+    gap_ms: i64,
+    /// The part of `gap_ms` that arose in steps, each of which showed the wrong clock.
+    stepped_gap_ms: i64,
 }
 
 impl CurrentTime {
     fn get_time_ms(&self, time_since_boot: Duration) -> i64 {
         self.boot_time_ms + time_since_boot.as_millis() as i64
+    }
+
+    /// Whether the medians have drifted apart, so that either can be wrong.
+    fn is_ambiguous(&self) -> bool {
+        self.gap_ms.min((self.gap_ms - self.stepped_gap_ms).abs()) > MAX_CLOCK_ERROR_MS
+    }
+
+    fn compute_stepped_gap_ms(&self, gap_ms: i64, time_since_boot: Duration) -> i64 {
+        let elapsed_ms = time_since_boot.saturating_sub(self.updated_at).as_millis() as i64;
+        let change_ms = gap_ms - self.gap_ms;
+        let is_step = change_ms.abs() > MAX_STEP_MS + elapsed_ms / DRIFT_DIVISOR;
+        match gap_ms {
+            ..=MAX_STEP_MS => 0,
+            _ => (self.stepped_gap_ms + if is_step { change_ms } else { 0 }).max(0),
+        }
     }
 
     /// Returns `None` while `previous` is `None` and the lower and the upper median disagree.
@@ -64,7 +86,10 @@ impl CurrentTime {
             }
         }
         let boot_time_ms = time_ms - time_since_boot.as_millis() as i64;
-        Some(Self { boot_time_ms, updated_at: time_since_boot, step_start })
+        let gap_ms = upper_ms - lower_ms;
+        let stepped_gap_ms =
+            previous.map_or(0, |previous| previous.compute_stepped_gap_ms(gap_ms, time_since_boot));
+        Some(Self { boot_time_ms, updated_at: time_since_boot, step_start, gap_ms, stepped_gap_ms })
     }
 }
 
@@ -80,10 +105,18 @@ impl Cluster {
         if is_within_report_lag(own_time_ms - time_ms) { own_time_ms } else { time_ms }
     }
 
-    /// With `needs_confirmation`, it fails unless two clocks have agreed since the node's start.
+    /// With `needs_confirmation`, it fails unless two clocks have agreed since the node's start, and
+    /// have not drifted apart.
     pub async fn read_current_time_ms(&self, needs_confirmation: bool) -> Result<i64> {
-        let is_ready =
-            || !needs_confirmation || self.gossip.get_view().clock.current_time.is_some();
+        let is_ready = || {
+            !needs_confirmation
+                || self
+                    .gossip
+                    .get_view()
+                    .clock
+                    .current_time
+                    .is_some_and(|time| !time.is_ambiguous())
+        };
         if !is_ready() {
             let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
             loop {
@@ -120,7 +153,7 @@ mod tests {
             let (time_ms, uptime) = (START_MS + second as i64 * 1000, Duration::from_secs(second));
             let [lower_ms, upper_ms, own_ms] = errors_ms.map(|error_ms| time_ms + error_ms);
             current_time = CurrentTime::update(current_time, (lower_ms, upper_ms), own_ms, uptime);
-            Some(current_time?.get_time_ms(uptime) - time_ms)
+            Some(current_time.filter(|time| !time.is_ambiguous())?.get_time_ms(uptime) - time_ms)
         };
         samples.iter().map(apply_sample).collect()
     }
@@ -140,6 +173,22 @@ mod tests {
         let later_samples = (1..=6).map(|second| (second, [0, 0, 900]));
         let samples = Vec::from_iter([(0, [900; 3])].into_iter().chain(later_samples));
         assert_eq!(list_errors(&samples)[5..], [Some(900), Some(0)]);
+    }
+
+    #[test]
+    fn two_clocks_that_drift_apart_give_no_time_until_they_agree() {
+        for sign in [1, -1] {
+            let create_sample =
+                |second: u64, error_ms: i64| (second, [error_ms.min(0), error_ms.max(0), error_ms]);
+            let drift = (0..=300).map(|second| create_sample(second, sign * 10 * second as i64));
+            let errors = list_errors(&Vec::from_iter(drift.chain([create_sample(301, 0)])));
+            assert!(errors[..=200].iter().all(Option::is_some));
+            assert_eq!(errors[201..=300], [None; 100]);
+            assert!(errors[301].is_some());
+            // The nodes had no contact during the drift.
+            let samples = [create_sample(0, 0), create_sample(300, sign * 3000)];
+            assert_eq!(list_errors(&samples), [Some(0), None]);
+        }
     }
 
     #[test]
