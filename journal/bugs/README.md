@@ -677,7 +677,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `concurrent_promotions_split_transaction` | Open | [concurrent-promotions-split-transaction](promotion/concurrent-promotions-split-transaction.md) | [Expected failure](../../tests/known_bugs/concurrent_promotions_split_transaction.py) |  |
 | `resumed_promotion_counts_earlier_transaction` | Open | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | [Expected failure](../../tests/known_bugs/resumed_promotion_counts_earlier_transaction.py) |  |
 | `resumed_promotion_stays_split_after_append` | Open | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | [Expected failure](../../tests/known_bugs/resumed_promotion_stays_split_after_append.py) |  |
-| `search_cursor_refused_during_upgrade` | Open | [search-cursor-refused-during-upgrade](reads/search-cursor-refused-during-upgrade.md) | [Expected failure](../../tests/known_bugs/search_cursor_refused_during_upgrade.py) |  |
+| `search_cursor_refused_during_upgrade` | Open | [search-cursor-refused-during-upgrade](reads/search-cursor-refused-during-upgrade.md) | `release_0_4_reads_a_cursor_with_transactions` |  |
 | After a second slow link, a handover takes 19 s | Open | [saturated-links](replication/saturated-links.md) | None |  |
 | `former_member_undoes_reset_after_restart` | Open | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) |  |  |
 | kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Open: its proof is unchecked | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |

@@ -1,9 +1,14 @@
-# Search cursor refused during upgrade (open)
+# Release 0.4 refused a search's cursor during an upgrade
 
 **Found by** a model-written tester of the fixes: `search_cursor_refused_during_upgrade`. A fix after release 0.4 caused it.
 
-**Symptom.** During an upgrade from release 0.4, a search meets an open transaction, and its next page goes to an old node. That page gets a final 400.
+**Symptom.** During an upgrade from release 0.4, a search met an open transaction, and its next page went to an old node. That page got a final 400.
 
-**Cause,** by reading. The cursor has a suffix that release 0.4 cannot parse.
+**Cause.** The cursor had the open transactions after a period, which is not Base64.
 
-**Fix to try.** Give a retriable error below protocol version 7. It was not built.
+**Fix.** They follow the other fields inside the Base64 text, where the decoder of release 0.4 ignores them. An old node then continues the partition as that release
+always has. A retriable error below protocol 7 would have stopped every long search of a topic that always has an open transaction.
+
+**Test.** `release_0_4_reads_a_cursor_with_transactions`. The script passes, and was deleted.
+
+**Cost.** None.

@@ -14,7 +14,6 @@ use forklog_core::{TopicId, decode, encode};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use futures::future::join_all;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -37,27 +36,29 @@ struct Cursor {
     /// What remains of the partition, if its search has begun.
     offsets: Option<Range<i64>>,
     /// The last stable offset and the cuts of that partition, if it had an open transaction when
-    /// its search began. They follow a period, so that release 0.4 reads the other cursors.
+    /// its search began. They follow the other fields, where release 0.4 ignores them.
     #[serde(skip)]
     transactions: Option<(i64, Vec<TransactionCut>)>,
 }
 
-fn decode_part<T: DeserializeOwned>(text: &str) -> Option<T> {
-    decode(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()
-}
-
 impl Cursor {
     fn format(&self) -> String {
-        let parts = [encode(self)].into_iter().chain(self.transactions.as_ref().map(encode));
-        Vec::from_iter(parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part))).join(".")
+        BASE64_URL_SAFE_NO_PAD.encode(match &self.transactions {
+            Some(transactions) => encode(&(self, transactions)),
+            None => encode(self),
+        })
+    }
+
+    fn decode_text(text: &str) -> Option<Self> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+        match decode::<(Self, _)>(&bytes) {
+            Ok((cursor, transactions)) => Some(Self { transactions: Some(transactions), ..cursor }),
+            Err(_) => decode(&bytes).ok().filter(|cursor| encode(cursor) == bytes),
+        }
     }
 
     fn parse(text: &str, target: &Target) -> Result<Self> {
-        let cursor: Option<Self> = match text.split_once('.') {
-            None => decode_part(text),
-            Some((text, suffix)) => (decode_part(text).zip(decode_part(suffix)))
-                .map(|(cursor, transactions)| Self { transactions: Some(transactions), ..cursor }),
-        };
+        let cursor = Self::decode_text(text);
         cursor.filter(|cursor| cursor.target_id == target.get_id()).ok_or_else(|| {
             RequestError::invalid_request(
                 "cursor is not a next_cursor of a search of this topic or fork; omit it to start \
@@ -253,4 +254,23 @@ pub(crate) async fn search_records(
         (!cuts.is_empty()).then(|| (remaining[0].1, cuts.iter().map(|(_, cut)| *cut).collect()));
     page.next_cursor = Some(cursor.format());
     Ok(page)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn release_0_4_reads_a_cursor_with_transactions() {
+        let transactions = Some((4, Vec::new()));
+        let cursor =
+            Cursor { target_id: 1, now_ms: 2, partition: 3, offsets: Some(4..9), transactions };
+        let text = cursor.format();
+        assert_eq!(Cursor::decode_text(&text).unwrap().transactions, cursor.transactions);
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap();
+        let old_fields: (TopicId, i64, u32, Option<Range<i64>>) = decode(&bytes).unwrap();
+        assert_eq!(old_fields, (1, 2, 3, Some(4..9)));
+        let truncated_text = BASE64_URL_SAFE_NO_PAD.encode(&bytes[..bytes.len() - 1]);
+        assert!(Cursor::decode_text(&truncated_text).is_none());
+    }
 }
