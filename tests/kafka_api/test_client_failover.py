@@ -129,6 +129,11 @@ def test_librdkafka_admin_client_leaves_a_controller_that_has_stopped(
         for node in cluster.nodes.values()
     ]
     controller_ids = [admin.list_topics(timeout=TIMEOUT_S).controller_id for admin in admins]
+    for index in range(12):
+        config = {"bootstrap.servers": cluster.bootstrap_servers, "client.id": f"admin-{index % 4}"}
+        admins.append(AdminClient(config))
+        # It connects to all nodes, and sends Metadata on only some of those connections.
+        admins[-1].list_consumer_groups().exception(TIMEOUT_S)
     stopped_id = statistics.mode(controller_ids)
     cluster.stop_nodes([stopped_id])
     for index, admin in enumerate(admins):

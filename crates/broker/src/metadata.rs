@@ -131,7 +131,7 @@ fn apply_alias(partition: &mut MetadataResponsePartition, alias_index: i32) {
 
 /// Every node accepts the requests that clients send to the controller. All nodes name the same one to a
 /// client, so that its changes take one connection, where none makes the next look late.
-fn select_controller(routes: &ClientRoutes, client: &Client) -> BrokerId {
+pub(crate) fn select_controller(routes: &ClientRoutes, client: &Client) -> BrokerId {
     let host = client.remote_address.rsplit_once(':').map(|(host, _)| host);
     let compute_rank =
         |node_id: &NodeId| u64::from_le_bytes(compute_digest(&(&*client.client_id, host, node_id)));
@@ -233,7 +233,7 @@ pub(crate) async fn describe_metadata(
     let routes = client.create_routes();
     let mut response = MetadataResponse::default()
         .with_brokers(describe_brokers!(routes, MetadataResponseBroker, with_node_id))
-        .with_cluster_id(Some(client.access.cluster.config.cluster_id.clone().into()))
+        .with_cluster_id(Some(client.access.cluster.format_kafka_cluster_id().into()))
         .with_controller_id(select_controller(&routes, client))
         .with_topics(topics);
     let controller_id = response.controller_id.0 as NodeId;
@@ -378,7 +378,7 @@ pub(crate) fn describe_cluster(
         response.cluster_authorized_operations = get_cluster_operations(&client.principal);
     }
     response
-        .with_cluster_id(client.access.cluster.config.cluster_id.clone().into())
+        .with_cluster_id(client.access.cluster.format_kafka_cluster_id().into())
         .with_controller_id(select_controller(&routes, client))
         .with_brokers(describe_brokers!(routes, DescribeClusterBroker, with_broker_id))
 }

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use crate::client::Client;
 use crate::client_profile::ClientLibrary;
+use crate::metadata::select_controller;
 
 /// Fork threads cannot wait for a change of the view, which has a lock.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,6 +40,18 @@ impl NamedController {
         if library == ClientLibrary::Librdkafka && !matches!(self, Self::Irrelevant) {
             *self = Self::Node(node_id);
         }
+    }
+}
+
+/// The client sends no Metadata on a new connection while it has cached topics, or another such request
+/// in flight. It then has the controller that every node names to it.
+pub(crate) fn infer_named_controller(client: &mut Client, key: ApiKey) {
+    use ApiKey::*;
+    let is_administration = matches!(key, ListGroups | DescribeGroups | ConsumerGroupDescribe)
+        || matches!(key, DeleteGroups | OffsetDelete | DeleteRecords | DescribeConfigs);
+    if is_administration && matches!(client.named_controller, NamedController::Unknown) {
+        let node_id = select_controller(&client.create_routes(), client).0 as NodeId;
+        client.named_controller.record_metadata(client.profile.get_library(), node_id);
     }
 }
 

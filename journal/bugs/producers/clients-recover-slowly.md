@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | With a silent machine, producers other than librdkafka wait 27 to 70 s, and a consumer with one leader waits for its request timeout | They wait for a response that no other node can send | None in the server; lower the client's timeout |
 | After a power loss of all nodes, librdkafka took 63 s to deliver again | Its appends wait for `socket.timeout.ms` on lost connections | The same |
-| 1 of 24 librdkafka admin clients timed out waiting for the controller after `cluster remove`. A silent controller has that effect too | The client refreshes its metadata only on a new connection. The first case is not traced | Trace it |
+| A librdkafka admin client times out waiting for a silent controller | The client refreshes its metadata only on a new connection, and opens none while it has one. [A removed controller](admin-client-waits-for-removed-controller.md) had that effect too | None in the server |
 | `sarama_producer_stalls`: sarama fails sends for 10 s, and 1.22 abandons a partition | [Its circuit breaker, and its end-of-retries marker](../../testing/client-fault-matrix.md) | Report it upstream |
 | kafka-python 3.0's `commit_transaction` hangs once its coordinator refuses a connection, and aiokafka's producer ends if a node dies during its lookup | kafka-python drops the request after the exception, and aiokafka takes the failure for fatal | Report them upstream |
 | Kafka Connect's retry can store a record twice in its three internal topics | Connect turns idempotence off | None is known |

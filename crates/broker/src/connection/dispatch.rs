@@ -18,6 +18,7 @@ use crate::discovery::{check_coordinator_lookup, check_discovery, check_lookup_r
 use crate::group_dispatch::{answer_group_request, prepare_group_request};
 use crate::group_requests::match_group_request;
 use crate::link_requests::handle_link_request;
+use crate::named_controller::infer_named_controller;
 use crate::topic_pipeline::TopicRequest;
 use crate::transport::RawRequest;
 use crate::versions::{answer_api_versions, is_supported};
@@ -106,6 +107,7 @@ impl Connection {
         };
         self.client.profile.record_request(key, version);
         self.client.named_controller.record_request(key);
+        infer_named_controller(&mut self.client, key);
         check_discovery(&self.client, key, version)?;
         macro_rules! decode {
             () => {
