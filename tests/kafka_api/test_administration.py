@@ -1,5 +1,7 @@
 """DescribeCluster, DescribeLogDirs and topic configs, through admin clients."""
 
+import re
+
 import kafka
 import pytest
 from confluent_kafka import KafkaException, TopicCollection
@@ -28,7 +30,8 @@ def test_describe_cluster(cluster: Cluster, raw: RawClient) -> None:
     response = connection.call(DescribeClusterRequest(version=1))
     addresses = {item.broker_id: f"{item.host}:{item.port}" for item in response.brokers}
     assert addresses == {key: node.kafka_address for key, node in cluster.nodes.items()}
-    assert response.cluster_id == "forklog" and response.controller_id in addresses
+    assert re.fullmatch("forklog-[0-9a-f]{16}", response.cluster_id)
+    assert response.controller_id in addresses
     request = DescribeClusterRequest(version=1, endpoint_type=CONTROLLER_ENDPOINT_TYPE)
     assert connection.call(request).error_code == ErrorCode.MISMATCHED_ENDPOINT_TYPE
 

@@ -80,17 +80,19 @@ def test_running_group_member_continues_from_the_restored_offset(
     config |= {"group.id": "billing", "group.protocol": protocol}
     with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
 
-        def produce_and_consume(prefix: str, count: int) -> None:
+        def produce_and_consume(prefix: str, count: int, old_index: int = 0) -> None:
             expected = make_values(prefix, count)
             confluent.produce_values(topic, {0: expected})
             values = []
 
             def has_last_value() -> bool:
                 values.extend(m.value() for m in consumer.consume(100, 0.1) if not m.error())
-                return expected[-1] in values
+                return values[-count:] == expected
 
-            wait_until(has_last_value, "the last record")
-            assert values == expected
+            wait_until(has_last_value, "all records")
+            # A fetch from the old position can precede the rejoin.
+            early_values = values[:-count]
+            assert early_values == (expected[old_index:][: len(early_values)] if old_index else [])
 
         consumer.subscribe([topic])
         produce_and_consume("early", 5)
@@ -102,7 +104,7 @@ def test_running_group_member_continues_from_the_restored_offset(
         cluster.kill_nodes(cluster.nodes)
         restore_cluster(cluster.directory, backup)
         cluster.restart_nodes(cluster.nodes)
-        produce_and_consume("restored", 20)
+        produce_and_consume("restored", 20, old_index=5)
 
 
 def test_running_aiokafka_member_continues_from_the_restored_offset(

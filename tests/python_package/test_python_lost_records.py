@@ -69,6 +69,23 @@ append = functools.partial(topic.append_record, "refused", timestamp_ms={REFUSED
     assert path.read_text() == "cleaned up"
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="docs/known-issues.md")
+def test_pool_delivers_or_reports_the_records_of_its_tasks(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    script = f"""
+import forklog, multiprocessing
+def append(value):
+    client = forklog.Client({cluster.bootstrap_servers!r}, client_id="service")
+    client.get_topic({topic!r}).append_record(value, partition=0)
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    pool.map(append, ["queued"])
+"""
+    directory = Path(forklog.__file__).parents[1]
+    result = subprocess.run([sys.executable, "-c", script], cwd=directory, timeout=TIMEOUT_S)
+    assert result.returncode != 0 or api.read_values(topic) == ["queued"]
+
+
 def test_fork_handle_follows_the_partitioner_of_its_topic(
     cluster: Cluster, api: HttpClient, name: str
 ) -> None:

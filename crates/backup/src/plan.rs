@@ -4,17 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use forklog_cluster::AUTHENTICATION_FILE_NAME;
 use forklog_core::shard::have_same_producer_tag;
 use forklog_core::{NodeId, encode};
+use forklog_encoding::wire_format;
 use forklog_env::Environment;
 use forklog_storage::write_checked_file;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::backup_set::{BackupSet, BackupSummary};
 use crate::manifest::{Manifest, read_value};
 
-#[derive(Serialize, Deserialize)]
+#[wire_format]
 pub(crate) struct RestorePlan {
+    #[tag(1)]
+    pub revokes_credentials: bool,
     pub cluster_uid: u64,
     pub predecessor_uids: Vec<u64>,
     /// By member. One without a digest starts empty.
@@ -27,6 +31,8 @@ pub struct PlanSummary {
     pub cluster_uid: String,
     /// Each must be restored, also one that the backup lacks.
     pub node_ids: Vec<NodeId>,
+    /// Whether it revokes the passwords of users and branches, and the shares of forks.
+    pub revokes_credentials: bool,
     pub backup: BackupSummary,
 }
 
@@ -47,6 +53,7 @@ pub async fn plan_restore(
     backup_directory: &Path,
     excluded_ids: &BTreeSet<NodeId>,
     plan_path: &Path,
+    keeps_credentials: bool,
 ) -> Result<PlanSummary> {
     ensure!(
         read_value::<RestorePlan>(environment, plan_path).await?.is_none(),
@@ -61,8 +68,12 @@ pub async fn plan_restore(
     let manifest_digests = node_ids.iter().map(compute_digest).collect();
     let predecessor_uids = [&latest.predecessor_uids[..], &[latest.cluster_uid]].concat();
     let cluster_uid = generate_cluster_uid(environment, &predecessor_uids);
-    let plan = RestorePlan { cluster_uid, predecessor_uids, manifest_digests };
+    // The backup does not show which of its credentials were revoked later.
+    let mut files = set.0.values().flat_map(|manifest| &manifest.files);
+    let revokes_credentials = !keeps_credentials
+        && files.any(|file| Path::new(&file.path) == Path::new(AUTHENTICATION_FILE_NAME));
+    let plan = RestorePlan { revokes_credentials, cluster_uid, predecessor_uids, manifest_digests };
     write_checked_file(environment, plan_path, &encode(&plan)).await?;
     let cluster_uid = format!("{cluster_uid:016x}");
-    Ok(PlanSummary { cluster_uid, node_ids, backup: set.get_summary() })
+    Ok(PlanSummary { cluster_uid, node_ids, revokes_credentials, backup: set.get_summary() })
 }

@@ -47,7 +47,11 @@ async fn extract_node(
     let mut map: ClusterMap =
         read_value(environment, &map_path).await?.context("the backup has no cluster map")?;
     map.protocol_version = map.protocol_version.max(Feature::RestoreIsolation.get_version());
-    map.set_restored_identity(plan.cluster_uid, plan.predecessor_uids.clone());
+    map.set_restored_identity(
+        plan.cluster_uid,
+        plan.predecessor_uids.clone(),
+        plan.revokes_credentials,
+    );
     write_checked_file(environment, &map_path, &encode(&map)).await?;
     for name in manifest.state.disks.keys() {
         mark_as_restored(environment, &data_directory.join(name)).await?;

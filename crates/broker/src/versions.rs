@@ -116,7 +116,8 @@ fn check_destination(cluster: &Cluster, request: &ApiVersionsRequest) -> Result<
         (None, -1) => Ok(()),
         (None, _) | (_, -1) => Err(ResponseError::InvalidRequest),
         (Some(cluster_id), broker_id)
-            if cluster_id == config.cluster_id && is_broker_id_of(config.node_id, broker_id) =>
+            if cluster_id == cluster.format_kafka_cluster_id()
+                && is_broker_id_of(config.node_id, broker_id) =>
         {
             Ok(())
         }

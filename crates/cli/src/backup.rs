@@ -65,6 +65,9 @@ Example:
         /// The file to write
         #[arg(long = "plan", value_name = "FILE")]
         plan_path: PathBuf,
+        /// Keep the backup's passwords and shares, including any that were revoked after it
+        #[arg(long = "keep-credentials")]
+        keeps_credentials: bool,
     },
     /// Write one storage node's data directory
     #[command(after_help = "Example:
@@ -84,6 +87,9 @@ Example:
         data_dir: PathBuf,
     },
 }
+
+const REVOCATION_NOTICE: &str = "\nThe restore revokes all shares, and all passwords but that of admin. \
+    Run `forklog user reset-password` for each user afterwards, or make a plan with --keep-credentials.";
 
 fn describe_backup(backup: &BackupSummary) -> String {
     let size = format_size(backup.nodes.iter().map(|node| node.byte_count).sum());
@@ -113,13 +119,23 @@ pub fn run_restore(arguments: FileCommand<RestoreCommand>) -> anyhow::Result<()>
     block_on(async {
         let (environment, mut output) = (create_client_environment(), Output::new(arguments.json));
         match arguments.command {
-            RestoreCommand::Plan { backup, plan_path } => {
+            RestoreCommand::Plan { backup, plan_path, keeps_credentials } => {
                 let excluded_ids = BTreeSet::from_iter(backup.excluded_ids);
-                let plan = plan_restore(&environment, &backup.directory, &excluded_ids, &plan_path)
-                    .await?;
+                let plan = plan_restore(
+                    &environment,
+                    &backup.directory,
+                    &excluded_ids,
+                    &plan_path,
+                    keeps_credentials,
+                )
+                .await?;
+                let revocation = match plan.revokes_credentials {
+                    true => REVOCATION_NOTICE,
+                    false => "",
+                };
                 output.print_result(&plan, || {
                     format!(
-                        "{}.\nThe new cluster's UID is {}. Run `forklog restore node` for the nodes {}.",
+                        "{}.\nThe new cluster's UID is {}. Run `forklog restore node` for the nodes {}.{revocation}",
                         describe_backup(&plan.backup),
                         plan.cluster_uid,
                         format_list(&plan.node_ids)

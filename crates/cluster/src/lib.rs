@@ -55,8 +55,8 @@ pub use self::map_freshness::{FreshMap, Freshness, create_unconfirmed_map_error}
 pub use self::map_lease::renew_replay_map_lease;
 pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
 pub use self::node_files::{
-    CLUSTER_UID_FILE_NAME, DirectoryOwner, OWNER_FILE_NAME, check_directory_owner, read_stored_map,
-    store_cluster_uid, store_map,
+    AUTHENTICATION_FILE_NAME, CLUSTER_UID_FILE_NAME, DirectoryOwner, OWNER_FILE_NAME,
+    check_directory_owner, read_stored_map, store_cluster_uid, store_map,
 };
 pub use self::peer_verification::{PeerVerification, describe_duplicate};
 pub use self::peers::get_pool;

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_api::NodeConfig;
 use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
 use forklog_replication::Channel;
@@ -122,6 +123,15 @@ impl Cluster {
     /// When this node last learned of a change of the serving replay nodes.
     pub fn get_last_replay_move(&self) -> Option<Instant> {
         *self.last_replay_move.lock()
+    }
+
+    /// The ID that Kafka clients see. A cluster keeps it across upgrades.
+    pub fn format_kafka_cluster_id(&self) -> String {
+        let (map, cluster_id) = (self.map.load(), &self.config.cluster_id);
+        match map.has_unique_id && cluster_id == NodeConfig::DEFAULT_CLUSTER_ID {
+            true => format!("{cluster_id}-{:016x}", map.cluster_uid),
+            false => cluster_id.clone(),
+        }
     }
 
     /// A replay node without `object_store_url` knows it from the map.

@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 const FILE_VERSION_OFFSET: u32 = 2;
 pub const OWNER_FILE_NAME: &str = "node";
 pub const CLUSTER_UID_FILE_NAME: &str = "cluster-uid";
-const AUTHENTICATION_FILE_NAME: &str = "authentication-required";
+pub const AUTHENTICATION_FILE_NAME: &str = "authentication-required";
 
 /// `cluster_id`, `node_id`, and the IDs of `initial_nodes`.
 pub type DirectoryOwner = (String, NodeId, Vec<NodeId>);

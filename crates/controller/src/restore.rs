@@ -33,6 +33,7 @@ pub(crate) async fn record_restore(replica: &CatalogReplica) -> Result<()> {
     let command = TopologyCommand::RecordRestore {
         cluster_uid: map.cluster_uid,
         predecessor_uids: map.predecessor_uids.clone(),
+        revokes_credentials: map.has_revoking_restore,
         time_ms: replica.cluster.get_current_time_ms(),
     };
     replica.commit(&CatalogCommand::Topology(command)).await.map(drop)

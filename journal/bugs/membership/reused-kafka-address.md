@@ -20,4 +20,8 @@ that sends another cluster's. An error code would make the client ask that node 
 - One pair of clusters in 16,384 has the same tag, and a restored copy has its original's.
 - An ID has no tag if it precedes protocol 5, or is from a shard above 2,047. Until [protocol 7](../restores/untagged-producer-survives-restore.md), neither had one beyond a shard's first 128 in one second.
 
-**Fix to try.** Every cluster reports the ID `forklog` by default, which disables the check of ApiVersions 5. Report the UID as part of it, in new and restored clusters.
+## A cluster ID for each cluster
+
+The audit of 0.4.0 found that every cluster reported the ID `forklog` by default, which disabled the check of ApiVersions 5. A cluster that forms or is restored with protocol 7 now reports `forklog-` and its UID, unless
+`cluster_id` has another value. An upgraded cluster keeps its ID, since links and clients have stored it. `test_node_refuses_a_client_of_another_default_cluster` shows it.
+A link from a restored source now stops at the cluster's ID, before it compares the topics' IDs.

@@ -122,7 +122,12 @@ impl Security {
         let error = match identity {
             _ if name.starts_with(BRANCH_USER_PREFIX) => SaslError::WrongCredential.into(),
             Some(Identity::User(user)) => self.confirm_refusal(name.clone(), Some(&user)).await,
-            _ => self.confirm_refusal(name.clone(), None).await,
+            _ => {
+                // A restore leaves users without a password.
+                let user = self.cluster.find_user(&name);
+                let user = user.filter(|user| user.password_hash.0.is_empty());
+                self.confirm_refusal(name.clone(), user.as_deref()).await
+            }
         };
         self.finish_refusal(&name, error).await
     }

@@ -147,7 +147,7 @@ impl Default for NodeConfig {
         Self {
             node_id: 1,
             role: NodeRole::Storage,
-            cluster_id: "forklog".into(),
+            cluster_id: Self::DEFAULT_CLUSTER_ID.into(),
             data_dir: "forklog-data".into(),
             kafka_address: "127.0.0.1:9092".into(),
             advertised_kafka_address: None,
@@ -206,6 +206,8 @@ impl Default for NodeConfig {
 }
 
 impl NodeConfig {
+    pub const DEFAULT_CLUSTER_ID: &str = "forklog";
+
     pub fn is_replay_node(&self) -> bool {
         self.role == NodeRole::Replay
     }

@@ -34,6 +34,7 @@ impl Catalog {
                 if self.map.topology.shards.is_empty() {
                     let map = self.get_map_mut();
                     (map.cluster_uid, map.topology) = (cluster_uid, topology);
+                    map.has_unique_id = map.supports(crate::Feature::UniqueClusterIds);
                 }
             }
             CatalogCommand::RaiseProtocolVersion { version } => {

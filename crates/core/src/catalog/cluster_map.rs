@@ -71,6 +71,12 @@ pub struct ClusterMap {
     /// The last log ID that the latest restore has skipped.
     #[tag(71)]
     pub(super) last_skipped_id: TopicId,
+    /// Whether the latest restore has revoked the backup's credentials.
+    #[tag(72)]
+    pub has_revoking_restore: bool,
+    /// Whether the cluster has formed or was restored with [`Feature::UniqueClusterIds`].
+    #[tag(73)]
+    pub has_unique_id: bool,
     /// The nodes that are slower than the others, and the main cause for each.
     #[tag(90)]
     pub slow_nodes: BTreeMap<NodeId, SlowResource>,

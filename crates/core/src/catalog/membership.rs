@@ -48,8 +48,13 @@ impl Catalog {
             TopologyCommand::SetSlowNodes(ref nodes) => {
                 self.get_map_mut().slow_nodes = nodes.clone()
             }
-            TopologyCommand::RecordRestore { cluster_uid, predecessor_uids, time_ms } => {
-                self.record_restore(cluster_uid, predecessor_uids, time_ms);
+            TopologyCommand::RecordRestore {
+                cluster_uid,
+                predecessor_uids,
+                time_ms,
+                revokes_credentials,
+            } => {
+                self.record_restore(cluster_uid, predecessor_uids, revokes_credentials, time_ms);
                 return Ok(());
             }
             TopologyCommand::SkipAbandonedIds { term, random_value }
@@ -109,6 +114,11 @@ impl Catalog {
         self.skip_lost_entries(seen_index, map);
         // A reader of the audit log can be past the survivor's last event.
         self.counters.audit_sequence += SKIPPED_ENTRY_COUNT;
+        self.revoke_shares_and_branches("the controller's recovery", time_ms);
+    }
+
+    /// `cause` is the subject of the audit events' details.
+    pub(super) fn revoke_shares_and_branches(&mut self, cause: &str, time_ms: i64) {
         let create_event = |action: &str, resource, detail| AuditEvent {
             time_ms,
             action: action.into(),
@@ -120,7 +130,7 @@ impl Catalog {
         for fork in Vec::from_iter(forks.filter(|fork| !fork.shared_with.is_empty()).cloned()) {
             let names = Vec::from_iter(fork.shared_with.iter().map(|user| user.name.clone()));
             self.share_fork(fork.id, &[], &names).expect("the fork exists");
-            let detail = format!("the controller's recovery withdrew it from {}", names.join(","));
+            let detail = format!("{cause} withdrew it from {}", names.join(","));
             self.append_audit_event(create_event("fork.revoke", fork.name.clone(), detail));
         }
         let mut branch_names = Vec::new();
@@ -134,7 +144,7 @@ impl Catalog {
             }
         }
         for name in branch_names {
-            let detail = "the controller's recovery revoked its credential".into();
+            let detail = format!("{cause} revoked its credential");
             self.append_audit_event(create_event("branch.revoke", name, detail));
         }
     }

@@ -1,6 +1,8 @@
 //! The identity of a cluster that `forklog restore` has made from another one's backup.
 
-use forklog_api::AuditEvent;
+use std::sync::Arc;
+
+use forklog_api::{AuditEvent, Secret};
 
 use super::{Catalog, ClusterMap};
 use crate::Feature;
@@ -18,8 +20,22 @@ impl ClusterMap {
         self.predecessor_uids.first().copied().unwrap_or(self.cluster_uid)
     }
 
-    pub fn set_restored_identity(&mut self, cluster_uid: u64, predecessor_uids: Vec<u64>) {
+    /// `revokes_credentials` needs [`Feature::RestoreIsolation`].
+    pub fn set_restored_identity(
+        &mut self,
+        cluster_uid: u64,
+        predecessor_uids: Vec<u64>,
+        revokes_credentials: bool,
+    ) {
         (self.cluster_uid, self.predecessor_uids) = (cluster_uid, predecessor_uids);
+        self.has_unique_id = self.supports(Feature::UniqueClusterIds);
+        self.has_revoking_restore = revokes_credentials;
+        if revokes_credentials {
+            for user in Arc::make_mut(&mut self.users).values_mut() {
+                // No password matches an empty hash.
+                Arc::make_mut(user).password_hash = Secret::default();
+            }
+        }
         // The new cluster can be given any copy of the prefix.
         if let Some(binding) = &mut self.object_store {
             binding.last_move = None;
@@ -40,13 +56,18 @@ impl Catalog {
         &mut self,
         cluster_uid: u64,
         predecessor_uids: Vec<u64>,
+        revokes_credentials: bool,
         time_ms: i64,
     ) {
         let previous_uid = self.map.cluster_uid;
         if previous_uid == cluster_uid {
             return;
         }
-        self.get_map_mut().set_restored_identity(cluster_uid, predecessor_uids);
+        self.get_map_mut().set_restored_identity(
+            cluster_uid,
+            predecessor_uids,
+            revokes_credentials,
+        );
         self.skip_abandoned_ids(cluster_uid);
         self.get_map_mut().last_skipped_id = self.counters.last_id;
         self.append_audit_event(AuditEvent {
@@ -56,5 +77,8 @@ impl Catalog {
             detail: format!("from a backup of the cluster {previous_uid:016x}"),
             ..AuditEvent::default()
         });
+        if revokes_credentials {
+            self.revoke_shares_and_branches("the restore", time_ms);
+        }
     }
 }

@@ -68,6 +68,8 @@ pub enum TopologyCommand {
         cluster_uid: u64,
         predecessor_uids: Vec<u64>,
         time_ms: i64,
+        #[tag(1)]
+        revokes_credentials: bool,
     } = 70,
     SetSlowNodes(BTreeMap<NodeId, super::SlowResource>) = 90,
     /// An operator's request. The child starts on the nodes of its parent.

@@ -71,8 +71,13 @@ async fn add_plan(
 ) -> Result<(Backup, Vec<u32>)> {
     let environment = install_files(node, backup).await?;
     let excluded_ids = BTreeSet::from_iter(excluded_ids.iter().copied());
-    let plan =
-        plan_restore(&environment, BACKUP_DIRECTORY.as_ref(), &excluded_ids, PLAN_PATH.as_ref());
+    let plan = plan_restore(
+        &environment,
+        BACKUP_DIRECTORY.as_ref(),
+        &excluded_ids,
+        PLAN_PATH.as_ref(),
+        false,
+    );
     let node_ids = plan.await?.node_ids;
     Ok((take_files(node, &environment).await?, node_ids))
 }
