@@ -674,19 +674,19 @@ The audit, also model-written, read the manual, the tests and the code.
 | `restart_loop_stalls_store_move` | Open | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | [Expected failure](../../tests/known_bugs/restart_loop_stalls_store_move.py) |  |
 | `agent_delays_production_producer` | Open | [agent-delays-production-producer](producers/agent-delays-production-producer.md) |  |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
-| `concurrent_promotions_split_transaction` | Open | [concurrent-promotions-split-transaction](promotion/concurrent-promotions-split-transaction.md) | [Expected failure](../../tests/known_bugs/concurrent_promotions_split_transaction.py) |  |
-| `resumed_promotion_counts_earlier_transaction` | Open | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | [Expected failure](../../tests/known_bugs/resumed_promotion_counts_earlier_transaction.py) |  |
-| `resumed_promotion_stays_split_after_append` | Open | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | [Expected failure](../../tests/known_bugs/resumed_promotion_stays_split_after_append.py) |  |
+| `concurrent_promotions_split_transaction` | Open | [concurrent-promotions-split-transaction](promotion/concurrent-promotions-split-transaction.md) | None |  |
+| `resumed_promotion_counts_earlier_transaction` | Open | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | None |  |
+| `resumed_promotion_stays_split_after_append` | Open | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | None |  |
 | `search_cursor_refused_during_upgrade` | Open | [search-cursor-refused-during-upgrade](reads/search-cursor-refused-during-upgrade.md) | `release_0_4_reads_a_cursor_with_transactions` |  |
 | After a second slow link, a handover takes 19 s | Open | [saturated-links](replication/saturated-links.md) | None |  |
 | `former_member_undoes_reset_after_restart` | Open | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) |  |  |
 | kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Open: its proof is unchecked | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
 | `split_batch_fails_commit_with_api_version` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) |  |  |
-| `fork_by_time_passes_marker_at_start` | Partly fixed: not for a fork of a fork | [fork-by-time-passes-marker](forks/fork-by-time-passes-marker.md) | `test_fork_at_a_time_before_a_retained_marker_is_refused`, [Expected failure](../../tests/known_bugs/fork_by_time_passes_marker_at_start.py) | One lookup |
+| `fork_by_time_passes_marker_at_start` | Partly fixed: not for a fork of a fork | [fork-by-time-passes-marker](forks/fork-by-time-passes-marker.md) | `test_fork_at_a_time_before_a_retained_marker_is_refused`, None | One lookup |
 | `failover_uses_offset_of_dropped_group` | Partly fixed: not before the group commits in that topic | [absent-offsets](links/absent-offsets.md) | `test_failover_uses_no_offset_from_before_a_group_restarted` | None |
 | `narrow_fork_refused_after_trim` | Partly fixed: not beside a silent producer | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_deleted_transaction_refuses_a_narrow_fork_only_if_it_was_open` | One section of reads |
 | `promotion_overwrites_without_split_transaction` | Partly fixed: not in a resumed promotion | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md) | `test_transaction_of_an_earlier_promotion_excuses_no_conflict` | `has_transactions` describes the pending offsets |
-| `repeated_promotion_hides_overwritten_conflict` | Partly fixed: only with the same request ID | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md) | [`test_interrupted_promotions.py`](../../tests/forks/test_interrupted_promotions.py) | The repeated report lacks the keys |
+| `repeated_promotion_hides_overwritten_conflict` | Partly fixed: only with the same request ID | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md) | None | The repeated report lacks the keys |
 | `retried_promotion_splits_transaction` | Partly fixed: only for the same principal | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md) | `test_repetition_splits_no_transaction` | A query of the catalog before a refusal |
 | `query_join_of_subqueries_times_out` | Partly fixed: not for two `NUMERIC` casts | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `joins_on_moved_expressions_have_an_index` | A join can copy its rows |
 | Subqueries with `NATURAL` or `json_type` exceeded the memory limit | Partly fixed: not for `json_type` | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `natural_join_of_named_aggregates_is_split` | None |

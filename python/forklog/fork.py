@@ -78,7 +78,7 @@ class Fork(Topic):
                 or no check.
             dry_run: Only returns the report, also if the promotion would be refused.
             skip_conflicts: Leaves out the records of each key in conflict, and reports the keys.
-            expected_record_count: Refuses unless the fork has exactly this many own records.
+            expected_record_count: Refuses unless the fork has exactly this many own offsets.
 
         Raises:
             PromotionError: There is a conflict, a limit is exceeded, or the timeout passed. The

@@ -60,7 +60,10 @@ class PartitionDiff:
 
 @dataclass(frozen=True)
 class ForkDiff:
-    """`partitions` has those in which either side has records from the fork point on."""
+    """`partitions` has those in which either side has records from the fork point on.
+
+    The counts are in offsets, so they include transaction markers, aborted records and holes.
+    """
 
     fork_record_count: int
     parent_record_count: int
@@ -124,6 +127,7 @@ class PromotionReport:
     conflict_count: int
     partitions: list[PartitionPromotion]
     skipped_record_count: int = 0
+    pending_hole_count: int = 0
 
 
 @dataclass(frozen=True)

@@ -187,6 +187,8 @@ def test_report_counts_only_offsets_with_records(
     append_pair(api, f"{fork}-child", "key", "skipped")
     assert promote_fork(api, f"{fork}-child", skip_conflicts=True)["skipped_record_count"] == 1
     end_transaction(api, fork, open_transaction(cluster, fork, (0, "a", "a")).abort_transaction)
+    report = promote_fork(api, fork, dry_run=True)
+    assert (report["pending_record_count"], report["pending_hole_count"]) == (1, 3)
     for report in (promote_fork(api, fork), promote_fork(api, fork)):
         assert (report["promoted_record_count"], report["skipped_record_count"]) == (1, 3)
     assert api.read_values(name) == ["fork"]

@@ -226,7 +226,7 @@ def test_does_not_promote_a_record_that_the_changes_did_not_show(
     expect(details).to_contain_text("second")
     api.append_values(fork, ["third"])
     details.get_by_role("button", name="Promote").click()
-    expect(dialog).to_contain_text("has 3 own records, but the changes showed 2")
+    expect(dialog).to_contain_text("has 3 own offsets, but the changes showed 2")
     expect(dialog.get_by_role("button", name="Promote")).to_be_disabled()
     expect(details).to_contain_text("third")
 
@@ -235,7 +235,7 @@ def test_dialog_stays_open_until_its_request_has_ended(
     page: Page, api: HttpClient, topic: str, fork: str
 ) -> None:
     api.create_fork(fork, topic)
-    dialog, details = open_fork(page, fork, "0 own records")
+    dialog, details = open_fork(page, fork, "0 own offsets")
     details.get_by_role("button", name="Drop").click()
     routes: list[Route] = []
     page.route("**/v1/forks/*", lambda route: routes.append(route))
@@ -251,7 +251,7 @@ def test_dialog_can_be_cancelled_while_its_node_hangs(
     page: Page, cluster: Cluster, api: HttpClient, topic: str, fork: str
 ) -> None:
     api.create_fork(fork, topic)
-    dialog, details = open_fork(page, fork, "0 own records")
+    dialog, details = open_fork(page, fork, "0 own offsets")
     details.get_by_role("button", name="Drop").click()
     os.kill(cluster.nodes[1].pid, signal.SIGSTOP)
     try:
@@ -293,7 +293,7 @@ def test_long_names_and_keys_are_not_clipped_at_1280_pixels(
     for name in names[:2]:
         api.append_records(name, [{"key": key}])
     page.set_viewport_size({"width": 1280, "height": 900})
-    dialog, details = open_fork(page, names[1], "1 own record")
+    dialog, details = open_fork(page, names[1], "1 own offset")
     page.get_by_label("Filter").fill("reroute-around")
     expect(page.locator(".rows .row").last).to_contain_text(names[-1])
     details.get_by_role("button", name="Promote").click()
@@ -310,7 +310,7 @@ def test_creation_neither_adopts_an_existing_fork_nor_forks_a_newer_parent(
     page: Page, api: HttpClient, topic: str, fork: str
 ) -> None:
     api.create_fork(fork, topic)
-    dialog, details = open_fork(page, fork, "0 own records")
+    dialog, details = open_fork(page, fork, "0 own offsets")
 
     def create_child(child_name: str) -> None:
         details.get_by_role("button", name="Fork", exact=True).click()
@@ -444,7 +444,7 @@ def test_promotion_lists_the_conflicts_of_each_partition(
     for log_name, partition in itertools.product([name, fork], [0, 1]):
         records = [{"key": f"key-{partition}-{index}"} for index in range(10)]
         api.append_records(log_name, records, partition)
-    dialog, details = open_fork(page, fork, "20 own records")
+    dialog, details = open_fork(page, fork, "20 own offsets")
     expect(details).not_to_contain_text("\N{MINUS SIGN}")
     details.get_by_role("button", name="Promote").click()
     expect(dialog).to_contain_text(re.compile("key-0-.*partition 0.*key-1-.*partition 1.*12 more"))
@@ -700,12 +700,12 @@ def test_promotion_counts_no_aborted_record(
     producer = start_producer(cluster, name)
     write_value(producer, fork, b"aborted")
     producer.abort_transaction(TIMEOUT_S)
-    for message in ["0 own records", "1 own records"]:
+    for count, message in [("0 records", "0 own records"), ("1 record", "1 own records")]:
         page.goto("/")
         page.goto(f"/#/forks?name={fork}")
         page.get_by_role("button", name="Promote").click()
         dialog = page.get_by_role("dialog")
-        expect(dialog).to_contain_text(re.compile("Appends (the committed records|1 record) to"))
+        expect(dialog).to_contain_text(f"Appends {count} to")
         dialog.get_by_role("button", name="Promote").click()
         # The dialog has the same notice until its `close` event removes it.
         expect(page.locator("main > div > .notice.good")).to_contain_text(message)

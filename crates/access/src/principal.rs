@@ -44,6 +44,11 @@ impl RequestAttempt {
         self.digest
     }
 
+    /// The attempt's commands then apply also after its request was closed.
+    pub fn clear_digest(&mut self) {
+        self.digest = None;
+    }
+
     /// What tells this request's creation from an equal one.
     pub fn get_creation_digest(&self) -> Option<u64> {
         self.digest.filter(|_| self.is_creation_exclusive)

@@ -112,6 +112,7 @@ mod tests {
             prefixes: Default::default(),
             highest_term: 1,
             edit_layer: None,
+            excluded_transactions: None,
             name_reuse: Default::default(),
         });
         apply_command(catalog, CatalogCommand::CreatePrivateTopic { fork, partition_count: 1 })

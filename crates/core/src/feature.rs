@@ -133,6 +133,16 @@ define_features! {
     WideTransactionForks since 7,
     /// A shard records that a promotion has finished its transactions after a conflict.
     RecordedOverwrites since 7,
+    /// The catalog stores the ends of a started promotion's transactions, and its late conflict.
+    StoredPromotionEnds since 7,
+    /// A promotion's check counts the pending offsets that have no record.
+    PendingHoleCounts since 7,
+    /// A base has the highest timestamp of the records that it replaces.
+    BaseTimestamps since 7,
+    /// A descriptor lists the open transactions whose first records the fork does not inherit.
+    ExcludedTransactions since 7,
+    /// The catalog refuses a rerun whose input a trim has passed, also without a copied offset.
+    RetainedRerunInputs since 7,
     /// The end of a continuous fork comes with the number of its promoted offsets.
     PromotedOffsetCounts since 7,
     /// A base's fence does not refuse a fork that has only inserted records.

@@ -52,7 +52,7 @@ function createDiffLines(side, color, sign) {
         `div.change.${color}`,
         {},
         sign,
-        html("span.muted", {}, `${formatCount(remainingCount)} more`),
+        html("span.muted", {}, formatQuantity(remainingCount, "more offset")),
       ),
   ];
 }
@@ -78,13 +78,13 @@ function createDiff(diff) {
     );
   };
   const parentText = diff.is_parent_readable
-    ? `${formatCount(diff.parent_record_count)} in the parent since`
+    ? `${formatQuantity(diff.parent_record_count, "offset")} in the parent since`
     : "Parent dropped or not readable";
   return [
     html(
       "div.legend",
       {},
-      html("span", {}, html("i.dot.fork"), formatQuantity(diff.fork_record_count, "own record")),
+      html("span", {}, html("i.dot.fork"), formatQuantity(diff.fork_record_count, "own offset")),
       html("span", {}, html("i.dot.production"), parentText),
     ),
     diff.has_edits &&

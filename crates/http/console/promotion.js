@@ -53,16 +53,17 @@ export async function showPromotionDialog(name, callFork, shownDiff, reloadFork)
     const report = await promoteFork({ dry_run: true });
     reviewedCount = (await shownDiff).fork_record_count;
     const ownCount =
-      report.promoted_record_count + report.skipped_record_count + report.pending_record_count;
+      report.promoted_record_count +
+      report.skipped_record_count +
+      report.pending_record_count +
+      report.pending_hole_count;
     if (report.status === "ready" && ownCount !== reviewedCount) {
-      const text = `The fork has ${formatQuantity(ownCount, "own record")}, but the changes showed ${formatCount(reviewedCount)}. Review them again.`;
+      const text = `The fork has ${formatQuantity(ownCount, "own offset")}, but the changes showed ${formatCount(reviewedCount)}. Review them again.`;
       setChildren(content, html("div.notice.warning", {}, text));
       return reloadFork();
     }
     button.disabled = report.status !== "ready";
-    const records = report.partitions.some((partition) => partition.has_transactions)
-      ? "the committed records"
-      : formatQuantity(report.pending_record_count, "record");
+    const records = formatQuantity(report.pending_record_count, "record");
     const effect = `Appends ${records} to ${report.parent_name}. This cannot be undone.`;
     setChildren(content, createReport(report), !button.disabled && html("p", {}, effect));
   } catch (error) {

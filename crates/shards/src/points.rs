@@ -8,10 +8,11 @@ use forklog_admission::CallMeter;
 use forklog_api::MIN_COMPACTION_LAG_MS;
 use forklog_cluster::protocol::{PartitionAddress, PartitionQuery, PointRequest, QueryPoints};
 use forklog_cluster::{RequestError, Result, TrafficClass};
-use forklog_core::fork::Prefix;
+use forklog_core::fork::{Prefix, TransactionCut};
 use forklog_core::shard::{Log, LogSource, Shard};
-use forklog_core::{Feature, ShardId};
-use forklog_logs::{PartitionReader, ShardAccess};
+use forklog_core::{Feature, LogId, ShardId};
+use forklog_kafka::protocol::ResponseError;
+use forklog_logs::{PartitionReader, ShardAccess, Target};
 use futures::future::try_join_all;
 
 use crate::machine::ShardMachine;
@@ -19,24 +20,61 @@ use crate::service::ShardService;
 use crate::time_search::TimeSearch;
 use crate::transaction_cuts::find_cuts;
 
-/// Whether the topic `source` can have deleted a record from `time_ms` or later. It has records in
-/// `offsets`. The start of a fork never moves.
+/// A trim can precede a fork's commit by less than this, and follow its `created_at_ms`.
+const CREATION_SLACK_MS: i64 = 1000;
+
+/// Whether the topic of `source` can have deleted a record from `time_ms` or later, below the
+/// `offsets` that `source` has. For a fork, that includes the trims after its creation.
 fn may_have_trimmed_time(
     shard: &Shard,
     source: &LogSource,
     offsets: Range<i64>,
     time_ms: i64,
 ) -> bool {
-    !source.is_fork()
-        && offsets.start > source.first_offset
-        && shard.get_log(source.log_id).is_some_and(|log| {
-            let logs = [log].into_iter().chain(shard.get_base_log(source.log_id));
-            match logs.filter_map(Log::get_max_trimmed_time_ms).max() {
+    let log_id = LogId { owner_id: source.root_id, ..source.log_id };
+    shard.get_log(log_id).is_some_and(|log| {
+        let logs = [log].into_iter().chain(shard.get_base_log(log_id));
+        offsets.start.min(log.get_start_offset()) > source.first_offset
+            && match logs.filter_map(Log::get_max_trimmed_time_ms).max() {
                 Some(trimmed_time_ms) => trimmed_time_ms >= time_ms,
                 // An idle partition would otherwise refuse all times for good.
                 None => !offsets.is_empty(),
             }
-        })
+    })
+}
+
+/// Whether `source` is a fork that is older than `time_ms`. Its start never moves, so all that it
+/// lacks is older too.
+async fn precedes_time(service: &ShardService, source: &LogSource, time_ms: i64) -> Result<bool> {
+    if !source.is_fork() {
+        return Ok(false);
+    }
+    let target = service.directory.revalidate(source.log_id.owner_id).await?;
+    Ok(matches!(target, Target::Fork { descriptor, .. }
+        if descriptor.created_at_ms + CREATION_SLACK_MS < time_ms))
+}
+
+/// Whether the records that the base of `contents` replaces can have one from `time_ms` or later.
+fn may_have_compacted_time(
+    shard: &Shard,
+    source: &LogSource,
+    contents: &Prefix,
+    time_ms: i64,
+) -> Result<bool> {
+    let (base, log_id) = (contents.base, LogId { owner_id: source.root_id, ..source.log_id });
+    let Some(state) = shard.get_compaction(log_id).filter(|_| base.id != 0) else {
+        return Ok(false);
+    };
+    Ok(match state.max_timestamps.get(&base.id) {
+        Some(&timestamp) => timestamp >= time_ms,
+        // A pass of release 0.4 can have purged the last record.
+        None if state.purged_offset >= base.horizon => {
+            let (later, _) =
+                shard.find_append_candidate(source, contents, contents.start, time_ms)?;
+            later.start < base.horizon
+        }
+        None => false,
+    })
 }
 
 /// The part of a partition that a request selects.
@@ -83,7 +121,10 @@ impl Cut {
                 let candidate =
                     shard.find_timestamp_candidate(source, contents, contents.start, time_ms)?;
                 let offset = candidate.map_or(contents.end, |(offsets, _)| offsets.start);
-                if offset < contents.base.horizon || (is_trimmed && offset <= contents.start) {
+                if offset < contents.base.horizon
+                    || (is_trimmed && offset <= contents.start)
+                    || may_have_compacted_time(shard, source, contents, time_ms)?
+                {
                     return Ok(None);
                 }
             }
@@ -102,6 +143,7 @@ impl Cut {
     /// Cuts `contents` at offsets, which can take reads of records.
     async fn resolve_prefix(
         self,
+        service: &ShardService,
         reader: &PartitionReader<'_>,
         contents: Prefix,
     ) -> Result<Prefix> {
@@ -126,9 +168,21 @@ impl Cut {
                     }
                     && offset <= first_offset
                     && query_is_trimmed(first_offset..end).await?
+                    && !precedes_time(service, &reader.address.source, time_ms).await?
                 {
                     return Err(RequestError::invalid_config(format!(
                         "the fork point of partition {partition} can be below {start}, up to which the parent has deleted its records; choose a later time"
+                    )));
+                }
+                let (horizon, contents) = (prefix.base.horizon, prefix.clone());
+                let check = move |access: ShardAccess, log: &PartitionAddress| {
+                    may_have_compacted_time(access.shard, &log.source, &contents, time_ms)
+                };
+                if (1..=offset).contains(&horizon)
+                    && reader.logs.query_shard(&reader.address, check).await?
+                {
+                    return Err(RequestError::invalid_config(format!(
+                        "the fork point of partition {partition} can be below {horizon}, up to which the parent is compacted, so the fork would lack keys; choose a later time, or raise {MIN_COMPACTION_LAG_MS} for later forks"
                     )));
                 }
                 (offset, Some(time_ms))
@@ -177,6 +231,25 @@ impl Cut {
         prefix.restrict(start_offset..end_offset);
         Ok(prefix)
     }
+
+    /// Like [`Shard::list_open_transactions`], for the end of `prefix`, which is a part of `contents`.
+    /// Returns `None` if a pass can have compacted a part of one.
+    async fn list_past_transactions(
+        self,
+        reader: &PartitionReader<'_>,
+        contents: Prefix,
+        prefix: &Prefix,
+    ) -> Result<Option<Vec<(TransactionCut, i64)>>> {
+        // Its cuts have all of them.
+        if matches!(self.point, PointRequest::BranchPoint { .. }) && prefix.start < prefix.end {
+            return Ok(Some(Vec::new()));
+        }
+        let contents = reader.resolve_prefix(contents).await?;
+        match find_cuts(reader, &contents, contents.start..prefix.end).await {
+            Err(error) if error.is(ResponseError::InvalidConfig) => Ok(None),
+            cuts => Ok(Some(cuts?.into_iter().map(|cut| (cut, contents.start)).collect())),
+        }
+    }
 }
 
 /// See [`Shard::get_source_compacted_offsets`] for `compacted`.
@@ -215,6 +288,8 @@ pub(crate) async fn answer_point_query(
         let meter = CallMeter::new(&service.admission, TrafficClass::Fork, principal_key);
         let counts_promotions = service.cluster.supports(Feature::PromotedOffsetCounts);
         let reports_purges = !is_for_new_fork && service.cluster.supports(Feature::LinkReadDetails);
+        let lists_excluded =
+            is_for_new_fork && service.cluster.supports(Feature::ExcludedTransactions);
         let read_shard = move |machine: &mut ShardMachine, _term, is_confirmed: bool| {
             let _timer = meter.start_timer();
             let read_partition = |(source, point): &PartitionQuery| {
@@ -256,7 +331,9 @@ pub(crate) async fn answer_point_query(
                     PointRequest::Timestamp(_) => contents.end < offsets.end,
                     _ => false,
                 };
-                let answer = (source.log_id.partition, contents, pending_cut, compacted);
+                let open = (lists_excluded && (history_ms.is_some() || contents.is_continuous))
+                    .then(|| machine.shard.list_open_transactions(source));
+                let answer = (source.log_id.partition, contents, pending_cut, compacted, open);
                 Ok((is_confirmed || is_below_end).then_some(answer))
             };
             partitions.iter().map(read_partition).collect::<Result<Option<Vec<_>>>>().transpose()
@@ -267,16 +344,33 @@ pub(crate) async fn answer_point_query(
             read_shard,
         );
         let mut prefixes = Vec::new();
-        for (partition, mut prefix, pending_cut, compacted) in read.await?? {
+        for (partition, mut prefix, pending_cut, compacted, mut open) in read.await?? {
             if let Some((cut, source)) = pending_cut {
-                let reader = create_reader(source);
+                let (reader, contents) =
+                    (create_reader(source.clone()), open.as_ref().map(|_| prefix.clone()));
                 prefix = match cut.point {
                     PointRequest::ResolvedForkPoint => {
-                        Box::pin(reader.resolve_source()).await?.address.source.prefix.clone()
+                        Box::pin(create_reader(source).resolve_source())
+                            .await?
+                            .address
+                            .source
+                            .prefix
+                            .clone()
                     }
-                    _ => Box::pin(cut.resolve_prefix(&reader, prefix)).await?,
+                    _ => Box::pin(cut.resolve_prefix(service, &reader, prefix)).await?,
                 };
+                if let Some(contents) = contents.filter(|contents| prefix.end < contents.end) {
+                    open = Box::pin(cut.list_past_transactions(&reader, contents, &prefix)).await?;
+                }
             }
+            prefix.excluded_transactions = open.map(|open| {
+                let is_excluded = |(cut, offset): &(TransactionCut, i64)| match prefix.is_continuous
+                {
+                    true => *offset < prefix.start,
+                    false => !prefix.cuts.contains(cut),
+                };
+                open.into_iter().filter(is_excluded).map(|(cut, _)| cut).collect()
+            });
             check_linked_point(partition, &prefix, compacted)?;
             prefixes.push((partition, prefix));
         }

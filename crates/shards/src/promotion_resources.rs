@@ -40,6 +40,7 @@ pub(crate) type SummaryId = (LogId, Range<i64>, usize, bool);
 /// What a check needs to know about pending records that are within the limits.
 #[derive(Clone)]
 pub(crate) struct RecordSummary {
+    pub record_count: i64,
     pub byte_count: u64,
     /// The fork had the parent's records below this offset when it wrote the first record.
     pub parent_offset: Option<i64>,

@@ -8,8 +8,9 @@
 
 **Fix.** It applies whenever no record precedes the point.
 
-The script's mode `--nested` is open: a fork of a fork is empty at a time before the parent's first record. A fork does not store up to which time its topic had deleted records.
+In the script's mode `--nested`, a fork of a fork was empty at a time before its parent's first record. A fork does not store up to which time its topic had deleted
+records, but that is at most the topic's present value, and at most the fork's creation. A time up to both is refused.
 
-**Test.** `test_fork_at_a_time_before_a_retained_marker_is_refused`.
+**Tests.** `test_fork_at_a_time_before_a_retained_marker_is_refused`, `test_fork_of_a_fork_at_a_time_among_deleted_records_is_refused` and `test_later_trim_refuses_no_fork_of_an_empty_fork`.
 
-**Cost.** One more lookup, if the topic can have deleted records after that time. Not measured.
+**Cost.** One more lookup, if the topic can have deleted records after that time. After later trims, a time between the parent's last missing record and its first one is refused too. Not measured.

@@ -1,4 +1,4 @@
-# Diffs and descriptions of forks count offsets as records (open)
+# Diffs and descriptions of forks count offsets as records
 
 **Found by** a model-written tester of the console.
 
@@ -6,4 +6,11 @@
 
 **Cause.** Each subtracts two offsets. [A promotion's result](../promotion/offsets-counted-as-records.md) and [negative offsets](../reads/bounded-reads-look-complete.md) now count records.
 
-**Fix to try.** Keep a count of committed records for each tail, or read the tail. `expected_record_count` and `record_limits` use the same unit, and would have to change with it. It was not built.
+**Fix.** `pending_record_count` counts records. The command and the console say "offsets" for the other counts, and so do the descriptions of the JSON fields.
+
+**What remains.** Those fields keep their names and their unit. Programs pass them as `expected_record_count` and `record_limits`, which must be known without a read,
+and an exact count would read the parent's whole log since the fork point.
+
+**Tests.** `test_report_counts_only_offsets_with_records`, and those of the command's and the console's texts.
+
+**Cost.** The text of `fork diff` and `fork describe` changes.

@@ -1,9 +1,11 @@
-# Concurrent promotions split transaction (open)
+# Concurrent promotions split a transaction
 
 **Found by** a model-written tester of the fixes: `concurrent_promotions_split_transaction`. Release 0.4 fails there too.
 
-**Symptom.** Two requests promote one fork at once, as after a timeout, and the parent gets a conflicting record. Both answer `partial`, and the parent has a part of a transaction.
+**Symptom.** Two requests promoted one fork at once, as after a timeout, and the parent got a conflicting record. Both answered `partial`, and the parent had a part of a transaction.
 
-**Cause,** by reading. The second request fences the first after its first partition, and reports without finishing.
+**Cause.** The second request fenced the first after its first partition, and reported without finishing.
 
-**Fix to try.** Finish the pending transactions after that fence, or answer `incomplete`. It was not built.
+**Fix and cost.** A request [finishes the stored transactions](resumed-promotion-counts-earlier-transaction.md) after its fence.
+
+**Test.** `concurrent_promotions_split_no_transaction`.

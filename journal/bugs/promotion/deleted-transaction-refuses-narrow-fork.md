@@ -1,14 +1,26 @@
 # A deleted transaction refused a narrow fork's promotion for good
 
-**Found by** a model-written tester, in the fix of [hidden records](check-misses-hidden-records.md): `narrow_fork_refused_after_trim`.
+**Found by** model-written testers of the fix of [hidden records](check-misses-hidden-records.md), and the last row by reading.
 
-**Symptom.** A fork with `fork.history.ms` was refused, since the parent no longer had offsets from before the fork. No transaction had been open.
+| Script | Symptom |
+| --- | --- |
+| `narrow_fork_refused_after_trim` | A fork with `fork.history.ms` was refused, since the parent no longer had offsets from before the fork. No transaction had been open. |
+| `pass_invents_conflict_with_history` | After a pass, a record that such a fork had read was a conflict. |
+| `pass_blocks_promotion_with_history`, `dropped_ancestor_blocks_promotion` | After a pass or the topic's drop, the check got 503 for ever. |
+| None | A continuous fork overwrote a plain record that it had never shown, behind an open transaction whose records were deleted before the fork. |
 
-**Cause.** If the start of the fork point's section was deleted, a transaction of those batches counted as open for good.
+**Cause.** The check derived the transactions that were open at the fork point from the batches of that point's section. If the section's start was gone, it guessed:
+for a narrow fork that one was open, and for another that none was.
 
-**Fix.** The check reads the rest of the section. Such a transaction ends at the latest with the first marker of a producer whose sequence did not start in the retained part.
-So a producer that was silent from the log's start to the fork point, and then commits within the section, still causes a refusal.
+**Failed attempt.** The check read the rest of the section, and ended the unknown transaction at the first marker that could be its own. A producer that was silent until
+after the fork point still caused a refusal, and a pass or a drop deletes that rest.
 
-**Test.** `test_deleted_transaction_refuses_a_narrow_fork_only_if_it_was_open`.
+**Fix.** The creation of a continuous fork, or of one with a history limit, stores the open transactions whose first records the fork does not inherit. The check starts from those.
 
-**Cost.** At most one section of reads. Not measured.
+The guess remains for a partition that `fork.partitions` excludes, a fork from before protocol version 7, a past fork point in a section that a pass had already entered,
+and over 16,384 such transactions. It no longer reads what a pass or a drop can delete. A continuous fork does not store a transaction whose first record is deleted during the creation.
+
+**Tests.** `test_deleted_transaction_refuses_a_narrow_fork_only_if_it_was_open`, `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` and
+`test_continuous_fork_has_not_seen_records_behind_a_deleted_open_transaction`.
+
+**Cost.** 32 bytes in a descriptor, and 32 for each such transaction. A fork at a past point with a history limit reads up to one more section. Not measured.

@@ -8,9 +8,8 @@
 | `repeated_promotion_hides_overwritten_conflict` | The repetition of an interrupted request reported `promoted` | Only the dead coordinator knew the conflict | The shard's record of the promotion has it, from protocol version 7. |
 | `retried_promotion_splits_transaction` | A repetition ended `partial`, with half of a transaction | A partition of the first attempt entered between the check and the refusal's fence | The repetition first fences the principal's unfinished attempt, and checks again. |
 
-Two cases remain, by reading. A resumed promotion also takes the last promotion of an untouched partition for its own. The attempt of another principal is fenced only
-after the refusal, and a further request then finishes its transactions.
+Those fixes left cases, so [stored ends](resumed-promotion-counts-earlier-transaction.md) have replaced the first and the third.
 
-**Tests.** `test_transaction_of_an_earlier_promotion_excuses_no_conflict`, and `tests/forks/test_interrupted_promotions.py`, whose triggers are races.
+**Tests.** `test_transaction_of_an_earlier_promotion_excuses_no_conflict`, and `transactions::promotions` in the simulator.
 
-**Cost.** A refused promotion with transactions takes a query of the catalog. A repeated report has the reason, but not the conflicting keys. Not measured.
+**Cost.** A repeated report has the reason, but not the conflicting keys. Not measured.

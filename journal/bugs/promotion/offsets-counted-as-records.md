@@ -10,7 +10,8 @@ records as promoted. An insertion after a commit marker got the present time ins
 **Fix.** `unchanged` scans for the first record that the fork has not seen, and proposes at the offset where the scan ended. If the parent has grown by then,
 the coordinator repeats it. A promotion stores each offset without a record as skipped. An insertion searches backwards, in windows that double and then halve.
 
-`pending_record_count`, `expected_record_count` and `record_limits` stay in offsets, since a fork's description gives them without a read. A dry run's message says so.
+A check reads the pending records, so `pending_record_count` counts those, and `pending_hole_count` has the other offsets.
+`expected_record_count` and `record_limits` stay in offsets, since a fork's description gives them without a read.
 
 **Test.** `test_check_unchanged_ignores_an_aborted_transaction`, `test_report_counts_only_offsets_with_records` and
 `test_insertion_after_offsets_without_records_gets_the_previous_timestamp`.

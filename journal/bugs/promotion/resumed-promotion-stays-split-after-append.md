@@ -1,9 +1,11 @@
-# Resumed promotion stays split after append (open)
+# A resumed promotion stayed split after an append
 
 **Found by** a model-written tester of the fixes: `resumed_promotion_stays_split_after_append`. Release 0.4 fails there too.
 
-**Symptom.** A promotion's node dies after a part of a transaction has entered, and both the parent and the fork are written before the repetition. It stays `partial`, and the parent keeps that part.
+**Symptom.** A promotion's node died after a part of a transaction had entered, and both the parent and the fork were written before the repetition. It stayed `partial`, and the parent kept that part.
 
-**Cause,** by reading. The completion of transactions is refused once the fork has later records.
+**Cause.** Nothing stored where the first attempt was to end, so the completion was refused once the fork had later records.
 
-**Fix to try.** Finish the transactions up to the first attempt's limits. It was not built.
+**Fix and cost.** The catalog [stores those ends](resumed-promotion-counts-earlier-transaction.md).
+
+**Test.** `repetition_finishes_a_transaction_although_the_fork_has_later_records`.

@@ -97,6 +97,7 @@ pub struct ForkPartition {
     pub start_offset: i64,
     pub fork_offset: i64,
     pub end_offset: i64,
+    /// In offsets, so with transaction markers, aborted records and holes.
     pub own_record_count: i64,
 }
 

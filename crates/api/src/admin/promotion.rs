@@ -44,7 +44,7 @@ pub struct PromotionRequest {
     /// Check and report, but append nothing.
     #[serde(default, rename = "dry_run")]
     pub is_dry_run: bool,
-    /// Refuse unless the fork has exactly this many own records, promoted ones included. It keeps
+    /// Refuse unless the fork has exactly this many own offsets, promoted ones included. It keeps
     /// out records that were written after a review.
     #[schema(minimum = 0)]
     pub expected_record_count: Option<i64>,
@@ -90,6 +90,9 @@ pub struct PromotionReport {
     /// The fork's own records that are known to be in the parent, by this or an earlier request.
     pub promoted_record_count: i64,
     pub pending_record_count: i64,
+    /// The pending offsets that have no record: transaction markers, aborted records and holes.
+    #[serde(default)]
+    pub pending_hole_count: i64,
     /// The promoted offsets that have no record in the parent: those that `skip_conflicts` has left
     /// out for good, transaction markers and aborted records.
     #[serde(default)]
@@ -127,6 +130,7 @@ pub struct PartitionPromotion {
     pub reason: Option<String>,
     /// Where the parent has the fork's records: one range for each promotion, oldest first.
     pub promoted_ranges: Vec<OffsetRange>,
+    /// It includes `pending_hole_count` until the records were read.
     pub pending_record_count: i64,
     /// Before compression. It is 0 until the records were read.
     pub pending_bytes: u64,
@@ -138,6 +142,9 @@ pub struct PartitionPromotion {
     /// The pending offsets, or else the last promoted ones, have transactions, and so markers and aborted records.
     #[tag(109)]
     pub has_transactions: bool,
+    /// The pending offsets that have no record. It is 0 until the records were read.
+    #[tag(249)]
+    pub pending_hole_count: i64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

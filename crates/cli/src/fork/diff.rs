@@ -120,16 +120,21 @@ fn write_side(text: &mut String, sign: char, side: &DiffSide) -> std::fmt::Resul
         writeln!(text, "{sign} {}", format_record(record))?;
     }
     match side.record_count - side.records.len() as i64 {
-        count if count > 0 && !side.records.is_empty() => writeln!(text, "{sign} ({count} more)"),
+        count if count > 0 && !side.records.is_empty() => {
+            writeln!(text, "{sign} (more offsets: {count})")
+        }
         _ => Ok(()),
     }
 }
 
 fn write_diff(text: &mut String, diff: &ForkDiff) -> std::fmt::Result {
     let ForkDiff { name, parent_name, fork_record_count, parent_record_count, .. } = diff;
-    writeln!(text, "+++ {name}: {fork_record_count} of its own")?;
+    writeln!(text, "+++ {name}, own offsets: {fork_record_count}")?;
     match diff.is_parent_readable {
-        true => writeln!(text, "--- {parent_name}: {parent_record_count} since the fork point")?,
+        true => writeln!(
+            text,
+            "--- {parent_name}, offsets since the fork point: {parent_record_count}"
+        )?,
         false => writeln!(text, "--- {parent_name}: dropped, or not readable by you")?,
     }
     for change in &diff.partitions {

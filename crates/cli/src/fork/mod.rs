@@ -344,5 +344,5 @@ fn format_description(description: &ForkDescription) -> String {
         ]
         .map(|number| number.to_string())
     });
-    fields + "\n" + &format_table(["PARTITION", "START", "FORK POINT", "END", "OWN RECORDS"], rows)
+    fields + "\n" + &format_table(["PARTITION", "START", "FORK POINT", "END", "OWN OFFSETS"], rows)
 }

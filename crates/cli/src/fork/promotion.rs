@@ -41,7 +41,7 @@ pub struct PromoteArguments {
     /// Check and report, but append nothing
     #[arg(long = "dry-run")]
     is_dry_run: bool,
-    /// Refuse unless the fork has exactly this many own records
+    /// Refuse unless the fork has exactly this many own offsets, as `fork diff` counts them
     #[arg(long = "expect-records", value_name = "COUNT")]
     expected_record_count: Option<i64>,
     /// Refuse unless the fork has this ID, which a dry run prints

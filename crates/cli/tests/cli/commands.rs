@@ -67,7 +67,7 @@ fn administers_forks() {
         .expect_error("fork create late --parent orders --offsets 0:4", "cannot create fork late");
     runner.expect_error("fork create orphan --parent absent", "absent");
 
-    let expected = "+++ first: 1 of its own\n--- orders: 1 since the fork point\n\
+    let expected = "+++ first, own offsets: 1\n--- orders, offsets since the fork point: 1\n\
                     @@ partition 0, from offset 2: +1 -1\n+ 2  (null)  d\n- 2  (null)  c\n";
     assert_eq!(runner.run_text("fork diff first"), expected);
     assert_eq!(runner.run_json("fork diff early --records 0")["parent_record_count"], 4);

@@ -283,8 +283,10 @@ impl Client {
                 (Err(error), None) => return Err(error),
                 // What is known to be promoted matters more to the caller than the last error.
                 (Err(error), Some(mut report)) => {
-                    let unfinished =
-                        report.partitions.iter_mut().filter(|p| p.pending_record_count > 0);
+                    let unfinished = report
+                        .partitions
+                        .iter_mut()
+                        .filter(|p| p.pending_record_count + p.pending_hole_count > 0);
                     for partition in unfinished.filter(|_| error.is_outcome_unknown()) {
                         partition.state = api::PartitionState::Unknown;
                     }

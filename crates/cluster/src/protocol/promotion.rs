@@ -93,6 +93,7 @@ pub enum Fencing {
 #[wire_format]
 #[derive(Clone)]
 pub struct PartitionResult {
+    /// Its `pending_record_count` includes the holes, unlike that of a client's report.
     pub report: PartitionPromotion,
     /// The own offset after the records that the report is about.
     pub own_end: i64,
@@ -104,6 +105,13 @@ pub struct PartitionResult {
     /// That of the [`forklog_core::shard::SkippedRecords`] of the partition's last promotion.
     #[tag(229)]
     pub overwriting_count: Option<i64>,
+}
+
+impl PartitionResult {
+    /// The own offset after the records that are known to be in the parent.
+    pub fn get_promoted_end(&self) -> i64 {
+        self.own_end - self.report.pending_record_count
+    }
 }
 
 /// `None` if the fork has no own record there. Only REQUEST_TIMED_OUT leaves the outcome unknown.

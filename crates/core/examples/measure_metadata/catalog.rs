@@ -151,6 +151,7 @@ pub async fn measure(
             .collect();
         let fork = NewFork {
             edit_layer: None,
+            excluded_transactions: None,
             expected_partition_count: None,
             owner_id: None,
             is_created_by_admin: true,

@@ -173,8 +173,8 @@ impl Catalog {
             // Promotions
             CatalogCommand::StartPromotion { .. } => return Ok(self.counters.index),
             CatalogCommand::RecordPromotionStart(start) => return self.start_promotion(*start),
-            CatalogCommand::FinishPromotionSearch { fork_id, record_count } => {
-                self.finish_promotion_search(fork_id, record_count)
+            CatalogCommand::FinishPromotionSearch { fork_id, record_count, has_conflict } => {
+                self.finish_promotion_search(fork_id, record_count, has_conflict)
             }
 
             // Conditions and records of clients' requests

@@ -68,6 +68,9 @@ pub struct NewBranch {
     pub forks: Vec<NewFork>,
     #[tag(51)]
     pub name_reuse: NameReuse,
+    /// Where a rerun's input starts in the topics without a copied offset. They must be retained too.
+    #[tag(248)]
+    pub input_offsets: Option<CopiedOffsets>,
 }
 
 pub struct BranchEntry {
@@ -111,7 +114,8 @@ impl Catalog {
     }
 
     pub(super) fn create_branch(&mut self, new_branch: NewBranch) -> CatalogResult {
-        let NewBranch { mut branch, name_reuse, lease_ms, copied_offsets, forks } = new_branch;
+        let NewBranch { mut branch, name_reuse, lease_ms, copied_offsets, forks, input_offsets } =
+            new_branch;
         if self.branch_ids.contains_key(&branch.name) {
             return Err(CatalogError::BranchExists);
         }
@@ -124,6 +128,7 @@ impl Catalog {
         if branch.point_time_ms.is_some() || self.map.supports(crate::Feature::BranchPoints) {
             self.check_offsets_are_retained(&copied_offsets)?;
         }
+        input_offsets.iter().try_for_each(|offsets| self.check_offsets_are_retained(offsets))?;
         let parent = branch.parent.as_ref().and_then(|(id, _)| self.branches.get(id));
         branch.descends_from_rerun = self.map.supports(crate::Feature::CompleteCopiedOffsets)
             && parent.is_some_and(|parent| parent.branch.reads_missing_partitions());

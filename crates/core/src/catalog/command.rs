@@ -41,6 +41,8 @@ pub struct NewFork {
     /// `prefixes` names it as the last merge of each edited partition.
     #[tag(160)]
     pub edit_layer: Option<super::EditLayer>,
+    #[tag(252)]
+    pub excluded_transactions: Option<Box<crate::fork::ExcludedTransactions>>,
 }
 
 #[wire_format]
@@ -230,6 +232,9 @@ pub enum CatalogCommand {
     FinishPromotionSearch {
         fork_id: TopicId,
         record_count: i64,
+        /// Sets `StartedPromotion::has_conflict`.
+        #[tag(245)]
+        has_conflict: bool,
     } = 37,
     /// Applies the creation `command`, also if retention has advanced within `bounds`. Since
     /// protocol version 5.

@@ -295,6 +295,7 @@ impl Catalog {
             name_history: grant.history,
             first_offset: parent.first_offset,
             edits,
+            excluded_transactions: fork.excluded_transactions,
         };
         self.compress_offsets(&mut descriptor);
         let fork_id = descriptor.id;

@@ -67,7 +67,7 @@ pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand, StoreMove}
 pub use self::pins::{
     BasePins, CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range,
 };
-pub use self::promotions::{PromotionStart, StartedPromotion};
+pub use self::promotions::{PromotionStart, StartedPromotion, TransactionEnds};
 pub use self::quotas::TailUsage;
 pub use self::request_history::{ExchangeId, RequestOrigin, Subject};
 pub use self::rewind::{RECOVERY_DROP_ACTION, ShardRewind};

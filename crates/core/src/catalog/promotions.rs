@@ -4,18 +4,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_api::{BRANCH_USER_PREFIX, CONFIG_ADMIN_NAME};
-use serde::{Deserialize, Serialize};
+use forklog_encoding::wire_format;
 
 use super::checkpoint::Key;
-use super::{Catalog, CatalogResult};
+use super::{Catalog, CatalogError, CatalogResult};
 use crate::{Placement, TopicId};
 
 /// Of dropped forks. Their attempts can be in flight only for seconds.
 const MAX_DROPPED_COUNT: usize = 4096;
 const MAX_SENDER_COUNT: usize = 8;
 
+/// For each partition whose pending records have transactions, the own offset after those records.
+/// Each transaction lies wholly below these offsets, or wholly above them.
+pub type TransactionEnds = BTreeMap<u32, i64>;
+
 /// An attempt that is about to append.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, Default)]
 pub struct PromotionStart {
     pub fork_id: TopicId,
     pub sender_name: String,
@@ -27,9 +32,20 @@ pub struct PromotionStart {
     /// The number of earlier promotions of each partition that has any. Absent if no search of
     /// other partitions follows the appends.
     pub promotion_counts: Option<BTreeMap<u32, usize>>,
+    /// If it is empty, the stored ends remain.
+    #[tag(240)]
+    pub transaction_ends: TransactionEnds,
+    /// The last start's catalog index, if no attempt up to it can leave the stored ends partly reached.
+    /// Other ends replace those only with this index.
+    #[tag(241)]
+    pub settled_index: Option<u64>,
+    /// See [`StartedPromotion::has_conflict`].
+    #[tag(242)]
+    pub has_conflict: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug)]
 pub struct StartedPromotion {
     pub fork_id: TopicId,
     pub placement: Placement,
@@ -43,12 +59,23 @@ pub struct StartedPromotion {
     pub promotion_counts: Option<BTreeMap<u32, usize>>,
     /// Whether the search that follows the last attempt's appends has not finished.
     pub is_search_pending: bool,
+    /// Those of the last start that had any.
+    #[tag(243)]
+    pub transaction_ends: TransactionEnds,
+    /// Whether a check has failed for records that entered the parent. Each repetition reports that.
+    #[tag(244)]
+    pub has_conflict: bool,
 }
 
 impl StartedPromotion {
     /// Whether only some of its records are among the fork's `promoted_record_count`.
     pub fn is_partial(&self, promoted_record_count: i64) -> bool {
         (self.record_counts.0 + 1..self.record_counts.1).contains(&promoted_record_count)
+    }
+
+    /// The fork's promoted records before it.
+    pub fn get_first_count(&self) -> i64 {
+        self.record_counts.0
     }
 
     /// The fork's promoted records once it has finished.
@@ -66,8 +93,27 @@ impl StartedPromotion {
         self.senders.iter().find(|(name, _)| name == sender_name).map(|(_, index)| *index)
     }
 
+    pub fn get_last_start_index(&self) -> u64 {
+        self.senders.last().map_or(0, |(_, index)| *index)
+    }
+
+    /// The start of a further attempt for the same records.
+    pub fn repeat_start(&self, sender_name: &str, request_digest: Option<u64>) -> PromotionStart {
+        PromotionStart {
+            fork_id: self.fork_id,
+            sender_name: sender_name.into(),
+            request_digest,
+            promoted_record_count: self.record_counts.0,
+            final_record_count: self.record_counts.1,
+            promotion_counts: self.promotion_counts.clone(),
+            transaction_ends: self.transaction_ends.clone(),
+            settled_index: None,
+            has_conflict: self.has_conflict,
+        }
+    }
+
     fn get_eviction_key(&self) -> (u64, TopicId) {
-        (self.senders.last().map_or(0, |(_, index)| *index), self.fork_id)
+        (self.get_last_start_index(), self.fork_id)
     }
 }
 
@@ -123,9 +169,20 @@ impl Catalog {
 
     pub(super) fn start_promotion(&mut self, start: PromotionStart) -> CatalogResult {
         let PromotionStart { fork_id, sender_name, request_digest, promotion_counts, .. } = start;
-        let fork = &self.forks.get(&fork_id).ok_or(super::CatalogError::NotFound)?.descriptor;
+        let fork = &self.forks.get(&fork_id).ok_or(CatalogError::NotFound)?.descriptor;
         let mut record_counts = (start.promoted_record_count, start.final_record_count);
-        let mut senders = Vec::new();
+        let (mut senders, mut transaction_ends) = (Vec::new(), start.transaction_ends);
+        if let Some(earlier) = self.promotions.by_fork.get(&fork_id)
+            && !earlier.transaction_ends.is_empty()
+        {
+            if transaction_ends.is_empty() {
+                transaction_ends = earlier.transaction_ends.clone();
+            } else if transaction_ends != earlier.transaction_ends
+                && start.settled_index != Some(earlier.get_last_start_index())
+            {
+                return Err(CatalogError::Conflict);
+            }
+        }
         if let Some(earlier) = self.promotions.by_fork.remove(&fork_id) {
             // The attempt resumes the earlier promotion, or runs beside it.
             if record_counts.0 < earlier.record_counts.1 {
@@ -147,16 +204,24 @@ impl Catalog {
             senders,
             is_search_pending: promotion_counts.is_some(),
             promotion_counts,
+            transaction_ends,
+            has_conflict: start.has_conflict,
         });
         self.dirty_keys.insert(Key::Promotion(fork_id));
         Ok(self.counters.index)
     }
 
-    pub(super) fn finish_promotion_search(&mut self, fork_id: TopicId, record_count: i64) {
+    pub(super) fn finish_promotion_search(
+        &mut self,
+        fork_id: TopicId,
+        record_count: i64,
+        has_conflict: bool,
+    ) {
         if let Some(promotion) = self.promotions.by_fork.get_mut(&fork_id)
             && promotion.record_counts.1 <= record_count
         {
             promotion.is_search_pending = false;
+            promotion.has_conflict |= has_conflict;
             self.dirty_keys.insert(Key::Promotion(fork_id));
         }
     }

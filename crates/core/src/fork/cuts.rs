@@ -18,6 +18,35 @@ pub struct TransactionCut {
     pub first_offset: i64,
 }
 
+/// The transactions that were open at a fork's point, and that neither its cuts nor its inherited
+/// records show from their start. A promotion's check needs them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExcludedTransactions(Vec<(u32, TransactionCut)>);
+
+impl ExcludedTransactions {
+    const MAX_COUNT: usize = 16_384;
+
+    /// Returns `None` if a row lacks its list, or they are too many. `rows` is sorted by partition.
+    pub fn from_rows(rows: &[(u32, Prefix)]) -> Option<Box<Self>> {
+        let mut transactions = Vec::new();
+        for (partition, prefix) in rows {
+            let cuts = prefix.excluded_transactions.as_ref()?;
+            transactions.extend(cuts.iter().map(|cut| (*partition, *cut)));
+        }
+        (!rows.is_empty() && transactions.len() <= Self::MAX_COUNT)
+            .then(|| Box::new(Self(transactions)))
+    }
+
+    pub fn list_partition(&self, partition: u32) -> Vec<TransactionCut> {
+        let later = &self.0[self.0.partition_point(|(index, _)| *index < partition)..];
+        later.iter().take_while(|(index, _)| *index == partition).map(|(_, cut)| *cut).collect()
+    }
+
+    pub fn get_heap_size(&self) -> usize {
+        size_of::<Self>() + size_of_val(&self.0[..])
+    }
+}
+
 /// The transactions of a partition at the time when its contents were taken. No descriptor stores it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransactionActivity {

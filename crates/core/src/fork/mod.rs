@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::base::{Base, is_base_id};
 pub(crate) use self::column::{Baseline, Column};
 pub use self::copied_offset::CopiedOffset;
-pub use self::cuts::{TransactionActivity, TransactionCut};
+pub use self::cuts::{ExcludedTransactions, TransactionActivity, TransactionCut};
 pub use self::edits::{EditedPartition, ForkEdits};
 pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};
 pub use self::prefix::{Extent, Prefix, PrefixTable};
@@ -90,6 +90,10 @@ pub struct ForkDescriptor {
     pub first_offset: i64,
     #[tag(160)]
     pub edits: Option<Box<ForkEdits>>,
+    /// Those of the inherited partitions, if the fork is continuous or has a history limit, and they
+    /// are known.
+    #[tag(251)]
+    pub excluded_transactions: Option<Box<ExcludedTransactions>>,
 }
 
 impl ForkDescriptor {
@@ -109,7 +113,10 @@ impl ForkDescriptor {
         let configs = self.configs.iter().flat_map(|(name, value)| [name, value]);
         let text_bytes: usize = names.chain(configs).map(String::len).sum();
         let edit_bytes = self.edits.as_ref().map_or(0, |edits| edits.get_heap_size());
-        (size_of::<Self>() + INDEX_BYTES + text_bytes + edit_bytes + self.prefixes.get_heap_size())
-            as u64
+        let transaction_bytes =
+            self.excluded_transactions.as_ref().map_or(0, |t| t.get_heap_size());
+        let heap_bytes =
+            text_bytes + edit_bytes + transaction_bytes + self.prefixes.get_heap_size();
+        (size_of::<Self>() + INDEX_BYTES + heap_bytes) as u64
     }
 }

@@ -54,6 +54,10 @@ pub struct Prefix {
     /// Only in the resolved end of a topic: tombstones below this offset may have been removed.
     #[tag(236)]
     pub purged_offset: i64,
+    /// Only in the point of a new fork that is continuous or has a history limit, if they are known:
+    /// its [`super::ExcludedTransactions`].
+    #[tag(250)]
+    pub excluded_transactions: Option<Box<[TransactionCut]>>,
 }
 
 impl Prefix {

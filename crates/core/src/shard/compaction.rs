@@ -35,6 +35,9 @@ pub struct CompactionState {
     pub purged_offset: i64,
     /// (offset, time), ascending: the tombstones below the offset have been in a base since the time.
     pub tombstone_marks: Vec<(i64, i64)>,
+    /// By the ID of a base: the highest timestamp of the records that it replaces, without postdated ones.
+    #[tag(246)]
+    pub max_timestamps: BTreeMap<TopicId, i64>,
 }
 
 impl CompactionState {
@@ -46,6 +49,9 @@ impl CompactionState {
     fn complete_pass(&mut self, base: Base, completion: PassCompletion) {
         let previous = std::mem::replace(&mut self.current, base);
         self.retired.extend((previous.id != 0).then_some(previous));
+        let timestamp =
+            self.max_timestamps.get(&previous.id).copied().max(completion.max_timestamp);
+        self.max_timestamps.extend(timestamp.map(|timestamp| (base.id, timestamp)));
         (self.pending, self.completion_time_ms) = (None, completion.time_ms);
         self.purged_offset = completion.purged_offset;
         let marks = &mut self.tombstone_marks;
@@ -67,6 +73,9 @@ pub struct PassCompletion {
     pub purged_offset: i64,
     /// A tombstone at or above the previous horizon has survived.
     pub has_new_tombstones: bool,
+    /// Of the records from the previous horizon, without postdated ones.
+    #[tag(247)]
+    pub max_timestamp: Option<i64>,
 }
 
 #[wire_format]
@@ -228,6 +237,7 @@ impl Shard {
         let mut budget = Budget::new();
         let is_deleted = self.drop_log(LogId { owner_id: base_id, ..log_id }, None, &mut budget);
         self.update_compaction(log_id, |state| {
+            state.max_timestamps.retain(|id, _| !is_deleted || *id != base_id);
             if let Some(base) = state.pending.take_if(|base| base.id == base_id) {
                 state.pending = (!is_deleted).then_some(Base { horizon: 0, ..base });
             } else if is_deleted && state.current.id == base_id {

@@ -143,6 +143,7 @@ fn creation_fails_if_a_trim_has_passed_a_copied_offset_since_its_preparation() {
         };
         cluster.commit(CatalogCommand::CreateBranch(Box::new(NewBranch {
             name_reuse: Default::default(),
+            input_offsets: None,
             branch,
             lease_ms: -1,
             copied_offsets: [("router".to_owned(), offsets)].into(),

@@ -29,6 +29,7 @@ pub fn build_batch(timestamps: &[i64], stamp: ProducerStamp) -> Bytes {
 pub fn describe_fork(name: &str, parent_id: TopicId, rows: &[(u32, Prefix)]) -> NewFork {
     NewFork {
         edit_layer: None,
+        excluded_transactions: None,
         owner_id: None,
         is_created_by_admin: true,
         max_live_forks: None,

@@ -115,10 +115,8 @@ fn failed_admin_login_revokes_only_the_promotions_that_started_before_its_event(
         let start = PromotionStart {
             fork_id,
             sender_name: forklog_api::CONFIG_ADMIN_NAME.into(),
-            request_digest: None,
-            promoted_record_count: 0,
             final_record_count: 1,
-            promotion_counts: None,
+            ..PromotionStart::default()
         };
         cluster.commit(CatalogCommand::RecordPromotionStart(Box::new(start))).unwrap();
         fork_id

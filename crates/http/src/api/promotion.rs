@@ -26,7 +26,7 @@ pub(super) struct PromotionOptions {
     /// Check and report, but append nothing.
     #[serde(default)]
     dry_run: bool,
-    /// Refuse unless the fork has exactly this many own records, promoted ones included.
+    /// Refuse unless the fork has exactly this many own offsets, promoted ones included.
     #[schema(minimum = 0)]
     expected_record_count: Option<i64>,
     /// The `fork_id` of the dry run. A newer fork of the same name counts as not found.

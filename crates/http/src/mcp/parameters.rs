@@ -337,7 +337,7 @@ pub(super) struct PromoteFork {
     /// Leave out the records of each key in conflict, and promote the others.
     #[serde(default)]
     pub skip_conflicts: bool,
-    /// Refuse unless the fork has exactly this many own records, as diff_fork counted them.
+    /// Refuse unless the fork has exactly this many own offsets, as diff_fork counted them.
     pub expected_record_count: Option<i64>,
     /// The fork_id of the dry run, so that a newer fork of the same name is not promoted.
     pub expected_fork_id: Option<u64>,

@@ -15,12 +15,12 @@ use forklog_api::{
 };
 use forklog_cluster::protocol::{FindBranch, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
-use forklog_core::TopicId;
 use forklog_core::catalog::{
     Branch, CatalogCommand, CatalogError, MAX_FORKS_PER_BRANCH, NameReuse, NewBranch, NewFork,
     TopicConfig,
 };
 use forklog_core::fork::PrefixTable;
+use forklog_core::{Feature, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use futures::{StreamExt, TryStreamExt};
@@ -30,7 +30,7 @@ use super::group_offsets::{encode_copied_offsets, query_current_offsets};
 use super::management::describe_branch;
 use super::rerun::{
     add_missing_offsets, check_edits_follow_offsets, check_rerun_options,
-    count_uncommitted_records, is_rerun_topic,
+    count_uncommitted_records, is_rerun_topic, list_unread_input_offsets,
 };
 use super::start::BranchStart;
 use super::transactions::WholeBranch;
@@ -305,6 +305,9 @@ async fn commit_branch(
         let uncommitted_record_count =
             (!inputs.is_empty()).then(|| count_uncommitted_records(&start, &groups, &inputs));
         let copied_offsets = encode_copied_offsets(&groups)?;
+        let input_offsets = list_unread_input_offsets(&start, &groups, &inputs)
+            .filter(|_| access.cluster.supports(Feature::RetainedRerunInputs));
+        let input_offsets = input_offsets.as_ref().map(encode_copied_offsets).transpose()?;
         let mut edit_bytes = 0;
         for (index, fork) in forks.iter_mut().enumerate() {
             if !edits[index].is_empty() {
@@ -333,6 +336,7 @@ async fn commit_branch(
             lease_ms: forks[0].lease_ms,
             name_reuse: forks[0].name_reuse,
             copied_offsets,
+            input_offsets,
             forks,
         };
         let action = AuditedAction::new("branch.create", name).with_detail(detail.clone());

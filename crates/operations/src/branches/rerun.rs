@@ -47,6 +47,25 @@ pub(super) fn add_missing_offsets(groups: &mut GroupOffsets, inputs: &[&NewFork]
     }
 }
 
+/// Returns the branch point's end offsets in those `inputs` that none of `groups` reads, as the offsets
+/// of one group. `inputs` have them.
+pub(super) fn list_unread_input_offsets(
+    start: &BranchStart,
+    groups: &GroupOffsets,
+    inputs: &[&NewFork],
+) -> Option<GroupOffsets> {
+    let read_ids = BTreeSet::from_iter(groups.values().flatten().map(|c| c.partition.topic_id));
+    let mut offsets = Vec::new();
+    for fork in inputs.iter().filter(|fork| !read_ids.contains(&fork.parent_id)) {
+        let (topic_id, ends) = (fork.parent_id, &start.end_offsets[&fork.parent_id]);
+        fork.prefixes.visit_rows(|index, prefix| {
+            let offset = ends.get(index as usize).map_or(0, |end| *end).max(prefix.start);
+            offsets.push(CopiedOffset::new(PartitionId { topic_id, index }, offset));
+        });
+    }
+    (!offsets.is_empty()).then(|| GroupOffsets::from([(Default::default(), offsets)]))
+}
+
 /// A group that a rerun does not copy follows `auto.offset.reset`, so it can skip all input.
 pub(super) fn check_groups_exist(options: &BranchOptions, groups: &GroupOffsets) -> Result<()> {
     let mut patterns = options.copy_groups.chunks(1).filter(|_| !options.rerun_topics.is_empty());

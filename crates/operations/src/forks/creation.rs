@@ -12,7 +12,7 @@ use forklog_api::{
 use forklog_cluster::protocol::PointRequest;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, ForkPointBounds, NameReuse, NewFork};
-use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
+use forklog_core::fork::{ExcludedTransactions, MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
 use forklog_core::{Feature, LogId, TopicId, compute_digest};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
@@ -243,6 +243,7 @@ pub(crate) fn create_new_fork(
         name_reuse: NameReuse::Refused,
         highest_term: view.get_highest_term(),
         edit_layer: None,
+        excluded_transactions: None,
     }
 }
 
@@ -313,6 +314,7 @@ pub(crate) async fn prepare_fork(
             .collect(),
         name_reuse: parse_name_reuse(&access.cluster, principal, configs)?,
         request_digest: compute_request_digest(principal, configs, &[]),
+        excluded_transactions: ExcludedTransactions::from_rows(&rows),
         ..create_new_fork(&access.cluster, principal, name, prefixes)
     };
     Ok(PreparedFork::new(fork, &rows, linked_ends))

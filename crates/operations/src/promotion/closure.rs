@@ -6,7 +6,11 @@ use forklog_access::{
 use forklog_api::{AdminError, AdminErrorKind, PartitionState, PromotionReport, PromotionStatus};
 use forklog_cluster::protocol::{Fencing, ListStartedPromotions, PartitionResult};
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command, wait_for_map};
-use forklog_core::catalog::{CatalogCommand, CatalogError, CatalogResult, PromotionStart, Subject};
+use forklog_core::Feature;
+use forklog_core::catalog::{
+    CatalogCommand, CatalogError, CatalogResult, PromotionStart, StartedPromotion, Subject,
+    TransactionEnds,
+};
 
 use super::coordinator::{Coordinator, resolve_parent};
 use crate::forks::resolve_fork;
@@ -35,9 +39,13 @@ pub(crate) async fn fence_own_attempts(
 
 impl Coordinator<'_> {
     /// Call it after the records to promote are chosen. They then precede any answer to a retry.
-    pub(crate) async fn start_promotion(&mut self) -> Result<CatalogResult> {
+    pub(crate) async fn start_promotion(
+        &mut self,
+        transaction_ends: TransactionEnds,
+        settled_index: Option<u64>,
+    ) -> Result<CatalogResult> {
         let counts = self.results.iter().map(|(i, r)| (*i, r.report.promoted_ranges.len()));
-        let command = CatalogCommand::RecordPromotionStart(Box::new(PromotionStart {
+        let mut start = PromotionStart {
             fork_id: self.fork.get_id(),
             sender_name: self.principal.name.to_string(),
             request_digest: self.principal.attempt.get_digest(),
@@ -46,10 +54,36 @@ impl Coordinator<'_> {
             promotion_counts: self
                 .has_planned_searches()
                 .then(|| counts.filter(|(_, count)| *count > 0).collect()),
-        }));
+            ..PromotionStart::default()
+        };
+        if self.access.cluster.supports(Feature::StoredPromotionEnds) {
+            (start.transaction_ends, start.settled_index) = (transaction_ends, settled_index);
+            start.has_conflict = self.has_late_conflicts();
+        }
+        self.commit_start(self.principal, start).await
+    }
+
+    /// Admits the appends that finish the transactions of `promotion`.
+    pub(crate) async fn start_completion(
+        &mut self,
+        promotion: &StartedPromotion,
+    ) -> Result<CatalogResult> {
+        let mut principal = self.principal.clone();
+        let start = promotion.repeat_start(&principal.name, principal.attempt.get_digest());
+        // A refusal closes its request before its fence, which can then split the transactions.
+        principal.attempt.clear_digest();
+        self.commit_start(&principal, start).await
+    }
+
+    async fn commit_start(
+        &mut self,
+        principal: &Principal,
+        start: PromotionStart,
+    ) -> Result<CatalogResult> {
+        let command = CatalogCommand::RecordPromotionStart(Box::new(start));
         let action = AuditedAction::new("fork.promote", self.fork.get_name())
             .with_detail(format!("parent={}", self.parent.get_name()));
-        let command = self.access.guards.audit_command(self.principal, action, command);
+        let command = self.access.guards.audit_command(principal, action, command);
         let committed = commit_command(&self.access.cluster, TrafficClass::Fork, command).await?;
         let result = committed.result;
         if result.is_ok() {
@@ -144,10 +178,12 @@ impl Coordinator<'_> {
         Ok(PromotionReport { status, message, ..self.create_report(None, None) })
     }
 
-    /// Stops the attempts that have started, and learns what they have promoted.
+    /// Stops the attempts that have started, learns what they have promoted, and finishes the
+    /// transactions that this splits.
     async fn fence_attempts(&mut self) -> Result<()> {
         let pending = self.results.values().filter(|result| result.report.pending_record_count > 0);
-        self.fence_partitions(pending.map(|result| result.report.partition).collect()).await
+        self.fence_partitions(pending.map(|result| result.report.partition).collect()).await?;
+        Box::pin(self.finish_stored_transactions()).await.map(drop)
     }
 
     async fn fence_partitions(&mut self, partitions: Vec<u32>) -> Result<()> {
@@ -158,12 +194,17 @@ impl Coordinator<'_> {
         self.query_with_retries(selection).await
     }
 
-    pub(crate) fn accept_fenced_result(&mut self, result: Option<PartitionResult>) {
-        let Some(fenced) = result else { return };
-        let Some(result) = self.results.get_mut(&fenced.report.partition) else { return };
+    /// Takes only the promoted records from `answer`.
+    pub(crate) fn accept_progress(&mut self, answer: PartitionResult) {
+        let Some(result) = self.results.get_mut(&answer.report.partition) else { return };
         let report = &mut result.report;
-        report.promoted_ranges = fenced.report.promoted_ranges;
-        report.pending_record_count = (result.own_end - fenced.own_end).max(0);
+        let pending_count = (result.own_end - answer.get_promoted_end()).max(0);
+        if std::mem::replace(&mut report.pending_record_count, pending_count) != pending_count {
+            report.pending_hole_count = 0;
+        }
+        report.promoted_ranges = answer.report.promoted_ranges;
+        report.skipped_record_count = answer.report.skipped_record_count;
+        result.overwriting_count = answer.overwriting_count;
         if report.pending_record_count == 0 {
             (report.state, report.pending_bytes) = (PartitionState::Promoted, 0);
         } else if report.state == PartitionState::Unknown {

@@ -4,18 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_access::{LogAccess, Permission, Principal};
+use forklog_access::{LogAccess, Permission, Principal, fence_promotion};
 use forklog_admission::MemoryUse;
 use forklog_api::{
-    ConflictCheck, FORK_PROMOTE_ENABLE, PartitionState, PromotionReport, PromotionRequest,
-    PromotionStatus,
+    ConflictCheck, FORK_PROMOTE_ENABLE, PartitionPromotion, PartitionState, PromotionReport,
+    PromotionRequest, PromotionStatus,
 };
 use forklog_cluster::protocol::{
     Fencing, GetStartedPromotion, KeyList, KeyScope, KeySearch, PartitionAnswer, PartitionCounts,
     PartitionResult, PartitionTask, PromoteWithKeyScope, PromotionQuery, RecordScope,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
-use forklog_core::catalog::{CatalogCommand, CatalogError, StartedPromotion};
+use forklog_core::catalog::{CatalogCommand, CatalogError, StartedPromotion, TransactionEnds};
 use forklog_core::{Feature, NodeId, ShardId, compute_digest};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
@@ -24,7 +24,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::closure::fence_own_attempts;
-use super::report::{create_report, find_refusal, list_record_limits};
+use super::report::{find_refusal, list_record_limits};
+use super::transactions::Completion;
 use crate::forks::resolve_fork;
 
 /// Leaders start no step after this time. With the next, it is below the clients' timeouts.
@@ -34,7 +35,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const FINAL_STEPS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A superseded request waits this long for the other one to promote the same records.
 const CONCURRENT_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_DELAY: Duration = Duration::from_millis(25);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(25);
 /// More bytes of key hashes are sent only for partitions that have records to examine.
 const MAX_UNREQUESTED_HASH_BYTES: usize = 256 << 10;
 /// The copies of a partition's task and result, on this node and on the leader.
@@ -50,8 +51,16 @@ pub(crate) struct Coordinator<'a> {
     pub fork: Target,
     pub parent: Target,
     deadline: Instant,
-    /// Whether the leaders promote without a check, to finish transactions.
-    pub skips_checks: bool,
+    /// Limits the extensions of `deadline` for the rest of a transaction.
+    max_deadline: Instant,
+    /// Present while the queries finish transactions.
+    pub(super) completion: Option<Completion>,
+    /// Whether the catalog has admitted this attempt to finish the stored promotion's transactions.
+    pub has_started_completion: bool,
+    /// The failed checks of the partitions that have entered the parent to finish transactions.
+    pub overwritten_conflicts: BTreeMap<u32, PartitionPromotion>,
+    /// [`StartedPromotion::has_conflict`] of a promotion that this request repeats or resumes.
+    pub has_earlier_conflict: bool,
     /// Whether the catalog has admitted this attempt's appends.
     pub has_started: bool,
     pub fencing: Option<Fencing>,
@@ -62,9 +71,7 @@ pub(crate) struct Coordinator<'a> {
     /// The last promotion that had started when this attempt checked the partitions.
     pub earlier_promotion: Option<StartedPromotion>,
     /// The promoted records at that check.
-    checked_promoted_count: i64,
-    /// The partitions that had pending records at that check.
-    pub pending_partitions: BTreeSet<u32>,
+    pub checked_promoted_count: i64,
     key_scope: KeyScope,
     /// Whether the current search sends the hashes of `key_scope`.
     sends_key_hashes: bool,
@@ -163,14 +170,17 @@ pub(crate) async fn promote_fork(
             parent: parent.as_ref().unwrap_or(&fork).clone(),
             fork,
             deadline,
-            skips_checks: false,
+            max_deadline: deadline + ANSWER_TIMEOUT,
+            completion: None,
+            has_started_completion: false,
+            overwritten_conflicts: BTreeMap::new(),
+            has_earlier_conflict: false,
             has_started: false,
             fencing: None,
             results: BTreeMap::new(),
             results_before_repeated_search: None,
             earlier_promotion: None,
             checked_promoted_count: 0,
-            pending_partitions: BTreeSet::new(),
             key_scope: KeyScope::default(),
             sends_key_hashes: false,
             planned_searches: BTreeSet::new(),
@@ -186,7 +196,12 @@ pub(crate) async fn promote_fork(
         }
         let result = async {
             parent?;
-            coordinator.run().await
+            match coordinator.run().await {
+                Err(error) if coordinator.has_started_completion => {
+                    Ok(coordinator.create_interrupted_report(&error))
+                }
+                result => result,
+            }
         }
         .await;
         if let Err(error) = &result
@@ -208,12 +223,9 @@ impl Coordinator<'_> {
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
         self.checked_promoted_count = self.count_promoted_records();
-        let pending = self.results.iter().filter(|(_, r)| r.report.pending_record_count > 0);
-        self.pending_partitions = pending.map(|(partition, _)| *partition).collect();
         if self.checked_promoted_count > 0 {
             let query = GetStartedPromotion { fork_id: self.fork.get_id() };
             self.earlier_promotion = self.access.cluster.query_catalog(query).await?;
-            self.restore_overwritten_conflicts();
         }
         let refusal =
             find_refusal(self.request, &self.results).or_else(|| self.find_quota_refusal());
@@ -225,6 +237,7 @@ impl Coordinator<'_> {
             }
         }
         self.exclude_later_records();
+        self.restore_late_conflicts();
         if refusal.is_some() || self.is_stopped() {
             return Ok(refusal);
         }
@@ -235,6 +248,7 @@ impl Coordinator<'_> {
     /// With the limits, appends to the fork cannot restart a long check. A count needs all records.
     fn create_record_scope(&self) -> RecordScope {
         let is_limited = self.request.expected_record_count.is_none()
+            && self.completion.is_none()
             && self.access.cluster.supports(Feature::PromotionScopes);
         let PromotionRequest { record_limits, expected_record_count, is_dry_run, .. } =
             self.request;
@@ -243,13 +257,17 @@ impl Coordinator<'_> {
         let min_send_time = self.principal.attempt.min_send_time.filter(|_| {
             takes_all_records && !is_dry_run && cluster.supports(Feature::PromotionAge)
         });
+        let overwriting_count = match self.completion {
+            Some(Completion::Unchecked { final_count }) => Some(final_count),
+            _ => None,
+        };
         RecordScope {
             record_limits: record_limits.as_ref().filter(|_| is_limited).cloned(),
-            skips_conflicts: self.request.skips_conflicts && !self.skips_checks,
+            skips_conflicts: self.request.skips_conflicts && overwriting_count.is_none(),
             max_request_age: min_send_time
                 .map(|time| cluster.environment.get_time_since_boot().saturating_sub(time)),
-            overwriting_count: (self.skips_checks && cluster.supports(Feature::RecordedOverwrites))
-                .then(|| self.count_final_records()),
+            overwriting_count: overwriting_count
+                .filter(|_| cluster.supports(Feature::RecordedOverwrites)),
         }
     }
 
@@ -266,6 +284,9 @@ impl Coordinator<'_> {
                 (report.pending_record_count as u64).saturating_sub(remaining_count) as i64;
             *own_end -= excess;
             report.pending_record_count -= excess;
+            if excess > 0 {
+                report.pending_hole_count = 0;
+            }
             if report.pending_record_count == 0 {
                 (report.state, report.pending_bytes) = (PartitionState::Promoted, 0);
             }
@@ -320,9 +341,10 @@ impl Coordinator<'_> {
         if report.status != PromotionStatus::Incomplete {
             let command = CatalogCommand::FinishPromotionSearch {
                 fork_id: report.fork_id,
-                record_count: report.promoted_record_count
-                    + report.skipped_record_count
-                    + report.pending_record_count,
+                record_count: self.count_final_records(),
+                has_conflict: report.status == PromotionStatus::PromotedWithConflict
+                    && report.partitions.iter().any(|partition| partition.reason.is_some())
+                    && self.access.cluster.supports(Feature::StoredPromotionEnds),
             };
             let commit = commit_command(&self.access.cluster, TrafficClass::Fork, command);
             let _ = timeout_at(Instant::now() + FINAL_STEPS_TIMEOUT, commit).await;
@@ -353,6 +375,7 @@ impl Coordinator<'_> {
         let promoted_count = self.count_promoted_records();
         let earlier = self.earlier_promotion.as_ref().zip(self.principal.attempt.get_digest());
         promoted_count > self.checked_promoted_count
+            || self.has_started_completion
             || self.is_resumption()
             || self.results_before_repeated_search.is_some()
             || earlier.is_some_and(|(p, digest)| p.has_appended_for(digest, promoted_count))
@@ -398,8 +421,12 @@ impl Coordinator<'_> {
 
     async fn run(&mut self) -> Result<PromotionReport> {
         let wait_deadline = Instant::now() + CONCURRENT_REQUEST_TIMEOUT;
-        let mut has_fenced = false;
+        let mut fenced_index = None;
         loop {
+            let stored = match self.request.is_dry_run {
+                true => None,
+                false => Box::pin(self.finish_stored_transactions()).await?,
+            };
             let refusal = self.check_partitions().await?;
             if self.request.is_dry_run {
                 return Ok(self.create_report(refusal, None));
@@ -407,12 +434,7 @@ impl Coordinator<'_> {
             let ready = self.results.values().filter(|r| r.report.state == PartitionState::Ready);
             let selection: Selection =
                 ready.map(|r| (r.report.partition, Some(r.own_end))).collect();
-            let is_stopped = self.is_stopped() || selection.is_empty();
-            if refusal.is_some() || (is_stopped && !self.resumes_split_transactions()) {
-                if !has_fenced && Box::pin(self.fence_unfinished_transactions()).await? {
-                    has_fenced = true;
-                    continue;
-                }
+            if refusal.is_some() || self.is_stopped() || selection.is_empty() {
                 let has_searched = self.results_before_repeated_search.is_some();
                 let report = self.finish_request(refusal, None).await?;
                 if has_searched {
@@ -420,18 +442,31 @@ impl Coordinator<'_> {
                 }
                 return Ok(report);
             }
-            if !is_stopped && self.results.values().any(|result| result.has_later_records) {
+            if self.results.values().any(|result| result.has_later_records) {
                 return Ok(self.create_late_report());
             }
-            match self.start_promotion().await? {
+            let (ends, mut settled_index) = (self.list_transaction_ends(), None);
+            if let Some((promotion, has_entered)) = stored {
+                let start_index = promotion.get_last_start_index();
+                if has_entered || fenced_index == Some(start_index) {
+                    settled_index = Some(start_index);
+                } else if !ends.is_empty() && ends != promotion.transaction_ends {
+                    fence_promotion(&self.access.cluster, &promotion, start_index).await?;
+                    fenced_index = Some(start_index);
+                    continue;
+                }
+            }
+            match self.start_promotion(ends.clone(), settled_index).await? {
                 Err(CatalogError::RequestClosed { outcome }) => {
                     return self.repeat_answer(outcome).await;
                 }
-                Err(CatalogError::Superseded) if Instant::now() < wait_deadline => {
+                Err(CatalogError::Superseded | CatalogError::Conflict)
+                    if Instant::now() < wait_deadline =>
+                {
                     sleep(4 * RETRY_DELAY).await
                 }
                 Err(error) => return Err(error.into()),
-                Ok(_) => return self.append_and_finish(selection).await,
+                Ok(_) => return self.append_and_finish(selection, &ends).await,
             }
         }
     }
@@ -440,25 +475,38 @@ impl Coordinator<'_> {
     fn create_late_report(&self) -> PromotionReport {
         PromotionReport {
             status: PromotionStatus::Incomplete,
-            message: "the fork can have gained records since this request was sent, so it has appended nothing; repeat it with this report's record_limits".into(),
+            message: "the fork can have gained records since this request was sent, so it has appended none of the pending ones; repeat it with this report's record_limits".into(),
             record_limits: Some(list_record_limits(&self.results)),
             ..self.create_report(None, None)
         }
     }
 
-    async fn append_and_finish(&mut self, selection: Selection) -> Result<PromotionReport> {
+    fn create_interrupted_report(&self, error: &RequestError) -> PromotionReport {
+        PromotionReport {
+            status: PromotionStatus::Incomplete,
+            message: format!("the same request resumes the promotion: {}", error.message),
+            ..self.create_report(None, None)
+        }
+    }
+
+    pub(super) fn extend_deadline(&mut self) {
+        let deadline = self.max_deadline.min(Instant::now() + FINAL_STEPS_TIMEOUT);
+        self.deadline = self.deadline.max(deadline);
+    }
+
+    pub(super) fn is_past_deadline(&self) -> bool {
+        Instant::now() >= self.deadline
+    }
+
+    async fn append_and_finish(
+        &mut self,
+        selection: Selection,
+        transaction_ends: &TransactionEnds,
+    ) -> Result<PromotionReport> {
         self.has_started = true;
-        let interruption = match self.is_stopped() {
-            true => None,
-            false => self.promote_partitions(selection).await.err(),
-        };
-        self.deadline = self.deadline.max(Instant::now() + FINAL_STEPS_TIMEOUT);
-        if let Err(error) = Box::pin(self.finish_transactions()).await {
-            return Ok(PromotionReport {
-                status: PromotionStatus::Incomplete,
-                message: format!("the same request resumes a transaction: {}", error.message),
-                ..self.create_report(None, None)
-            });
+        let interruption = self.promote_partitions(selection).await.err();
+        if let Err(error) = Box::pin(self.finish_own_transactions(transaction_ends)).await {
+            return Ok(self.create_interrupted_report(&error));
         }
         // No entry can be atomic with another shard, so this finds what the last search has missed.
         self.deadline = self.deadline.max(Instant::now() + FINAL_STEPS_TIMEOUT);
@@ -492,23 +540,6 @@ impl Coordinator<'_> {
         self.results.values().any(|PartitionResult { report, .. }| {
             report.reason.is_some() || report.state == PartitionState::Unchecked
         })
-    }
-
-    pub(crate) fn create_report(
-        &self,
-        refusal: Option<String>,
-        interruption: Option<RequestError>,
-    ) -> PromotionReport {
-        let parent_name = self.principal.get_visible_name(&self.parent).to_owned();
-        create_report(
-            self.request,
-            self.fork.get_id(),
-            parent_name,
-            &self.results,
-            refusal,
-            interruption,
-            self.has_appended(),
-        )
     }
 
     fn get_partition_counts(&self) -> PartitionCounts {
@@ -641,7 +672,10 @@ impl Coordinator<'_> {
             fork_catalog_index: self.fork.get_catalog_index(),
             parent_catalog_index: self.parent.get_catalog_index(),
             principal_key: self.principal.key,
-            check: if self.skips_checks { ConflictCheck::None } else { self.request.check },
+            check: match self.completion {
+                Some(Completion::Unchecked { .. }) => ConflictCheck::None,
+                _ => self.request.check,
+            },
             timeout: self.deadline.saturating_duration_since(Instant::now()),
             fencing: self.fencing,
             key_scope: KeyScope::default(),
@@ -666,7 +700,7 @@ impl Coordinator<'_> {
 
     fn accept_answer(&mut self, partition: u32, answer: PartitionAnswer) -> Result<()> {
         if let Some(Fencing::Raise { .. }) = self.fencing {
-            return answer.map(|result| self.accept_fenced_result(result));
+            return answer.map(|result| result.into_iter().for_each(|r| self.accept_progress(r)));
         }
         if self.searches.contains(&partition) {
             if let Some(search) = answer?.filter(|s| s.report.state != PartitionState::Ready) {

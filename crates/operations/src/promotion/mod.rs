@@ -6,6 +6,7 @@
 
 mod closure;
 mod coordinator;
+mod late_conflicts;
 mod report;
 mod transactions;
 

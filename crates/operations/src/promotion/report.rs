@@ -20,7 +20,7 @@ pub(crate) fn find_refusal(
     let record_count: i64 = partitions.clone().map(count_records).sum();
     if let Some(expected) = request.expected_record_count.filter(|&count| count != record_count) {
         return Some(format!(
-            "expected_record_count is {expected}, but the fork has {record_count} own records"
+            "expected_record_count is {expected}, but the fork has {record_count} own offsets"
         ));
     }
     let byte_count: u64 = partitions.map(|partition| partition.pending_bytes).sum();
@@ -41,9 +41,9 @@ fn describe_failure(
     cause: &str,
     progress: &str,
     has_appended: bool,
-    pending_record_count: i64,
+    pending_offset_count: i64,
 ) -> (PromotionStatus, String) {
-    match (has_appended, pending_record_count) {
+    match (has_appended, pending_offset_count) {
         (false, _) => (PromotionStatus::Refused, format!("{cause}; {progress}")),
         (true, 0) => (
             PromotionStatus::PromotedWithConflict,
@@ -66,19 +66,26 @@ pub(crate) fn create_report(
 ) -> PromotionReport {
     let mut partitions = Vec::from_iter(results.values().map(|result| result.report.clone()));
     truncate_conflicts(partitions.iter_mut());
+    partitions.iter_mut().for_each(|p| p.pending_record_count -= p.pending_hole_count);
+    let pending_hole_count: i64 = partitions.iter().map(|p| p.pending_hole_count).sum();
     let count_partitions = |state| partitions.iter().filter(|p| p.state == state).count();
     let (done_count, total_count) = (count_partitions(PartitionState::Promoted), partitions.len());
     let skipped_record_count: i64 = partitions.iter().map(|p| p.skipped_record_count).sum();
     let promoted_record_count =
         partitions.iter().map(|p| p.count_promoted_records()).sum::<i64>() - skipped_record_count;
     let conflict_count = partitions.iter().map(|partition| partition.conflict_count).sum();
-    let pending_record_count = partitions.iter().map(|p| p.pending_record_count).sum();
+    let pending_record_count: i64 = partitions.iter().map(|p| p.pending_record_count).sum();
     let progress = format!("{done_count} of {total_count} partitions are promoted");
     let describe_refusal = |p: &PartitionPromotion| {
         Some(format!("in partition {}, {}", p.partition, p.reason.as_ref()?))
     };
     let (status, message) = match refusal.or_else(|| partitions.iter().find_map(describe_refusal)) {
-        Some(cause) => describe_failure(&cause, &progress, has_appended, pending_record_count),
+        Some(cause) => describe_failure(
+            &cause,
+            &progress,
+            has_appended,
+            pending_record_count + pending_hole_count,
+        ),
         None if done_count == total_count && skipped_record_count > 0 => (
             PromotionStatus::Promoted,
             format!(
@@ -96,12 +103,8 @@ pub(crate) fn create_report(
             format!("all {promoted_record_count} own records of the fork are in {parent_name}"),
         ),
         None if request.is_dry_run && count_partitions(PartitionState::Unchecked) == 0 => {
-            let unit = match partitions.iter().any(|p| p.has_transactions) {
-                true => "offsets, with transaction markers and aborted records,",
-                false => "records",
-            };
             let mut message =
-                format!("{pending_record_count} {unit} can be promoted to {parent_name}");
+                format!("{pending_record_count} records can be promoted to {parent_name}");
             if conflict_count > 0 {
                 message += &format!(", except those of {conflict_count} keys in conflict");
             }
@@ -129,6 +132,7 @@ pub(crate) fn create_report(
         message,
         promoted_record_count,
         pending_record_count,
+        pending_hole_count,
         skipped_record_count,
         conflict_count,
         partitions,

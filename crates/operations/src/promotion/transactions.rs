@@ -1,91 +1,153 @@
 //! Keeps a promotion from taking a part of a transaction. Its ends are read at different instants, or
 //! come from an earlier description. If no leader has seen an open transaction below its end, and no
 //! log with transactions has grown since, each transaction lies wholly below the ends.
+//!
+//! The catalog stores those ends before the first append. While some partitions have reached them and
+//! others have not, every request first promotes the rest, and none gets a final report.
 
-use forklog_access::fence_promotion;
+use std::collections::BTreeMap;
+
 use forklog_api::PartitionState;
 use forklog_cluster::protocol::{GetStartedPromotion, PartitionResult, PointRequest};
 use forklog_cluster::{RequestError, Result};
+use forklog_core::catalog::{CatalogError, StartedPromotion, TransactionEnds};
+use tokio::time::sleep;
 
-use super::coordinator::{Coordinator, Selection};
+use super::coordinator::{Coordinator, RETRY_DELAY, Selection};
 use crate::forks::query_prefixes;
 
+/// A concurrent request can supersede or fence each one.
+const MAX_COMPLETION_ATTEMPT_COUNT: usize = 10;
+
+/// How the leaders promote the rest of a promotion's transactions. The request's limits do not apply.
+#[derive(Clone, Copy)]
+pub(super) enum Completion {
+    Checked,
+    /// The shards store `final_count` as the `overwriting_count`.
+    Unchecked {
+        final_count: i64,
+    },
+}
+
+type Results = BTreeMap<u32, PartitionResult>;
+
+fn select_unreached_ends(ends: &TransactionEnds, results: &Results) -> Selection {
+    let is_reached = |partition, end| {
+        results.get(&partition).is_some_and(|result| result.get_promoted_end() >= end)
+    };
+    let unreached = ends.iter().filter(|(partition, end)| !is_reached(**partition, **end));
+    unreached.map(|(partition, end)| (*partition, Some(*end))).collect()
+}
+
 impl Coordinator<'_> {
-    /// If a refusal has stopped the promotion after it has put transactions into the parent, returns
-    /// the partitions whose pending records have transactions.
-    fn select_split_partitions(&self) -> Selection {
-        let results = self.results.values().filter(|result| result.report.has_transactions);
-        let is_pending = |result: &&PartitionResult| result.report.pending_record_count > 0;
-        let has_entered = |result: &PartitionResult| {
-            !is_pending(&result)
-                && (self.is_resumption()
-                    || self.pending_partitions.contains(&result.report.partition))
-        };
-        let is_split = self.results.values().any(|result| result.report.reason.is_some())
-            && results.clone().any(has_entered);
-        let pending = results.filter(is_pending).filter(|_| is_split);
-        pending.map(|result| (result.report.partition, Some(result.own_end))).collect()
+    pub(super) fn list_transaction_ends(&self) -> TransactionEnds {
+        let pending = self.results.iter().filter(|(_, PartitionResult { report, .. })| {
+            report.has_transactions && report.pending_record_count > 0
+        });
+        pending.map(|(partition, result)| (*partition, result.own_end)).collect()
     }
 
-    /// Whether an earlier request has left transactions split, and this one has no further records.
-    pub(super) fn resumes_split_transactions(&self) -> bool {
-        let record_count = self.count_final_records();
-        self.is_resumption()
-            && self.earlier_promotion.as_ref().is_some_and(|p| p.get_final_count() == record_count)
-            && !self.select_split_partitions().is_empty()
+    /// Returns the leaders' answers, and adds what they have promoted to `results`.
+    async fn query_completion(
+        &mut self,
+        selection: Selection,
+        completion: Completion,
+    ) -> Result<Results> {
+        let results = std::mem::take(&mut self.results);
+        self.completion = Some(completion);
+        let result = self.query_with_retries(selection).await;
+        self.completion = None;
+        let answers = std::mem::replace(&mut self.results, results);
+        answers.values().for_each(|answer| self.accept_progress(answer.clone()));
+        result.map(|()| answers)
     }
 
-    /// Call it before a refusal. An unfinished attempt can still append a part of a transaction, so
-    /// this stops the principal's last one. Returns whether the partitions need another check.
-    pub(super) async fn fence_unfinished_transactions(&self) -> Result<bool> {
-        let mut reports = self.results.values().map(|result| &result.report);
-        if reports.clone().all(|report| report.reason.is_none())
-            || !reports.any(|report| report.has_transactions && report.pending_record_count > 0)
+    /// Promotes `selection`, and repeats it without a check where that fails. The report keeps those
+    /// conflicts. Returns the reason why a partition remains, if one does.
+    async fn promote_rest(
+        &mut self,
+        selection: Selection,
+        final_count: i64,
+    ) -> Result<Option<String>> {
+        self.extend_deadline();
+        let mut answers = self.query_completion(selection, Completion::Checked).await?;
+        let refused = answers.extract_if(.., |_, r| r.report.state == PartitionState::Refused);
+        let mut refused = Results::from_iter(refused);
+        let selection = refused.iter().map(|(partition, r)| (*partition, Some(r.own_end)));
+        self.extend_deadline();
+        let completion = Completion::Unchecked { final_count };
+        answers.extend(self.query_completion(selection.collect(), completion).await?);
+        refused.retain(|partition, _| {
+            answers.get(partition).is_some_and(|r| r.report.state == PartitionState::Promoted)
+        });
+        self.overwritten_conflicts.extend(refused.into_iter().map(|(i, r)| (i, r.report)));
+        let remaining = answers.into_values().find(|r| r.report.state != PartitionState::Promoted);
+        Ok(remaining.map(|result| result.report.reason.unwrap_or("time ran out".into())))
+    }
+
+    /// Call it after this attempt's appends, with the `ends` that it has started.
+    pub(super) async fn finish_own_transactions(&mut self, ends: &TransactionEnds) -> Result<()> {
+        let selection = select_unreached_ends(ends, &self.results);
+        if (1..ends.len()).contains(&selection.len())
+            && self.results.values().any(|result| result.report.reason.is_some())
+            && let Some(reason) = self.promote_rest(selection, self.count_final_records()).await?
         {
-            return Ok(false);
+            // After a fence, the rest needs a new start.
+            return match self.finish_stored_transactions().await? {
+                Some(_) => Ok(()),
+                None => Err(RequestError::timed_out(reason)),
+            };
         }
-        let (cluster, fork_id) = (&self.access.cluster, self.fork.get_id());
-        if let Some(promotion) = cluster.query_catalog(GetStartedPromotion { fork_id }).await?
-            && promotion.get_final_count() > self.count_promoted_records()
-            && let Some(start_index) = promotion.find_start_index(&self.principal.name)
-        {
-            fence_promotion(cluster, &promotion, start_index).await?;
-            return Ok(true);
-        }
-        Ok(false)
+        Ok(())
     }
 
-    /// If this request repeats or resumes a promotion that has finished transactions after a conflict,
-    /// its report has that conflict too.
-    pub(super) fn restore_overwritten_conflicts(&mut self) {
-        let Some(earlier) = &self.earlier_promotion else { return };
-        if self.has_appended() || earlier.is_search_pending {
-            let final_count = Some(earlier.get_final_count());
-            for result in self.results.values_mut().filter(|r| r.overwriting_count == final_count) {
-                let reason = "the rest of a transaction entered the parent after a conflict";
-                result.report.reason.get_or_insert(reason.into());
-            }
-        }
-    }
-
-    /// Promotes the rest of the transactions that have partly entered the parent, whatever conflicts
-    /// have arrived since their check. The report keeps those. After an error, a repetition goes on.
-    pub(super) async fn finish_transactions(&mut self) -> Result<()> {
-        let selection = self.select_split_partitions();
-        let get_report = |(partition, _): &(u32, _)| self.results[partition].report.clone();
-        let checked_reports = Vec::from_iter(selection.iter().map(get_report));
-        self.skips_checks = true;
-        let mut result = self.query_with_retries(selection).await;
-        self.skips_checks = false;
-        for checked in checked_reports {
-            let report = &mut self.results.get_mut(&checked.partition).expect("it stays").report;
-            if matches!(report.state, PartitionState::Unchecked | PartitionState::Unknown) {
-                result = result.and(Err(RequestError::timed_out("time ran out")));
-            }
-            report.reason = report.reason.take().or(checked.reason);
-            (report.conflict_count, report.conflicts) = (checked.conflict_count, checked.conflicts);
-        }
+    /// Finishes the transactions of the fork's last promotion, if a part of them is in the parent.
+    /// Returns that promotion if it has transactions, and whether they are in the parent. If they are
+    /// not, an attempt that is not fenced can still append them.
+    pub(super) async fn finish_stored_transactions(
+        &mut self,
+    ) -> Result<Option<(StartedPromotion, bool)>> {
+        let fencing = self.fencing.take();
+        let result = self.repeat_completion().await;
+        self.fencing = fencing;
         result
+    }
+
+    async fn repeat_completion(&mut self) -> Result<Option<(StartedPromotion, bool)>> {
+        let mut cause = String::new();
+        for _ in 0..MAX_COMPLETION_ATTEMPT_COUNT {
+            let query = GetStartedPromotion { fork_id: self.fork.get_id() };
+            let promotion = self.access.cluster.query_catalog(query).await?;
+            let Some(promotion) = promotion.filter(|p| !p.transaction_ends.is_empty()) else {
+                return Ok(None);
+            };
+            let ends = &promotion.transaction_ends;
+            // An own end of 0 promotes nothing, and reads no record.
+            let selection = ends.keys().map(|partition| (*partition, Some(0))).collect();
+            let progress = self.query_completion(selection, Completion::Checked).await?;
+            let selection = select_unreached_ends(ends, &progress);
+            if selection.is_empty() || selection.len() == ends.len() {
+                return Ok(Some((promotion, selection.is_empty())));
+            }
+            cause = match self.start_completion(&promotion).await? {
+                Ok(_) => {
+                    self.has_started_completion = true;
+                    match self.promote_rest(selection, promotion.get_final_count()).await? {
+                        None => return Ok(Some((promotion, true))),
+                        Some(reason) => reason,
+                    }
+                }
+                Err(error @ (CatalogError::Superseded | CatalogError::Conflict)) => {
+                    error.to_string()
+                }
+                Err(error) => return Err(error.into()),
+            };
+            if self.is_past_deadline() {
+                break;
+            }
+            sleep(4 * RETRY_DELAY).await;
+        }
+        Err(RequestError::timed_out(format!("the rest of a transaction is pending: {cause}")))
     }
 
     /// Call it after the check of all partitions.

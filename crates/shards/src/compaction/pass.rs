@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use forklog_admission::check_background_space;
 use forklog_cluster::{Freshness, RequestError, Result, TrafficClass, convert_batch_error};
-use forklog_core::ShardId;
 use forklog_core::catalog::TopicConfig;
 use forklog_core::fork::Base;
 use forklog_core::shard::{CompactionCommand, PassCompletion, ShardCommand};
+use forklog_core::{Feature, ShardId};
 use forklog_kafka::records::StoredBatch;
 use forklog_replication::Priority;
 
@@ -115,5 +115,9 @@ pub(super) async fn run_pass(
     confirm_config(service, plan, config).await?;
     let time_ms = cluster.gossip.get_view().clock.get_append_time_ms();
     let has_new_tombstones = survivors.has_new_tombstones;
-    writer.complete_base(PassCompletion { time_ms, purged_offset, has_new_tombstones }).await
+    let max_timestamp =
+        survivors.max_timestamp.filter(|_| cluster.supports(Feature::BaseTimestamps));
+    writer
+        .complete_base(PassCompletion { time_ms, purged_offset, has_new_tombstones, max_timestamp })
+        .await
 }

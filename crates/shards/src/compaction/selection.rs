@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use forklog_cluster::{RequestError, Result, convert_batch_error};
+use forklog_core::fork::is_postdated;
 use roaring::RoaringTreemap;
 use tokio::task::yield_now;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -35,6 +36,8 @@ pub(super) struct Survivors {
     pub offsets: RoaringTreemap,
     pub has_new_tombstones: bool,
     pub input_record_count: u64,
+    /// See `PassCompletion::max_timestamp`.
+    pub max_timestamp: Option<i64>,
     /// That of the last record. A marker, aborted records or a hole can follow it.
     last_offset: Option<i64>,
 }
@@ -83,7 +86,7 @@ impl<S: BatchSource> Selector<'_, S> {
     ) -> Result<Vec<KeyedRecord>> {
         let (offsets, batches) = self.source.read_next(unread).await?;
         let (mut records, mut decoded_bytes) = (Vec::new(), 0);
-        for (batch, _) in batches {
+        for (batch, append_time_ms) in batches {
             let batch = batch.decode().map_err(convert_batch_error)?;
             for record in batch.iter() {
                 let record = record.map_err(convert_batch_error)?;
@@ -91,6 +94,12 @@ impl<S: BatchSource> Selector<'_, S> {
                 survivors.input_record_count += 1;
                 if offsets.contains(&offset) {
                     survivors.last_offset = survivors.last_offset.max(Some(offset));
+                    if offset >= self.plan.dirty_offset
+                        && !is_postdated(record.timestamp, append_time_ms)
+                    {
+                        survivors.max_timestamp =
+                            survivors.max_timestamp.max(Some(record.timestamp));
+                    }
                 }
                 match record.key.map(|key| xxh3_128_with_seed(key, self.hash_seed)) {
                     _ if !offsets.contains(&offset) => {}

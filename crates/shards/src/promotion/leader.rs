@@ -18,7 +18,7 @@ use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::shard::{
     AppendError, AppendItem, LogSource, PromotionCommand, Shard, ShardCommand, SkippedRecords,
 };
-use forklog_core::{LogId, ShardId, TopicId};
+use forklog_core::{Feature, LogId, ShardId, TopicId};
 use forklog_kafka::partitioner::compute_key_hash;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{PartitionReader, ShardAccess};
@@ -393,7 +393,7 @@ impl<'a> PartitionWork<'a> {
         if let Some(summary) = resources.get_summary(&summary_id).filter(|_| is_check)
             && let Some(state) = self.resume_check(&summary, tail, &parent, fork_log_id).await?
         {
-            if self.add_pending_bytes(report, summary.byte_count) {
+            if self.add_pending_records(report, summary.record_count, summary.byte_count) {
                 *keys = summary.key_hashes;
             }
             return Ok(state);
@@ -401,7 +401,8 @@ impl<'a> PartitionWork<'a> {
 
         let mut records =
             OwnRecords::read(self.service, &fork, own_offsets.clone(), &target, None).await?;
-        let needs_keys = self.add_pending_bytes(report, records.get_byte_count());
+        let needs_keys =
+            self.add_pending_records(report, records.record_count, records.get_byte_count());
         if checks_keys {
             if !Box::pin(self.add_hidden_records(&parent, &mut records.finder)).await? {
                 return Ok(PartitionState::Unchecked);
@@ -468,7 +469,15 @@ impl<'a> PartitionWork<'a> {
 
     /// Returns whether the coordinator needs the partition's keys. Above `MAX_PROMOTED_BYTES`, it
     /// refuses the promotion.
-    fn add_pending_bytes(&self, report: &mut PartitionPromotion, byte_count: u64) -> bool {
+    fn add_pending_records(
+        &self,
+        report: &mut PartitionPromotion,
+        record_count: i64,
+        byte_count: u64,
+    ) -> bool {
+        if self.service.cluster.supports(Feature::PendingHoleCounts) {
+            report.pending_hole_count = report.pending_record_count - record_count;
+        }
         report.pending_bytes = byte_count;
         let earlier_bytes = self.pending_bytes.fetch_add(byte_count, Ordering::Relaxed);
         self.query.check == ConflictCheck::Keys && earlier_bytes <= MAX_PROMOTED_BYTES
@@ -620,7 +629,7 @@ impl<'a> PartitionWork<'a> {
         let end_offset = start_offset + std::mem::take(&mut report.pending_record_count);
         report.promoted_ranges.push(OffsetRange { start_offset, end_offset });
         report.skipped_record_count += skipped_count;
-        report.pending_bytes = 0;
+        (report.pending_bytes, report.pending_hole_count) = (0, 0);
         Ok(PartitionState::Promoted)
     }
 }
@@ -628,6 +637,7 @@ impl<'a> PartitionWork<'a> {
 fn summarize_records(records: &OwnRecords) -> RecordSummary {
     let hashes = records.finder.writes.keys().map(|key| compute_key_hash(key));
     RecordSummary {
+        record_count: records.record_count,
         byte_count: records.get_byte_count(),
         parent_offset: records.parent_offset,
         first_scanned_offset: records.finder.get_first_offset(),

@@ -11,7 +11,8 @@ use forklog_api::FORK_HISTORY_MS;
 use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{RequestError, Result};
 use forklog_core::LogId;
-use forklog_core::shard::{LogBoundary, LogSource, Shard};
+use forklog_core::fork::TransactionCut;
+use forklog_core::shard::{LogBoundary, LogSource, OpenAtOffset, Shard, TransactionStart};
 use forklog_logs::{PartitionReader, ShardAccess, Target, list_inherited_partitions};
 use tokio::time::Instant;
 
@@ -32,6 +33,9 @@ struct Inheritance {
     source: LogSource,
     /// Whether its configs exclude records that the parent had at its creation.
     is_narrow: bool,
+    /// The transactions that were open at its point and have records below its start, if its creation
+    /// has recorded them. For a severed fork, also its other cuts.
+    open_transactions: Option<Vec<TransactionCut>>,
 }
 
 /// An offset of the parent, and where it lies in one log. The boundary starts at the first own offset
@@ -67,6 +71,20 @@ fn translate_offset(shard: &Shard, source: &LogSource, log_id: LogId, own_offset
     match source.list_growing_logs().contains(&log_id) {
         true => shard.translate_own_offset(source, log_id, own_offset),
         false => own_offset,
+    }
+}
+
+/// If the boundary's section starts below its offsets, starts it at those. `open` are the transactions
+/// that were open at an earlier fork point, so no other one is open at both ends of the offsets.
+fn skip_unread_batches(boundary: &mut LogBoundary, open: &[TransactionCut]) {
+    let (owner_id, scan_offset) = (boundary.log_id.owner_id, boundary.offsets.start);
+    if boundary.open.scan_offset < scan_offset {
+        let open =
+            open.iter().filter(|cut| cut.owner_id == owner_id && cut.first_offset < scan_offset);
+        let transactions = open.map(|&TransactionCut { producer_id, first_offset, .. }| {
+            TransactionStart { producer_id, first_offset }
+        });
+        boundary.open = OpenAtOffset { scan_offset, transactions: transactions.collect() };
     }
 }
 
@@ -124,10 +142,18 @@ impl PartitionWork<'_> {
         let fork = self.service.directory.revalidate(self.query.fork_id).await?;
         let Target::Fork { descriptor, .. } = &fork else { unreachable!("the target is a fork") };
         let partition = self.task.parent.log_id.partition;
-        let is_narrow = descriptor.configs.iter().any(|(name, _)| name == FORK_HISTORY_MS)
-            || !list_inherited_partitions(descriptor).contains(&partition);
-        let reader = self.create_reader(fork.get_source(partition)).resolve_source().await?;
-        Ok(Inheritance { source: LogSource::clone(&reader.address.source), is_narrow })
+        let is_inherited = list_inherited_partitions(descriptor).contains(&partition);
+        let is_narrow =
+            !is_inherited || descriptor.configs.iter().any(|(name, _)| name == FORK_HISTORY_MS);
+        let source = fork.get_source(partition);
+        // A prefix loses its cuts if it resolves to no offset.
+        let cuts = if source.prefix.is_continuous { &[][..] } else { &source.prefix.cuts };
+        let excluded = descriptor.excluded_transactions.as_ref().filter(|_| is_inherited);
+        let open_transactions =
+            excluded.map(|list| [&list.list_partition(partition), cuts].concat());
+        let reader = self.create_reader(source).resolve_source().await?;
+        let source = LogSource::clone(&reader.address.source);
+        Ok(Inheritance { source, is_narrow, open_transactions })
     }
 
     /// Returns the parent's transactions that are open at each of its ascending `offsets`.
@@ -140,7 +166,10 @@ impl PartitionWork<'_> {
         let list = move |access: ShardAccess, log: &PartitionAddress| {
             list_positions(access.shard, log, &source, &offsets)
         };
-        let positions = parent.logs.query_shard(&parent.address, list).await?;
+        let mut positions = parent.logs.query_shard(&parent.address, list).await?;
+        if let Some(open) = &fork.open_transactions {
+            positions.iter_mut().for_each(|(_, boundary)| skip_unread_batches(boundary, open));
+        }
         list_open_transactions(parent, &positions, fork.is_narrow, translate_offset).await
     }
 
@@ -151,7 +180,7 @@ impl PartitionWork<'_> {
         offset: i64,
     ) -> Result<Vec<UnseenTransaction>> {
         let (prefix, partition) = (&fork.source.prefix, fork.source.log_id.partition);
-        let mut cuts = prefix.cuts.clone();
+        let mut cuts = fork.open_transactions.as_ref().unwrap_or(&prefix.cuts).clone();
         cuts.retain(|cut| !parent.address.source.prefix.cuts.contains(cut));
         let translate_cuts = move |access: ShardAccess, log: &PartitionAddress| {
             Ok(Vec::from_iter(cuts.into_iter().map(|cut| {
@@ -162,7 +191,7 @@ impl PartitionWork<'_> {
         };
         let mut unseen = parent.logs.query_shard(&parent.address, translate_cuts).await?;
         // The cuts are exact for the inherited records, and can lack a transaction that has none.
-        if fork.is_narrow {
+        if fork.is_narrow && fork.open_transactions.is_none() {
             let inherited_offset = if prefix.start < prefix.end { prefix.start } else { offset };
             for (_, mut open) in Self::query_open_transactions(parent, fork, &[offset]).await? {
                 open.offsets.end = inherited_offset;

@@ -1,6 +1,7 @@
 //! Branches at a time, whose consumer groups start where they were then.
 
 mod pipeline;
+mod rerun_inputs;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -87,6 +87,18 @@ impl Shard {
         Some(offset.max(offsets.start)).filter(|offset| *offset < offsets.end)
     }
 
+    /// The open transactions of the logs that `source` follows, each with the offset at which readers
+    /// of `source` see its first record.
+    pub fn list_open_transactions(&self, source: &LogSource) -> Vec<(TransactionCut, i64)> {
+        let list_open = |log_id: LogId| {
+            self.transactions.index.get_open(log_id).iter().map(move |start| {
+                let offset = self.translate_own_offset(source, log_id, start.first_offset);
+                (start.create_cut(log_id.owner_id), offset)
+            })
+        };
+        self.iter_active_logs(source).flat_map(list_open).collect()
+    }
+
     /// A stop acts as a fork point.
     fn list_stop_cuts(&self, source: &LogSource) -> Vec<TransactionCut> {
         let Some(stop_offset) = self.find_stop_offset(source) else { return Vec::new() };
@@ -128,7 +140,9 @@ impl Shard {
         let index = &self.transactions.index;
         let section_end = index.get_sections_after(log_id, offsets.end).first()?.offsets.end;
         let open = index.find_open_at(log_id, section_end).transactions;
-        (self.get_log(log_id)?.start_offset <= offsets.end
+        // A pass and a drop delete the chunks that no fork pins.
+        (self.get_log(log_id)?.start_offset.max(self.get_base(log_id).horizon) <= offsets.end
+            && !self.is_dropped(log_id.owner_id)
             && open.iter().all(|start| start.first_offset >= offsets.start))
         .then(|| LogBoundary {
             offsets: offsets.start..section_end,

@@ -363,6 +363,8 @@ fn next_request_reports_the_conflict_that_an_interrupted_promotion_did_not_searc
                     assert_eq!(report.conflict_count, 1, "{report:?}");
                     if report.status != Refused {
                         assert_eq!(report.status, PromotedWithConflict);
+                        scenario.expect_status(name, Keys, PromotedWithConflict).await?;
+                        scenario.append_key(name, 0, "later").await?;
                         scenario.expect_status(name, Keys, Promoted).await?;
                         conflict_count += 1;
                         break;

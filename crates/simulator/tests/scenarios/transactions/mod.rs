@@ -6,6 +6,7 @@ mod faults;
 mod forks;
 mod pipeline;
 mod producer;
+mod promotions;
 mod protocol;
 mod reads;
 

@@ -212,8 +212,11 @@ impl<'a> Tree<'a, '_> {
             records.partition_point(|record| record.entry.latest_ns < promotion.invoked_ns) as i64
         };
         let promoted_count = report.count_promoted_records();
-        let pending_count =
-            if report.state == PartitionState::Promoted { 0 } else { report.pending_record_count };
+        let pending_count = if report.state == PartitionState::Promoted {
+            0
+        } else {
+            report.pending_record_count + report.pending_hole_count
+        };
         let mismatch = offsets.enumerate().find(|(index, offset)| {
             received.local.get(*index).is_none_or(|record| record.offset != *offset)
         });
