@@ -15,7 +15,7 @@ mod sync_monitor;
 mod version_check;
 mod wal;
 
-pub use blob::{Blob, BlobLocation, BlobOptions, BlobStore};
+pub use blob::{Blob, BlobLocation, BlobOptions, BlobReader, BlobStore};
 pub use checkpoint::{Change, Checkpoint, CheckpointFile, CheckpointRecovery};
 pub use chunk_cache::{CachedChunk, ChunkCache, ChunkCacheOptions, ChunkCacheStatistics, Lifetime};
 pub use delayed_read::{

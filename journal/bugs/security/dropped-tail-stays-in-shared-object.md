@@ -11,7 +11,7 @@ uploads them as a new object, and commits that once another node has found it. T
 
 One object for each fork was rejected, by calculation: 10,000 written forks would take 10,000 uploads for each segment, ahead of production's.
 
-The audit's other case is open: after a crash or a repair, dropped records can stay in a blob file until all its records are deleted.
+The audit's other case is that of [orphaned blobs](orphaned-blobs-outlive-erasure.md).
 
 **Test.** `the_tail_of_a_dropped_fork_leaves_an_object_that_it_shares`.
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use bytes::{BufMut, Bytes};
-use forklog_storage::{Blob, BlobLocation, BlobStore};
+use forklog_storage::{Blob, BlobLocation, BlobReader, BlobStore};
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,12 @@ pub(crate) struct BlobReference {
     /// In the entry's complete data.
     offset: usize,
     location: BlobLocation,
+}
+
+impl BlobReference {
+    fn get_location(&self) -> BlobLocation {
+        self.location
+    }
 }
 
 #[derive(Clone)]
@@ -85,27 +91,33 @@ impl LiveBlobs {
         }
         let entries = Vec::from_iter(log.iter_after(checkpoint.index).cloned());
         log.replace_after(checkpoint.index, Vec::new());
+        let mut reader = BlobReader::new(store);
         for mut entry in entries {
-            let references = find_entry_items(references, entry.index, |item| item.entry_index);
-            if !references.is_empty() {
-                entry.data = self.restore_data(store, entry.data, references).await?;
+            let first_index = references.partition_point(|item| item.entry_index < entry.index);
+            let references = &references[first_index..];
+            if references.first().is_some_and(|item| item.entry_index == entry.index) {
+                entry.data =
+                    self.restore_data((store, &mut reader), entry.data, references).await?;
             }
             log.replace_after(entry.index - 1, vec![entry]);
         }
         Ok(())
     }
 
+    /// `remaining` starts with the entry's references.
     async fn restore_data(
         &mut self,
-        store: &BlobStore,
+        (store, reader): (&BlobStore, &mut BlobReader<'_>),
         mut inline_data: Bytes,
-        references: &[BlobReference],
+        remaining: &[BlobReference],
     ) -> io::Result<Bytes> {
+        let references = find_entry_items(remaining, remaining[0].entry_index, |r| r.entry_index);
         let blob_length: usize = references.iter().map(|r| r.location.get_length()).sum();
         let mut data = Vec::with_capacity(inline_data.len() + blob_length);
-        for reference in references {
+        for (index, reference) in references.iter().enumerate() {
+            let next_locations = remaining[index + 1..].iter().map(BlobReference::get_location);
             data.put(inline_data.split_to(reference.offset - data.len()));
-            data.put(store.read_blob(reference.location).await?);
+            data.put(reader.read_blob(reference.location, next_locations).await?);
         }
         data.put(inline_data);
         let data = Bytes::from(data);

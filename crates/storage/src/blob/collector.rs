@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 
 use super::{BlobLocation, BlobStore};
 use crate::deallocation::{erase_ranges, remove_file_gradually};
+use crate::format::{Format, PAGE_SIZE};
 
 /// Under retention, all blobs of a file die within a few seconds. Waiting for that replaces
 /// thousands of small holes with one removal.
@@ -61,6 +62,37 @@ async fn free_blobs(store: &BlobStore, requests: Vec<DeadBlobs>) -> io::Result<(
         remove_file_gradually(environment, path, || ()).await?;
     }
     Ok(())
+}
+
+impl BlobStore {
+    /// Erases all blobs of a file but those in `kept_ranges`. Returns `false` while a backup has a
+    /// hard link to it.
+    pub(crate) async fn erase_other_blobs(
+        &self,
+        file_id: u64,
+        mut kept_ranges: Vec<Range<u64>>,
+    ) -> io::Result<bool> {
+        let Some(file) = self.open_file(file_id).await? else { return Ok(true) };
+        let length = file.get_length().await?;
+        kept_ranges.push(length..length);
+        kept_ranges.sort_unstable_by_key(|range| range.start);
+        let (mut gaps, mut position) = (Vec::new(), Format::BLOB.encode_header().len() as u64);
+        for range in kept_ranges {
+            // A shorter gap is the padding of a commit.
+            if range.start >= position + self.min_length.clamp(1, PAGE_SIZE) as u64 {
+                gaps.push(position..range.start);
+            }
+            position = position.max(range.end);
+        }
+        if gaps.is_empty() {
+            return Ok(true);
+        }
+        if file.has_other_links().await? {
+            return Ok(false);
+        }
+        let path = self.directory.get_file_path(file_id);
+        erase_ranges(&self.directory.environment, (&*file, &path), &gaps).await.map(|()| true)
+    }
 }
 
 fn join_adjacent_ranges(locations: &[&BlobLocation]) -> Vec<Range<u64>> {

@@ -6,6 +6,7 @@
 
 mod collector;
 mod rate;
+mod reader;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -23,10 +24,10 @@ use tokio::sync::{SetOnce, mpsc};
 
 pub(crate) use self::collector::DeadBlobs;
 use self::rate::RateDetector;
+pub use self::reader::BlobReader;
 use self::writer::Writer;
 use crate::SegmentId;
-use crate::files::{OPEN_DIRECT, add_path_to_error, allow_not_found, read_unaligned};
-use crate::format::{compute_checksum, create_corruption_error};
+use crate::files::{OPEN_DIRECT, allow_not_found};
 
 const FILE_SUFFIX: &str = ".blob";
 
@@ -64,6 +65,31 @@ impl BlobLocation {
 pub(crate) struct FileReference {
     id: u64,
     unreferenced_ids: mpsc::UnboundedSender<u64>,
+    /// The writer and each [`Blob`] in the file have a clone.
+    users: Arc<()>,
+    /// The file can have blobs that no segment lists and whose erasure nothing has requested.
+    pub may_have_orphans: AtomicBool,
+}
+
+impl FileReference {
+    pub fn get_id(&self) -> u64 {
+        self.id
+    }
+
+    /// Whether a further segment can come to refer to the file. After the recovery, it never becomes true again.
+    pub fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.users) > 1
+    }
+}
+
+/// References that a segment loses, or fails to get, without an erasure of its blobs.
+#[derive(Default)]
+pub(crate) struct OrphanGuard(pub Vec<Arc<FileReference>>);
+
+impl Drop for OrphanGuard {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|file| file.may_have_orphans.store(true, Ordering::SeqCst));
+    }
 }
 
 impl Drop for FileReference {
@@ -76,6 +102,13 @@ impl Drop for FileReference {
 pub(crate) struct StoredBlob {
     pub location: BlobLocation,
     pub file: Arc<FileReference>,
+    _user: Arc<()>,
+}
+
+impl StoredBlob {
+    fn new(location: BlobLocation, file: Arc<FileReference>) -> Self {
+        Self { location, _user: file.users.clone(), file }
+    }
 }
 
 /// Erases a blob that no segment has taken, such as a retried or refused batch, when it is dropped.
@@ -130,8 +163,13 @@ impl BlobDirectory {
         self.path.join(format!("{id:016x}{FILE_SUFFIX}"))
     }
 
-    fn create_reference(&self, id: u64) -> Arc<FileReference> {
-        Arc::new(FileReference { id, unreferenced_ids: self.unreferenced_ids.clone() })
+    fn create_reference(&self, id: u64, is_recovered: bool) -> Arc<FileReference> {
+        Arc::new(FileReference {
+            id,
+            unreferenced_ids: self.unreferenced_ids.clone(),
+            users: Arc::default(),
+            may_have_orphans: is_recovered.into(),
+        })
     }
 }
 
@@ -160,7 +198,7 @@ impl BlobStore {
             .iter()
             .flatten()
             .filter_map(|name| u64::from_str_radix(name.strip_suffix(FILE_SUFFIX)?, 16).ok())
-            .map(|id| (id, directory.create_reference(id)))
+            .map(|id| (id, directory.create_reference(id, true)))
             .collect();
         let (queued_blobs, queued_receiver) = mpsc::unbounded_channel();
         let (dead_blobs, dead_receiver) = mpsc::unbounded_channel();
@@ -196,27 +234,11 @@ impl BlobStore {
         self.queued_blobs.send(blob.clone()).ok().map(|()| blob)
     }
 
-    /// Reads a blob that a WAL record names. Fails with `InvalidData` if it is missing or corrupt.
-    pub async fn read_blob(&self, location: BlobLocation) -> io::Result<Bytes> {
-        let BlobLocation { file_id, position, length, checksum } = location;
-        let bytes = match self.open_file(file_id).await? {
-            Some(file) => read_unaligned(&*file, position, length as usize).await?,
-            None => Bytes::new(),
-        };
-        if bytes.len() != length as usize || compute_checksum(&bytes) != checksum {
-            let message =
-                format!("the {length} bytes at position {position} are missing or corrupt");
-            let path = self.directory.get_file_path(file_id);
-            return Err(add_path_to_error(&path, create_corruption_error(message)));
-        }
-        Ok(bytes)
-    }
-
-    /// Returns the blob whose `bytes` [`Self::read_blob`] returned. Call it before
+    /// Returns the blob whose `bytes` [`BlobReader::read_blob`] returned. Call it before
     /// [`crate::SegmentStore::recover_blob_references`].
     pub fn recover_blob(&self, location: BlobLocation, bytes: Bytes) -> Blob {
         let stored = self.find_recovered_file(location.file_id);
-        let stored = stored.map(|file| StoredBlob { location, file });
+        let stored = stored.map(|file| StoredBlob::new(location, file));
         self.create_blob(bytes, Some(stored))
     }
 

@@ -21,6 +21,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct ActiveFile {
     reference: Arc<FileReference>,
+    _user: Arc<()>,
     path: PathBuf,
     file: Arc<dyn File>,
     /// The page-aligned position of `buffer`.
@@ -102,7 +103,7 @@ impl Writer {
                 length: bytes.len().try_into().expect("a batch is below 4 GiB"),
                 checksum: compute_checksum(bytes),
             };
-            stored_blobs.push(StoredBlob { location, file: active_file.reference.clone() });
+            stored_blobs.push(StoredBlob::new(location, active_file.reference.clone()));
             self.append_bytes(&mut active_file, bytes).await?;
         }
         // A page that holds durable data is never rewritten.
@@ -116,7 +117,7 @@ impl Writer {
     /// The ID is random, so that no restore of old files makes a location name another file.
     async fn create_file(&mut self) -> io::Result<ActiveFile> {
         let BlobDirectory { environment, path: directory_path, .. } = &self.directory;
-        let reference = self.directory.create_reference(environment.generate_random_u64());
+        let reference = self.directory.create_reference(environment.generate_random_u64(), false);
         let path = self.directory.get_file_path(reference.id);
         if !self.is_directory_durable {
             environment.disk.create_directory(directory_path).await?;
@@ -124,7 +125,8 @@ impl Writer {
         }
         let file = environment.disk.open(&path, CREATE_DIRECT).await?;
         sync_directory(environment, directory_path).await;
-        let mut active_file = ActiveFile { reference, path, file, position: 0 };
+        let mut active_file =
+            ActiveFile { _user: reference.users.clone(), reference, path, file, position: 0 };
         self.append_bytes(&mut active_file, &Format::BLOB.encode_header()).await?;
         Ok(active_file)
     }

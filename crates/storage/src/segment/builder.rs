@@ -34,11 +34,11 @@ async fn write_block(
         let encoded_batch;
         (encoded_batch, block_bytes) = block_bytes.split_at(batch.bytes.len());
         if let Some(blob) = blobs.get(&get_identity(&batch.bytes))
-            && let Some(StoredBlob { location, file }) = blob.transfer_to_segment().await
+            && let Some(StoredBlob { location, file, .. }) = blob.transfer_to_segment().await
         {
             blob_map.push_blob(output.get_position(), *location, encoded_batch);
-            if !output.blob_files.iter().any(|known| Arc::ptr_eq(known, file)) {
-                output.blob_files.push(file.clone());
+            if !output.blob_files.0.iter().any(|known| Arc::ptr_eq(known, file)) {
+                output.blob_files.0.push(file.clone());
             }
         } else {
             output.append_bytes(encoded_batch).await?;

@@ -127,13 +127,16 @@ impl SegmentDirectory {
     }
 
     /// Call after the segment's file is durably replaced or removed, and after `invalidate_file`.
-    pub fn set_blob_references(&self, id: SegmentId, files: Vec<Arc<FileReference>>) {
+    /// Returns the previous references.
+    pub fn set_blob_references(
+        &self,
+        id: SegmentId,
+        files: Vec<Arc<FileReference>>,
+    ) -> Vec<Arc<FileReference>> {
         let mut references = self.blobs.segment_references.lock();
-        if files.is_empty() {
-            references.remove(&id);
-        } else {
-            references.insert(id, files);
-        }
+        let previous =
+            if files.is_empty() { references.remove(&id) } else { references.insert(id, files) };
+        previous.unwrap_or_default()
     }
 
     pub fn get_file_version(&self, id: SegmentId) -> u64 {

@@ -12,6 +12,7 @@ mod file;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 mod index;
+mod orphans;
 mod output;
 mod reader;
 mod reclaim;
@@ -116,6 +117,12 @@ impl SegmentStore {
     /// Call it once, after the blobs of the WAL have been recovered.
     pub async fn recover_blob_references(&self) {
         reclaim::recover_blob_references(&self.directory).await;
+    }
+
+    /// Runs [`Self::recover_blob_references`], and then keeps erasing the blobs that no segment lists.
+    pub async fn collect_blobs(&self) {
+        self.recover_blob_references().await;
+        orphans::erase_orphans(&self.directory).await
     }
 
     /// Writes or replaces a segment, atomically and durably. A chunk's ordinal is its index in

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -12,7 +11,7 @@ use parking_lot::Mutex;
 use super::directory::SegmentDirectory;
 use super::index::Root;
 use super::{SegmentError, SegmentId};
-use crate::blob::FileReference;
+use crate::blob::OrphanGuard;
 use crate::files::{BULK_WRITE_SIZE, CREATE_DIRECT, TemporaryFile, sync_directory};
 use crate::format::PAGE_SIZE;
 use crate::scheduler::Requester;
@@ -51,7 +50,7 @@ pub(super) struct SegmentOutput<'a> {
     /// Leaves the device idle between writes.
     pub is_paced: bool,
     /// The blob files that the new segment refers to.
-    pub blob_files: Vec<Arc<FileReference>>,
+    pub blob_files: OrphanGuard,
 }
 
 impl<'a> SegmentOutput<'a> {
@@ -95,7 +94,7 @@ impl<'a> SegmentOutput<'a> {
             buffer: allocate_aligned(BULK_WRITE_SIZE),
             buffer_position: PAGE_SIZE as u64,
             is_paced: false,
-            blob_files: Vec::new(),
+            blob_files: OrphanGuard::default(),
         })
     }
 
@@ -139,12 +138,12 @@ impl<'a> SegmentOutput<'a> {
             self.write_pages(0, root_page).await
         }
         .await;
-        let Self { directory, id, temporary, mut guard, blob_files, .. } = self;
+        let Self { directory, id, temporary, mut guard, mut blob_files, .. } = self;
         let path = directory.get_segment_path(id);
         let result = temporary.finish(&directory.environment, &path, result).await;
         directory.invalidate_file(id);
         if result.is_ok() {
-            directory.set_blob_references(id, blob_files);
+            blob_files.0 = directory.set_blob_references(id, std::mem::take(&mut blob_files.0));
         }
         guard.path = None;
         result

@@ -9,14 +9,14 @@ use super::directory::{SegmentDirectory, TOMBSTONE_EXTENSION};
 use super::file::SegmentFile;
 use super::index::Extent;
 use super::{SegmentError, SegmentId, summary_file};
-use crate::blob::{BlobLocation, DeadBlobs};
+use crate::blob::{BlobLocation, DeadBlobs, OrphanGuard};
 use crate::deallocation::{erase_ranges, remove_file_gradually};
 use crate::files::{allow_not_found, sync_parent_directory};
 use crate::format::PAGE_SIZE;
 
 const SCAN_RETRY_DELAY: Duration = Duration::from_secs(2);
 
-async fn list_blobs(
+pub(super) async fn list_blobs(
     file: Result<SegmentFile<'_>, SegmentError>,
 ) -> Result<Vec<BlobLocation>, SegmentError> {
     let mut file = file?;
@@ -29,7 +29,7 @@ fn get_tombstone_path(directory: &SegmentDirectory, id: SegmentId) -> PathBuf {
 }
 
 /// A segment that has blobs is kept as a tombstone until they are free. If its blob map is
-/// unreadable, they stay until their files are removed.
+/// unreadable, they become orphans.
 pub(super) async fn remove_segment(
     directory: &SegmentDirectory,
     id: SegmentId,
@@ -37,7 +37,8 @@ pub(super) async fn remove_segment(
     let (environment, path) = (&directory.environment, directory.get_segment_path(id));
     let locations = list_blobs(directory.open_for_repair(id).await).await.unwrap_or_default();
     let invalidate_file = || directory.invalidate_file(id);
-    if locations.is_empty() {
+    let has_unknown_blobs = locations.is_empty();
+    if has_unknown_blobs {
         remove_file_gradually(environment, &path, invalidate_file).await?;
     } else {
         let tombstone_path = get_tombstone_path(directory, id);
@@ -46,7 +47,8 @@ pub(super) async fn remove_segment(
         sync_parent_directory(environment, &path).await;
         directory.blobs.free_blobs(DeadBlobs { locations, tombstone_path: Some(tombstone_path) });
     }
-    directory.set_blob_references(id, Vec::new());
+    let files = directory.set_blob_references(id, Vec::new());
+    drop(has_unknown_blobs.then(|| OrphanGuard(files)));
     Ok(summary_file::remove_file(directory, id).await?)
 }
 

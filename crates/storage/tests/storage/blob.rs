@@ -3,7 +3,9 @@ use std::path::Path;
 
 use forklog_simenv::{Host, run_test};
 use forklog_storage::TransferClass::Repair;
-use forklog_storage::{Blob, ChunkBatch, ReadClass, SegmentError, SegmentId, SegmentStore};
+use forklog_storage::{
+    Blob, BlobReader, ChunkBatch, ReadClass, SegmentError, SegmentId, SegmentStore,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -133,13 +135,13 @@ fn a_blob_is_durable_once_it_has_a_location_and_lives_while_it_is_held() {
             let blob = store.recover_blob(location, bytes.clone());
             segments.recover_blob_references().await;
             sleep_ms(COLLECTION_TIME_MS).await;
-            assert!(store.read_blob(location).await.unwrap() == bytes);
+            assert!(BlobReader::new(&store).read_blob(location, []).await.unwrap() == bytes);
             assert_eq!(host.get_disk().list_files(BLOB_DIRECTORY).len(), 1);
 
             drop(blob);
             sleep_ms(COLLECTION_TIME_MS).await;
             assert_eq!(
-                store.read_blob(location).await.unwrap_err().kind(),
+                BlobReader::new(&store).read_blob(location, []).await.unwrap_err().kind(),
                 io::ErrorKind::InvalidData
             );
         });
@@ -207,5 +209,69 @@ fn a_blob_that_does_not_fit_on_the_disk_is_written_with_its_segment() {
         store.write_segment_at_pace(ID, &chunks, &blobs, false).await.unwrap();
         check_segment(&store, &chunks, &[0]).await;
         assert_eq!(host.get_disk().list_files(BLOB_DIRECTORY).len(), 0);
+    });
+}
+
+/// Collects blobs for a while, and tells whether a blob file then has the first batch of `chunks`.
+async fn is_stored_after_collection(host: &Host, chunks: &[Vec<ChunkBatch>]) -> bool {
+    sleep_ms(COLLECTION_TIME_MS).await;
+    let (disk, value) = (host.get_disk(), &chunks[0][0].batch.bytes[100..200]);
+    let has_value = |path| disk.read_file(path).unwrap().windows(100).any(|bytes| bytes == value);
+    disk.list_files(BLOB_DIRECTORY).into_iter().any(has_value)
+}
+
+#[test]
+fn blobs_that_a_crash_or_a_repair_leaves_without_a_segment_are_erased() {
+    run_test(1, async |simulation| {
+        let (host, peer) = (simulation.add_host("node"), simulation.add_host("peer"));
+        let [live, repaired, unlogged, logged] =
+            [1, 2, 3, 4].map(|seed| [build_chunk(seed, 3, 20_000)]);
+        let store = open_store(&host.start_process()).await;
+        let blobs = [&unlogged, &logged].map(|chunks| offer_batches(&store, chunks));
+        write_with_blobs(&store, ID, &live).await;
+        write_with_blobs(&store, OTHER_ID, &repaired).await;
+        let location = blobs[1][0].wait_for_location().await.unwrap();
+        assert_eq!(host.get_disk().list_files(BLOB_DIRECTORY).len(), 1);
+
+        let store = open_store(&restart_after_power_loss(&host)).await;
+        let blob = store.get_blob_store().recover_blob(location, logged[0][0].batch.bytes.clone());
+        let check_erasures = async {
+            assert!(is_stored_after_collection(&host, &logged).await, "the WAL needs it");
+            drop(blob);
+            assert!(!is_stored_after_collection(&host, &logged).await);
+            assert!(!is_stored_after_collection(&host, &unlogged).await);
+            assert!(is_stored_after_collection(&host, &repaired).await);
+
+            let peer_store = open_store(&peer.start_process()).await;
+            peer_store.write_segment(OTHER_ID, &repaired).await.unwrap();
+            let manifest = peer_store.describe_segment(Repair, OTHER_ID, vec![0]).await.unwrap();
+            let read_range = async |position, length| {
+                Ok(peer_store.read_segment_range(Repair, OTHER_ID, position, length).await?)
+            };
+            store.import_segment(Repair, OTHER_ID, manifest, read_range).await.unwrap();
+            assert!(!is_stored_after_collection(&host, &repaired).await);
+            check_segment(&store, &live, &[0]).await;
+        };
+        tokio::select! { biased; () = store.collect_blobs() => unreachable!(), () = check_erasures => {} }
+    });
+}
+
+#[test]
+fn adjacent_blobs_take_one_read() {
+    run_test(1, async |simulation| {
+        let host = simulation.add_host("node");
+        let store = open_store(&host.start_process()).await.get_blob_store();
+        let values = Vec::from_iter((0..100).map(|seed| generate_bytes(seed, 2000)));
+        let (mut blobs, mut locations) = (Vec::new(), Vec::new());
+        for value in &values {
+            blobs.push(store.offer_bytes(value.clone()).unwrap());
+            locations.push(blobs[blobs.len() - 1].wait_for_location().await.unwrap());
+        }
+        let (mut reader, disk) = (BlobReader::new(&store), host.get_disk());
+        for (index, value) in values.iter().enumerate() {
+            let next_locations = locations[index + 1..].iter().copied();
+            assert!(reader.read_blob(locations[index], next_locations).await.unwrap() == value);
+            disk.set_read_failure(&disk.list_files(BLOB_DIRECTORY)[0], false).unwrap();
+        }
     });
 }
