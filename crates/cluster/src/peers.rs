@@ -24,6 +24,8 @@ use crate::topology::list_peer_addresses;
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A JoinGroup waits for the group's slowest member.
 const GROUP_CALL_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Without progress, a storage node's call ends before the request to the store that it stands in for.
+const CHUNK_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RPC_CHANNELS: &[Channel] = &[
     Channel::ControlRpc,
     Channel::ForkRpc,
@@ -53,6 +55,7 @@ struct PeerClient {
 /// Clients for each other node and each RPC channel.
 pub struct Peers {
     pub dialer: Dialer,
+    is_replay_node: bool,
     clients: ArcSwap<BTreeMap<(Channel, NodeId), Arc<PeerClient>>>,
     /// Each node's address in the map, and the one that it has announced in its place.
     announced_addresses: Mutex<BTreeMap<NodeId, (String, String)>>,
@@ -60,8 +63,12 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(dialer: Dialer, config: &NodeConfig, map: &ClusterMap) -> Self {
-        let peers =
-            Self { dialer, clients: ArcSwap::default(), announced_addresses: Mutex::default() };
+        let peers = Self {
+            dialer,
+            is_replay_node: config.is_replay_node(),
+            clients: ArcSwap::default(),
+            announced_addresses: Mutex::default(),
+        };
         peers.set_addresses(config, map);
         peers
     }
@@ -201,7 +208,11 @@ impl Peers {
         let known = self.clients.load().get(&(channel, peer)).cloned().ok_or_else(|| {
             RequestError::not_leader(format!("node {peer} is not a known member of the cluster"))
         })?;
-        let timeout = if channel == Channel::GroupRpc { GROUP_CALL_TIMEOUT } else { CALL_TIMEOUT };
+        let timeout = match channel {
+            Channel::GroupRpc => GROUP_CALL_TIMEOUT,
+            Channel::ChunkRpc if !self.is_replay_node => CHUNK_CALL_TIMEOUT,
+            _ => CALL_TIMEOUT,
+        };
         Ok(known.client.call(request, timeout).await?)
     }
 

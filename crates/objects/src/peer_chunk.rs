@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -29,9 +28,6 @@ use crate::hedging::{Hedger, Origin};
 use crate::read_ahead::ChunkLocator;
 use crate::reader::ObjectReader;
 
-/// A storage node's calls end before the request to the store that they stand in for.
-const REPLICA_CALL_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// Use it only on the pool of one traffic class.
 pub struct PeerReader {
     cluster: Arc<Cluster>,
@@ -48,11 +44,7 @@ impl PeerReader {
         node_id: NodeId,
         request: R,
     ) -> Result<R::Response, SegmentError> {
-        let call = self.cluster.peers.call(node_id, Channel::ChunkRpc, request);
-        let response = match self.cluster.config.is_replay_node() {
-            true => call.await,
-            false => timeout(REPLICA_CALL_TIMEOUT, call).await.map_err(io::Error::from)?,
-        };
+        let response = self.cluster.peers.call(node_id, Channel::ChunkRpc, request).await;
         Ok(response
             .map_err(|error| io::Error::other(format!("node {node_id}: {}", error.message)))?)
     }

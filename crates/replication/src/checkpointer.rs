@@ -1,9 +1,7 @@
 //! The background task that owns one replica's checkpoint file. It runs jobs in order.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,15 +11,14 @@ use forklog_core::membership::Configuration;
 use forklog_env::{DESCRIPTOR_SHORTAGE, Environment};
 use forklog_storage::{Blob, Checkpoint, CheckpointFile};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
 
 use crate::replica::log::LogPosition;
+use crate::stalls::detect_stall;
 use crate::{GroupFiles, GroupId, Host, NodeId, Priority, Replica, StateMachine};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A write that fails this many times impairs its replica until the checkpoint is durable.
 const LASTING_FAILURE_COUNT: u64 = 2;
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A backlog is written this many checkpoints at a time, so that a replica that lags can gain on
 /// its leader even where syncs limit the rate of checkpoints.
@@ -107,28 +104,15 @@ fn update_replica<M: StateMachine>(
     });
 }
 
-/// Impairs the replica until `job` ends, once none of its disk operations has completed for
-/// [`STALL_TIMEOUT`]. Each completion wakes the task, so a job may take any time in all.
+/// Impairs the replica from a stall of `job` until its end.
 async fn watch_progress<M: StateMachine, T>(
     host: &Host<M>,
     group_id: GroupId,
     job: impl Future<Output = T>,
 ) -> T {
-    let (mut job, mut timer) = (pin!(job), pin!(tokio::time::sleep(STALL_TIMEOUT)));
-    let mut is_stalled = false;
-    let output = poll_fn(|context| {
-        let (result, now) = (job.as_mut().poll(context), Instant::now());
-        if result.is_pending() && !is_stalled {
-            is_stalled = now >= timer.deadline();
-            if is_stalled {
-                tracing::error!(group_id, "the I/O of a segment or a checkpoint makes no progress");
-                update_replica(host, group_id, |replica| replica.set_write_failure(true));
-            } else {
-                timer.as_mut().reset(now + STALL_TIMEOUT);
-                let _ = timer.as_mut().poll(context);
-            }
-        }
-        result
+    let (output, is_stalled) = detect_stall(job, || {
+        tracing::error!(group_id, "the I/O of a segment or a checkpoint makes no progress");
+        update_replica(host, group_id, |replica| replica.set_write_failure(true));
     })
     .await;
     if is_stalled {

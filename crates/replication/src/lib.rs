@@ -14,6 +14,7 @@ mod known_leaders;
 mod lease;
 mod machine;
 mod replica;
+mod stalls;
 mod transport;
 mod wal_record;
 

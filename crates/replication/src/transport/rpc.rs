@@ -109,8 +109,8 @@ impl RpcClient {
         let _ = self.calls.send((request, None));
     }
 
-    /// A snapshot can have any size, so on the repair channel `call_timeout` starts again while a
-    /// response keeps arriving.
+    /// A snapshot can have any size and a link any speed, so on the channels for files `call_timeout`
+    /// starts again while a response keeps arriving.
     pub async fn call(&self, request: Bytes, call_timeout: Duration) -> Result<Bytes, RpcError> {
         let (reply, mut response) = oneshot::channel();
         let _ = self.calls.send((request, Some(reply)));
@@ -120,7 +120,7 @@ impl RpcClient {
             match timeout(call_timeout, &mut response).await {
                 Ok(Ok(result)) => return result,
                 Err(_)
-                    if self.channel == Channel::RepairRpc
+                    if matches!(self.channel, Channel::RepairRpc | Channel::ChunkRpc)
                         && get_transfer_count() > earlier_count => {}
                 _ => return Err(RpcError::NoResponse),
             }
@@ -345,7 +345,16 @@ mod tests {
         admission_delay: Duration,
         max_bytes: usize,
     ) -> Result<usize, RpcError> {
-        let ([stream, server], channel) = (connect_slowly(max_bytes), Channel::RepairRpc);
+        call_on_channel(Channel::RepairRpc, request, admission_delay, max_bytes).await
+    }
+
+    async fn call_on_channel(
+        channel: Channel,
+        request: Vec<u8>,
+        admission_delay: Duration,
+        max_bytes: usize,
+    ) -> Result<usize, RpcError> {
+        let [stream, server] = connect_slowly(max_bytes);
         let reserve_memory = move |_| sleep(admission_delay);
         tokio::spawn(answer_requests(server, (1, channel), SizedResponder.into(), reserve_memory));
         let ((calls, mut receiver), transfer_count) = (mpsc::unbounded_channel(), Arc::default());
@@ -361,6 +370,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_response_may_outlast_the_silence_and_call_timeouts() {
         assert_eq!(call_slowly(vec![10], Duration::ZERO, usize::MAX).await, Ok(10 << 20));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_chunk_may_outlast_the_call_timeout() {
+        let result = call_on_channel(Channel::ChunkRpc, vec![10], Duration::ZERO, usize::MAX).await;
+        assert_eq!(result, Ok(10 << 20));
     }
 
     #[tokio::test(start_paused = true)]
