@@ -78,6 +78,11 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
         false
     }
 
+    /// The memory beside the applied entries that a checkpoint would free. It counts like them.
+    fn get_overhead_bytes(&self) -> u64 {
+        0
+    }
+
     /// The applied bytes that a checkpoint would discard. Without memory pressure, they delay it.
     fn get_transient_bytes(&self) -> u64 {
         0

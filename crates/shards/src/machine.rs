@@ -146,6 +146,10 @@ impl StateMachine for ShardMachine {
         self.shard.is_checkpoint_due()
     }
 
+    fn get_overhead_bytes(&self) -> u64 {
+        self.shard.get_unsealed_log_bytes()
+    }
+
     fn get_transient_bytes(&self) -> u64 {
         self.shard.get_staged_bytes()
     }

@@ -16,13 +16,18 @@ use super::{Chunk, LiveChunks, Log, ObjectId, SealedChunks, Shard, find_log_mut}
 use crate::changes::ChangeList;
 use crate::{LazyChanges, LogId, ShardId, TopicId, decode, encode};
 
-/// Sealing this many logs takes under half a millisecond. Logs that have a chunk do not count, since a
-/// shard that keeps writing more logs than this would seal nearly each batch in a chunk of its own.
-const MAX_NEW_DIRTY_LOG_COUNT: usize = 512;
-/// Bounds the time of sealing, at about a microsecond for each log.
-const MAX_DIRTY_LOG_COUNT: usize = 16_384;
-/// Copying a list of this many changes, to grow it, takes about as long.
+/// Bounds the time of sealing tails, at about a microsecond for each. Logs with many chunks do not
+/// count: a shard that keeps writing more of them would seal nearly each batch in a chunk of its own.
+const MAX_UNPACKED_LOG_COUNT: usize = 16_384;
+/// The memory of a new log until its checkpoint, without its batches.
+const NEW_LOG_BYTES: u64 = 1 << 10;
+/// This many never hasten a checkpoint, however short its interval is.
+const MIN_CHARGED_LOG_COUNT: usize = 512;
+/// Copying a list of this many changes, to grow it, takes about half a millisecond.
 const MAX_CHANGE_COUNT: usize = 16_384;
+/// Each chunk's deletion is a change. Below 1, the deletions of one checkpoint's chunks would cause
+/// several further checkpoints, each with a chunk of every log.
+const EXTRA_CHANGES_PER_DIRTY_LOG: usize = 4;
 
 /// A key starts with its variant number, so a log is restored before its chunks and producers.
 #[wire_format]
@@ -87,15 +92,25 @@ impl Shard {
     pub fn is_checkpoint_due(&self) -> bool {
         self.has_deleted_batches
             || self.is_checkpoint_requested()
-            || self.new_dirty_log_count >= MAX_NEW_DIRTY_LOG_COUNT
-            || self.dirty_logs.len() >= MAX_DIRTY_LOG_COUNT
-            || self.changes.len() + self.transactions.count_changes() >= MAX_CHANGE_COUNT
+            || self.unpacked_log_count >= MAX_UNPACKED_LOG_COUNT
+            || self.changes.len() + self.transactions.count_changes()
+                >= MAX_CHANGE_COUNT + EXTRA_CHANGES_PER_DIRTY_LOG * self.dirty_logs.len()
             || self.groups.is_checkpoint_due()
+    }
+
+    /// The memory beside the entries that a checkpoint would free. New tails thus seal production's
+    /// logs only as often as appends of that size would.
+    pub fn get_unsealed_log_bytes(&self) -> u64 {
+        match self.new_dirty_log_count {
+            ..MIN_CHARGED_LOG_COUNT => 0,
+            log_count => log_count as u64 * NEW_LOG_BYTES,
+        }
     }
 
     /// Seals the batches appended since the last call. The result is the same on every replica.
     pub fn take_checkpoint(&mut self, seal_index: u64) -> (LazyChanges, SealedChunks) {
-        (self.has_deleted_batches, self.new_dirty_log_count) = (false, 0);
+        (self.has_deleted_batches, self.new_dirty_log_count, self.unpacked_log_count) =
+            (false, 0, 0);
         self.staged = Default::default();
         self.dirty_logs.sort_unstable();
         self.changes.reserve(3 * self.dirty_logs.len() + 1);

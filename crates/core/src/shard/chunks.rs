@@ -1,11 +1,11 @@
 //! A log's chunks, in pages with summaries, so that a query or a deletion touches few of them.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::objects::ObjectRange;
+use super::packed_chunks::PackedChunks;
 
 /// Near the square root of a day's chunk count. See `journal/measurements/metadata-scale.md`.
 const MAX_PAGE_LENGTH: usize = 128;
@@ -94,21 +94,24 @@ struct Page {
     summary: Summary,
     /// The bytes that were pushed before its first chunk, removed ones included.
     position: u64,
-    /// Shared with listings that other threads read.
-    chunks: Arc<Vec<Chunk>>,
+    chunks: PackedChunks,
 }
 
 impl Page {
-    fn new(position: u64, chunks: Vec<Chunk>) -> Option<Self> {
-        Some(Self { summary: Summary::from_chunks(&chunks)?, position, chunks: Arc::new(chunks) })
+    fn new(position: u64, chunks: &[Chunk]) -> Option<Self> {
+        Some(Self {
+            summary: Summary::from_chunks(chunks)?,
+            position,
+            chunks: PackedChunks::new(chunks)?,
+        })
     }
 
     fn get_end_position(&self) -> u64 {
         self.position + self.summary.byte_count
     }
 
-    fn get_chunks_from(&self, offset: i64) -> &[Chunk] {
-        &self.chunks[self.chunks.partition_point(|chunk| chunk.end_offset <= offset)..]
+    fn iter_from(&self, offset: i64) -> impl Iterator<Item = Chunk> + Clone {
+        self.chunks.iter().skip_while(move |chunk| chunk.end_offset <= offset)
     }
 }
 
@@ -136,27 +139,32 @@ impl ChunkList {
         self.byte_count += u64::from(chunk.byte_count);
         match self.pages.last_mut() {
             Some(Page { summary, chunks, .. })
-                if summary.end_offset == chunk.base_offset && chunks.len() < MAX_PAGE_LENGTH =>
+                if summary.end_offset == chunk.base_offset
+                    && chunks.count_chunks() < MAX_PAGE_LENGTH =>
             {
                 summary.add_chunk(&chunk);
-                Arc::make_mut(chunks).push(chunk);
+                chunks.push(&chunk);
             }
-            _ => self.pages.extend(Page::new(self.get_end_position(), vec![chunk])),
+            _ => {
+                // Most logs have one page.
+                self.pages.reserve_exact(usize::from(self.pages.is_empty()));
+                self.pages.extend(Page::new(self.get_end_position(), &[chunk]));
+            }
         }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Chunk> {
+    pub fn iter(&self) -> impl Iterator<Item = Chunk> {
         self.pages.iter().flat_map(|page| page.chunks.iter())
     }
 
     /// The chunks that end after `offset`.
-    pub fn iter_from(&self, offset: i64) -> impl Iterator<Item = &Chunk> {
+    pub fn iter_from(&self, offset: i64) -> impl Iterator<Item = Chunk> {
         let pages = self.pages[self.find_page_index(offset)..].iter();
-        pages.flat_map(move |page| page.get_chunks_from(offset))
+        pages.flat_map(move |page| page.iter_from(offset))
     }
 
     pub fn count_chunks(&self) -> usize {
-        self.pages.iter().map(|page| page.chunks.len()).sum()
+        self.pages.iter().map(|page| page.chunks.count_chunks()).sum()
     }
 
     /// The chunks that end after the start of `offsets` and at or below their end, in at most
@@ -173,7 +181,7 @@ impl ChunkList {
             Vec::from_iter(pages.by_ref().take(*page_budget).map(|page| page.chunks.clone()));
         *page_budget -= shared.len();
         offsets.start = pages.next().map_or(end, |page| page.summary.base_offset.max(start));
-        let chunks = shared.into_iter().flat_map(Arc::unwrap_or_clone);
+        let chunks = shared.into_iter().flat_map(PackedChunks::into_chunks);
         chunks.filter(move |chunk| start < chunk.end_offset && chunk.end_offset <= end)
     }
 
@@ -182,9 +190,9 @@ impl ChunkList {
     }
 
     /// The chunk that holds `offset`.
-    pub fn find_chunk(&self, offset: i64) -> Option<&Chunk> {
+    pub fn find_chunk(&self, offset: i64) -> Option<Chunk> {
         let page = self.pages.get(self.find_page_index(offset))?;
-        page.get_chunks_from(offset).first().filter(|chunk| chunk.base_offset <= offset)
+        page.iter_from(offset).next().filter(|chunk| chunk.base_offset <= offset)
     }
 
     /// Returns the first chunk that ends after `offset` and that `try_skip` refuses. Whole pages
@@ -193,12 +201,12 @@ impl ChunkList {
         &self,
         offset: i64,
         mut try_skip: impl FnMut(&Summary) -> bool,
-    ) -> Option<&Chunk> {
+    ) -> Option<Chunk> {
         self.pages[self.find_page_index(offset)..].iter().find_map(|page| {
             if page.summary.base_offset >= offset && try_skip(&page.summary) {
                 return None;
             }
-            page.get_chunks_from(offset).iter().find(|chunk| !try_skip(&Summary::new(chunk)))
+            page.iter_from(offset).find(|chunk| !try_skip(&Summary::new(chunk)))
         })
     }
 
@@ -209,8 +217,9 @@ impl ChunkList {
     /// The bytes of the chunks that end after `offset`, above which the list has no hole.
     pub fn count_bytes_from(&self, offset: i64) -> u64 {
         self.pages.get(self.find_page_index(offset)).map_or(0, |page| {
-            count_bytes(page.get_chunks_from(offset)) + self.get_end_position()
-                - page.get_end_position()
+            let earlier = page.chunks.iter().take_while(|chunk| chunk.end_offset <= offset);
+            let earlier_bytes: u64 = earlier.map(|chunk| u64::from(chunk.byte_count)).sum();
+            self.get_end_position() - page.position - earlier_bytes
         })
     }
 
@@ -226,7 +235,7 @@ impl ChunkList {
     }
 
     /// The first chunk that lies wholly within `offsets`.
-    pub fn find_chunk_within(&self, offsets: &Range<i64>) -> Option<&Chunk> {
+    pub fn find_chunk_within(&self, offsets: &Range<i64>) -> Option<Chunk> {
         let first = self.skip_chunks(offsets.start, |summary| {
             // Only the chunk that holds the start can begin below it, and never a whole page.
             summary.base_offset < offsets.start
@@ -242,7 +251,7 @@ impl ChunkList {
         // Otherwise each manifest would have a page of its own.
         if let [.., previous, first] = &self.pages[..=first_index]
             && previous.summary.end_offset == first.summary.base_offset
-            && previous.chunks.len() < MAX_PAGE_LENGTH
+            && previous.chunks.count_chunks() < MAX_PAGE_LENGTH
         {
             first_index -= 1;
         }
@@ -251,10 +260,10 @@ impl ChunkList {
         let chunks = pages.iter().flat_map(|page| page.chunks.iter());
         let chunks = Vec::from_iter(chunks.filter_map(|chunk| match chunk.base_offset {
             offset if offset == offsets.start => Some(replacement),
-            offset => (!offsets.contains(&offset)).then_some(*chunk),
+            offset => (!offsets.contains(&offset)).then_some(chunk),
         }));
         let pages = chunks.chunks(MAX_PAGE_LENGTH).filter_map(|chunks| {
-            Page::new(position, chunks.to_vec()).inspect(|page| position = page.get_end_position())
+            Page::new(position, chunks).inspect(|page| position = page.get_end_position())
         });
         self.pages.splice(first_index..=last_index, pages);
     }
@@ -263,20 +272,19 @@ impl ChunkList {
     pub fn remove_chunks_within(&mut self, offsets: &Range<i64>, max_count: usize) -> Vec<Chunk> {
         let mut removed = Vec::new();
         while removed.len() < max_count
-            && let Some(&Chunk { base_offset, .. }) = self.find_chunk_within(offsets)
+            && let Some(Chunk { base_offset, .. }) = self.find_chunk_within(offsets)
         {
             let page_index = self.find_page_index(base_offset);
-            let page = &mut self.pages[page_index];
+            let page = &self.pages[page_index];
             let positions = page.position..page.get_end_position();
-            let mut chunks = std::mem::take(Arc::make_mut(&mut page.chunks));
+            let mut chunks = Vec::from_iter(page.chunks.iter());
             let first_index = chunks.partition_point(|chunk| chunk.base_offset < base_offset);
             let count = chunks[first_index..].partition_point(|c| c.end_offset <= offsets.end);
             let later_chunks = chunks.split_off(first_index + count.min(max_count - removed.len()));
             removed.extend(chunks.drain(first_index..));
-            chunks.shrink_to_fit();
             let later_position = positions.end - count_bytes(&later_chunks);
             let pages =
-                [Page::new(positions.start, chunks), Page::new(later_position, later_chunks)];
+                [Page::new(positions.start, &chunks), Page::new(later_position, &later_chunks)];
             self.pages.splice(page_index..=page_index, pages.into_iter().flatten());
         }
         self.byte_count -= count_bytes(&removed);
@@ -318,10 +326,10 @@ mod tests {
             let is_within = |c: &mut Chunk| c.base_offset >= start && c.end_offset <= offsets.end;
             let removed = Vec::from_iter(expected.extract_if(.., is_within).take(max_count));
             assert_eq!(list.remove_chunks_within(&offsets, max_count), removed);
-            assert!(list.iter().eq(&expected));
+            assert!(list.iter().eq(expected.iter().copied()));
 
             let [offset, time] = [(); 2].map(|()| random.random_range(0..end_offset));
-            let later = || expected.iter().filter(|chunk| chunk.end_offset > offset);
+            let later = || expected.iter().copied().filter(|chunk| chunk.end_offset > offset);
             assert_eq!(list.find_chunk(offset), later().find(|chunk| chunk.base_offset <= offset));
             assert_eq!(
                 list.skip_chunks(offset, |summary| summary.max_timestamp < time),

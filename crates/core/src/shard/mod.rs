@@ -20,6 +20,7 @@ mod log;
 mod merge_list;
 mod merged_appends;
 mod objects;
+mod packed_chunks;
 mod postdated;
 mod producer;
 mod producer_ids;
@@ -154,6 +155,8 @@ pub struct Shard {
     dirty_logs: Vec<LogId>,
     /// Those of `dirty_logs` that had no chunk.
     new_dirty_log_count: usize,
+    /// Those of `dirty_logs` that had no chunk or were packed. They shrink after the checkpoint.
+    unpacked_log_count: usize,
     changes: ChangeList,
     /// Logs that a checkpoint cleaned. Each later update packs one, which spreads that work.
     packable_logs: Vec<LogId>,
@@ -201,9 +204,12 @@ impl Shard {
             log.pack_if_small();
         }
         let log = find_log_mut(&mut self.owners, log_id)?;
+        let was_packed = log.get_unpacked_state().is_none();
         if !std::mem::replace(&mut log.get_state_mut().is_dirty, true) {
             self.dirty_logs.push(log_id);
-            self.new_dirty_log_count += usize::from(log.get_state_mut().chunks.byte_count == 0);
+            let is_new = log.get_state_mut().chunks.byte_count == 0;
+            self.new_dirty_log_count += usize::from(is_new);
+            self.unpacked_log_count += usize::from(is_new || was_packed);
         }
         Some(log)
     }

@@ -138,8 +138,8 @@ impl Shard {
                 (unsealed, log.end_offset)
             } else {
                 let chunk = state.chunks.find_chunk(offset)?;
-                let Some(batches) = self.cache.get_batches(chunk) else {
-                    return Some(ChunkPart::Evicted(*chunk));
+                let Some(batches) = self.cache.get_batches(&chunk) else {
+                    return Some(ChunkPart::Evicted(chunk));
                 };
                 (batches, chunk.end_offset)
             };
@@ -289,7 +289,7 @@ impl Shard {
     /// Returns the chunk that holds `offset`, whether or not its batches are cached.
     pub fn locate_chunk(&self, source: &LogSource, offset: i64) -> Option<Location> {
         let Span { log_id, offsets, shift } = self.find_source_span(source, offset).ok()?;
-        let chunk = *self.get_log(log_id)?.get_state().chunks.find_chunk(offsets.start)?;
+        let chunk = self.get_log(log_id)?.get_state().chunks.find_chunk(offsets.start)?;
         Some(Location::from_chunk(chunk, shift, log_id))
     }
 

@@ -10,8 +10,8 @@ use super::{Chunk, Log, PinnedRanges, Shard};
 use crate::{LogId, TopicId};
 
 /// A packed tail with one producer and one chunk takes their sum.
-const LOG_BYTES: u64 = 41;
-const CHUNK_BYTES: u64 = 89;
+const LOG_BYTES: u64 = 106;
+const CHUNK_BYTES: u64 = 24;
 const OBJECT_BYTES: usize = 48;
 const LOCAL_COPY_BYTES: usize = 260;
 
@@ -150,9 +150,9 @@ impl Shard {
         let (batches, end_offset) =
             match state.chunks.skip_chunks(offset, |s| s.max_append_time_ms < cutoff_ms) {
                 None => (&state.open_chunk.batches[..], log.end_offset),
-                Some(chunk) => match self.cache.get_batches(chunk) {
+                Some(chunk) => match self.cache.get_batches(&chunk) {
                     Some(batches) => (batches, chunk.end_offset),
-                    None => return create_point(chunk.base_offset, Some((log_id, *chunk))),
+                    None => return create_point(chunk.base_offset, Some((log_id, chunk))),
                 },
             };
         let mut batches = get_batches_from(batches, offset).iter();

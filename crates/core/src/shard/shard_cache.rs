@@ -257,7 +257,7 @@ impl Shard {
             end_offset: log.end_offset,
             first_held_offset: self.skip_deleted_offsets(log_id, 0),
             runs: runs.iter().take(MAX_DELTA_RUN_COUNT).copied().collect(),
-            chunks: durable_chunks.take(MAX_DELTA_CHUNK_COUNT).copied().collect(),
+            chunks: durable_chunks.take(MAX_DELTA_CHUNK_COUNT).collect(),
             provisional_chunks: Vec::new(),
             batches: Vec::new(),
             base: self.get_base(log_id),
@@ -271,7 +271,7 @@ impl Shard {
             && content.chunks.len() < MAX_DELTA_CHUNK_COUNT;
         if is_complete {
             let offset = cursor.end_offset.max(cursor.sealed_end);
-            let sealed = state.chunks.iter_from(offset).filter_map(|c| self.cache.get_batches(c));
+            let sealed = state.chunks.iter_from(offset).filter_map(|c| self.cache.get_batches(&c));
             let open = (offset < log.end_offset).then_some(&state.open_chunk.batches[..]);
             let parts: SmallVec<[_; 2]> =
                 sealed.chain(open).map(|batches| get_batches_from(batches, offset)).collect();
@@ -372,13 +372,12 @@ impl Shard {
     }
 
     pub fn list_provisional_chunks(&self, log_id: LogId, cursor: LogCursor) -> Vec<Chunk> {
-        let list_chunks =
-            |log: &Log| log.get_state().chunks.iter_from(cursor.sealed_end).copied().collect();
+        let list_chunks = |log: &Log| log.get_state().chunks.iter_from(cursor.sealed_end).collect();
         self.get_log(log_id).map(list_chunks).unwrap_or_default()
     }
 
     /// The chunk of the log `log_id` that holds `offset`.
     pub fn find_chunk(&self, log_id: LogId, offset: i64) -> Option<Chunk> {
-        self.get_log(log_id)?.get_state().chunks.find_chunk(offset).copied()
+        self.get_log(log_id)?.get_state().chunks.find_chunk(offset)
     }
 }

@@ -160,7 +160,7 @@ impl Shard {
                 let written = state.chunks.iter_from(offset);
                 let written = written.take_while(|chunk| chunk.seal_index <= max_seal_index);
                 let pending = written.filter(|chunk| chunk.object.is_none());
-                chunks.extend(pending.take(max_count - previous_count).map(|c| (log_id, *c)));
+                chunks.extend(pending.take(max_count - previous_count).map(|c| (log_id, c)));
             }
             if chunks.len() == previous_count {
                 self.advance_upload_cursor(log_id);
@@ -188,9 +188,9 @@ impl Shard {
                 break;
             }
             if chunk.is_manifest() {
-                return if chunks.is_empty() { vec![*chunk] } else { chunks };
+                return if chunks.is_empty() { vec![chunk] } else { chunks };
             }
-            chunks.push(*chunk);
+            chunks.push(chunk);
             offset = chunk.end_offset;
         }
         chunks
@@ -201,7 +201,7 @@ impl Shard {
         for log_id in self.iter_log_ids() {
             let Some(state) = self.get_log(log_id).map(Log::get_state) else { continue };
             let chunks = state.chunks.iter().filter(|chunk| chunk.is_manifest());
-            manifests.extend(chunks.map(|chunk| (log_id, *chunk)));
+            manifests.extend(chunks.map(|chunk| (log_id, chunk)));
         }
         manifests
     }
@@ -264,7 +264,7 @@ impl Shard {
         let state = log.get_state();
         let older_count =
             state.chunks.count_chunks().checked_sub(RESIDENT_MANIFEST_FACTOR * chunk_count)?;
-        let is_old = |chunk: &&Chunk| {
+        let is_old = |chunk: &Chunk| {
             chunk.is_manifest()
                 || chunk.end_offset <= log.start_offset
                 || chunk.max_append_time_ms < cutoff_ms
@@ -281,7 +281,7 @@ impl Shard {
             if run.last().is_some_and(|last| last.end_offset != chunk.base_offset) {
                 (run, byte_count) = (Vec::new(), 0);
             }
-            run.push(*chunk);
+            run.push(chunk);
             byte_count += u64::from(chunk.byte_count);
             if run.len() == chunk_count || byte_count >= FULL_MANIFEST_BYTES {
                 return Some(run);

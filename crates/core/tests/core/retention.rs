@@ -101,9 +101,9 @@ fn expiry_of_many_producers_takes_several_entries() {
 #[test]
 fn checkpoint_is_due_after_appends_to_many_logs() {
     let mut cluster = Cluster::new();
-    let topic_id = cluster.create_topic("events", 1024);
+    let topic_id = cluster.create_topic("events", 32_768);
     let target = cluster.get_target(topic_id);
-    for partition in (0..1024).step_by(2) {
+    for partition in (0..32_768).step_by(2) {
         assert!(!cluster.shards[0][0].shard.is_checkpoint_due());
         cluster
             .append(&target, partition, build_batch(&[0], ProducerStamp::NONE))
@@ -116,16 +116,34 @@ fn checkpoint_is_due_after_appends_to_many_logs() {
 }
 
 #[test]
-fn logs_that_have_a_chunk_make_no_checkpoint_due() {
+fn only_new_logs_hasten_a_checkpoint_and_only_by_their_memory() {
     let mut cluster = Cluster::new();
     let topic_id = cluster.create_topic("events", 1500);
     let target = cluster.get_target(topic_id);
-    for is_due in [true, false] {
+    for expected_bytes in [750 << 10, 0] {
         for partition in (0..1500).step_by(2) {
             let batch = build_batch(&[0], ProducerStamp::NONE);
             cluster.append(&target, partition, batch).unwrap().unwrap();
         }
-        assert_eq!(cluster.shards[0][0].shard.is_checkpoint_due(), is_due);
+        let shard = &cluster.shards[0][0].shard;
+        assert!(!shard.is_checkpoint_due());
+        assert_eq!(shard.get_unsealed_log_bytes(), expected_bytes);
+        cluster.flush();
+    }
+}
+
+#[test]
+fn any_number_of_logs_with_many_chunks_makes_no_checkpoint_due() {
+    let (mut cluster, batch) = (Cluster::new(), build_batch(&[0], ProducerStamp::NONE));
+    let topic_id = cluster.create_topic("events", 34_000);
+    let target = cluster.get_target(topic_id);
+    for round in 1..=10 {
+        for partition in (0..34_000).step_by(2) {
+            cluster.append(&target, partition, batch.clone()).unwrap().unwrap();
+        }
+        let shard = &mut cluster.shards[0][0].shard;
+        assert!(round > 1 || shard.is_checkpoint_due(), "17,000 logs are new");
+        assert!(round < 10 || !shard.is_checkpoint_due(), "each log has 9 chunks");
         cluster.flush();
     }
 }

@@ -234,7 +234,7 @@ impl<M: StateMachine> Replica<M> {
         if transient_bytes > 0 && context.has_spare_memory {
             max_bytes = 2 * max_bytes + transient_bytes;
         }
-        self.checkpoints.applied_bytes_since >= max_bytes
+        self.checkpoints.applied_bytes_since + self.machine.get_overhead_bytes() >= max_bytes
     }
 
     /// Returns the index that a follower asks the leader's next checkpoint to cover, or 0. The
