@@ -626,8 +626,8 @@ The audit, also model-written, read the manual, the tests and the code.
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
 | `dead_replay_node_stops_expiry` | Open: its fix was undone | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | [Expected failure](../../tests/known_bugs/dead_replay_node_stops_expiry.py) |  |
-| `fork_tails_prolong_split`, `split_needs_controller` | Open | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | [`fork_tails_prolong_split`](../../tests/known_bugs/fork_tails_prolong_split.py), [`split_needs_controller`](../../tests/known_bugs/split_needs_controller.py) |  |
-| `pins_block_production` | Open | [pins-block-production](resources/pins-block-production.md) | [Expected failure](../../tests/known_bugs/pins_block_production.py) |  |
+| `fork_tails_prolong_split`, `split_needs_controller` | Open | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | [`fork_tails_prolong_split`](../../tests/known_bugs/fork_tails_prolong_split.py) |  |
+| `pins_block_production` | Open | [pins-block-production](resources/pins-block-production.md) |  |  |
 | `rack_consumer_stalls_on_silent_node` | Partly fixed: not with one partition on each leader | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_leader_keeps_one_of_several_partitions_that_one_follower_would_get` | One partition on each leader can cross racks |
 | `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
 | `saturated_link_blocks_elections` | Partly fixed: an election can still take over 10 s | [saturated-links](replication/saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated` | About 27 probes a second to each peer; a burst waits for its window |
@@ -807,7 +807,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Wide fetches and other work without a budget exceed the memory limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_fetches_exceed_memory`](../../tests/known_bugs/wide_fetches_exceed_memory.py) |  |
 | A power loss in a late WAL write makes intact disks suspect | Open | [late-write-distrusts-disk](replication/late-write-distrusts-disk.md) | [`change_times.rs`](../../crates/simulator/tests/scenarios/change_times.rs) |  |
 | A `chown` after a crash makes an intact disk suspect | Open | [chown-distrusts-disk](replication/chown-distrusts-disk.md) | [`chown_distrusts_disk`](../../tests/known_bugs/chown_distrusts_disk.py) |  |
-| Forks' pins fill the disk, and production is refused | Open | [pins-block-production](resources/pins-block-production.md) | [`pins_block_production`](../../tests/known_bugs/pins_block_production.py) |  |
+| Forks' pins fill the disk, and production is refused | Open | [pins-block-production](resources/pins-block-production.md) |  |  |
 | librdkafka's `abort_transaction` blocks until the transaction's timeout | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_delayed_requests.py`](../../tests/transactions/test_delayed_requests.py) |  |
 | Its `send_offsets_to_transaction` hangs | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
 | That call fails with `_DESTROY_BROKER` | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
@@ -821,7 +821,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | A promotion without limits never ends while new keys arrive | Partly fixed: the report has the limits to send | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | [`new_keys_restart_promotion_check`](../../tests/known_bugs/new_keys_restart_promotion_check.py) | Not measured |
 | A static member that has moved to another fork is fenced | Fixed | [moved-member-keeps-fork-scope](groups/moved-member-keeps-fork-scope.md) | `member_leaves_the_scope_with_which_it_shares_no_fork` | The member gives up its partitions once |
 | A large batch on a slow link delays other requests | Open | [large-batch-deposes-leaders](replication/large-batch-deposes-leaders.md) | [`large_batch_delays_other_shards`](../../tests/known_bugs/large_batch_delays_other_shards.py) |  |
-| A start with small blobs takes 30 s | Open | [open-disk-and-clock-faults](replication/open-disk-and-clock-faults.md) | [`slow_start_with_blobs`](../../tests/known_bugs/slow_start_with_blobs.py) |  |
+| A start with small blobs takes 30 s | Open | [open-disk-and-clock-faults](replication/open-disk-and-clock-faults.md) |  |  |
 | A fork by time among postdated records needs the store | Open | [fork-by-time-outlier](forks/fork-by-time-outlier.md) | [`postdated_fork_needs_store`](../../tests/known_bugs/postdated_fork_needs_store.py) |  |
 | A trim by release 0.2 refuses the check `keys` | Open | [selective-fork-never-promoted](promotion/selective-fork-never-promoted.md) | [`old_trim_refuses_promotion`](../../tests/known_bugs/old_trim_refuses_promotion.py) |  |
 | sarama fails sends, or abandons a partition | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | [`sarama_producer_stalls`](../../tests/known_bugs/sarama_producer_stalls.py) |  |

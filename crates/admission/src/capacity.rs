@@ -1,8 +1,33 @@
 //! Refuses work for which the reports of the nodes show no disk space or memory.
 
-use forklog_cluster::{Cluster, ClusterView, RequestError, Result, TrafficClass};
+use forklog_api::ForkUsage;
+use forklog_cluster::{Cluster, ClusterView, DiskReport, RequestError, Result, TrafficClass};
 use forklog_core::{NodeId, ShardId};
 use forklog_kafka::protocol::ResponseError;
+
+/// A message names at most this many forks.
+pub const MAX_NAMED_FORK_COUNT: u32 = 5;
+
+/// Returns a remark in parentheses, or nothing.
+pub fn describe_largest_forks(usages: &[ForkUsage]) -> String {
+    match Vec::from_iter(usages.iter().map(|usage| usage.name.as_str())).join(", ") {
+        names if names.is_empty() => names,
+        names => format!(" (largest first: {names})"),
+    }
+}
+
+/// Says whether forks take space on `disk`, and what frees some.
+pub fn explain_disk_use(disk: &DiskReport, largest_forks: &[ForkUsage]) -> String {
+    if disk.fork_held_bytes <= disk.limit_bytes / 100 {
+        return "forks hold at most 1% of it; shorten retention or add space".into();
+    }
+    format!(
+        "forks hold {} of its {} MiB{}; drop forks, shorten retention or add space",
+        disk.fork_held_bytes.div_ceil(1 << 20),
+        disk.limit_bytes.div_ceil(1 << 20),
+        describe_largest_forks(largest_forks)
+    )
+}
 
 pub fn create_pin_budget_error(error: ResponseError, node_id: NodeId) -> RequestError {
     let message = format!(
@@ -57,10 +82,14 @@ pub fn check_replica_capacity(
         .find(|&&node_id| node_id == cluster.config.node_id)
         .or(full_replicas().nth(tolerated_count))
     {
-        Some(node_id) => Err(RequestError::new(
-            ResponseError::KafkaStorageError,
-            format!("the disk of node {node_id} is full"),
-        )),
+        Some(node_id) => {
+            let largest_forks = cluster.gossip.largest_forks.load();
+            // An agent may not learn the names of the others' forks.
+            let named_forks = if class == TrafficClass::Fork { &[] } else { &largest_forks[..] };
+            let cause = explain_disk_use(&view.live_nodes[node_id].disk, named_forks);
+            let message = format!("the disk of node {node_id} is full: {cause}");
+            Err(RequestError::new(ResponseError::KafkaStorageError, message))
+        }
         None => Ok(()),
     }
 }

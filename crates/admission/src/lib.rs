@@ -15,7 +15,10 @@ pub use self::admission::Admission;
 pub use self::background_writes::{BackgroundWrites, check_background_space};
 pub use self::backlog::ReplayBacklogs;
 pub use self::call_meter::CallMeter;
-pub use self::capacity::{check_fork_memory, check_replica_capacity, create_pin_budget_error};
+pub use self::capacity::{
+    MAX_NAMED_FORK_COUNT, check_fork_memory, check_replica_capacity, create_pin_budget_error,
+    describe_largest_forks, explain_disk_use,
+};
 pub use self::memory::{
     ByteBudget, BytePermit, CacheUsage, Component, ConnectionMemory, ElasticCaches,
     MAX_UNRESERVED_BYTES, MIB, MIN_PROGRESS_BYTES, Memory, MemoryBudget, MemoryPermit, MemoryUse,

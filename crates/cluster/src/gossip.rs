@@ -31,6 +31,8 @@ pub struct Gossip {
     pub map_changed: Notify,
     /// The highest catalog index that this node has had from the controller itself.
     pub request_catalog_index: AtomicU64,
+    /// On a storage node, while a disk is short of space: the forks that hold most.
+    pub largest_forks: ArcSwap<Vec<forklog_api::ForkUsage>>,
 }
 
 impl Gossip {
@@ -50,6 +52,7 @@ impl Gossip {
             view_changed: Notify::new(),
             map_changed: Notify::new(),
             request_catalog_index: AtomicU64::new(0),
+            largest_forks: ArcSwap::default(),
         }
     }
 

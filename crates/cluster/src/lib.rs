@@ -48,7 +48,8 @@ pub use self::error::{
 };
 pub use self::identity::Identity;
 pub use self::map::{
-    publish_map, wait_for_map, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
+    accept_announced_split, announce_split, publish_map, wait_for_map, wait_for_map_everywhere,
+    wait_for_map_on_replay_nodes,
 };
 pub use self::map_enforcement::{enforce_map, find_side_without_map, list_nodes_without_map};
 pub use self::map_freshness::{FreshMap, Freshness, create_unconfirmed_map_error};

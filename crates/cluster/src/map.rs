@@ -1,18 +1,18 @@
 //! Distributes the cluster map and keeps a copy on disk. Every version is committed state, so a node
-//! may take it from any peer.
+//! may take it from any peer. So is an announced split, which a child has committed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::NodeConfig;
-use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
+use forklog_core::{NodeId, ShardId, ShardSplit};
 use forklog_replication::Channel;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::error::{RequestError, Result};
-use crate::protocol::{AwaitMap, GetMap};
+use crate::protocol::{AnnounceSplit, AwaitMap, GetMap};
 use crate::traffic_class::TrafficClass;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -27,23 +27,61 @@ pub fn publish_map(cluster: &Cluster, map: Arc<ClusterMap>) {
     if !cluster.peers.dialer.process.bind_to_cluster(map.cluster_uid) {
         return tracing::error!("a peer has the map of another cluster with the same cluster_id");
     }
-    let is_successor = |current: &ClusterMap| map.version > current.version;
-    // The time is recorded first, so that a reader of the new map never has an older one.
-    let current = cluster.map.load_full();
-    if is_successor(&current) && current.replay.iter_serving_ids().ne(map.replay.iter_serving_ids())
-    {
-        *cluster.last_replay_move.lock() = Some(Instant::now());
-    }
-    if is_successor(&current) && current.shard_table != map.shard_table {
-        *cluster.last_split_time.lock() = Some(Instant::now());
-    }
-    let previous = cluster
-        .map
-        .rcu(|current| if is_successor(current) { map.clone() } else { current.clone() });
-    if is_successor(&previous) {
+    update_map(cluster, |current| {
+        let announced = current.iter_announced_splits();
+        // A restore can undo an import.
+        let announced = announced.filter(|_| map.cluster_uid == current.cluster_uid);
+        let keep_split = |map: Arc<ClusterMap>, (parent_id, split)| {
+            map.with_announced_split(parent_id, split).map_or(map, Arc::new)
+        };
+        (map.version > current.version).then(|| announced.fold(map.clone(), keep_split))
+    });
+}
+
+fn update_map(
+    cluster: &Cluster,
+    create_successor: impl Fn(&ClusterMap) -> Option<Arc<ClusterMap>>,
+) {
+    let mut is_updated = false;
+    cluster.map.rcu(|current| {
+        let successor = create_successor(current);
+        is_updated = successor.is_some();
+        let Some(map) = successor else { return current.clone() };
+        // The time is recorded first, so that a reader of the new map never has an older one.
+        if current.replay.iter_serving_ids().ne(map.replay.iter_serving_ids()) {
+            *cluster.last_replay_move.lock() = Some(Instant::now());
+        }
+        if current.shard_table != map.shard_table {
+            *cluster.last_split_time.lock() = Some(Instant::now());
+        }
+        map
+    });
+    if is_updated {
         cluster.gossip.map_changed.notify_one();
         cluster.gossip.report_changed.notify_one();
     }
+}
+
+/// Sends this node's clients to the child of a pending split.
+pub fn accept_announced_split(cluster: &Cluster, announcement: AnnounceSplit) {
+    let AnnounceSplit { cluster_uid, parent_id, split } = announcement;
+    update_map(cluster, |current| {
+        let map = current.with_announced_split(parent_id, split);
+        map.filter(|map| map.cluster_uid == cluster_uid).map(Arc::new)
+    });
+}
+
+/// Tells all nodes that the child of `split` has committed its import. No node stores that.
+pub async fn announce_split(cluster: &Cluster, parent_id: ShardId, split: ShardSplit) {
+    let map = cluster.map.load_full();
+    let storage_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
+    let replay_ids = map.replay.iter_registered_members().map(|(node_id, _)| node_id);
+    let call_node = |node_id| {
+        let request = AnnounceSplit { cluster_uid: map.cluster_uid, parent_id, split };
+        cluster.call(node_id, TrafficClass::Production, request)
+    };
+    let calls = Vec::from_iter(storage_ids.chain(replay_ids).map(call_node));
+    let _ = timeout(PROPAGATION_TIMEOUT, futures::future::join_all(calls)).await;
 }
 
 /// Takes the map of `source`, unless this node has `version`.

@@ -131,5 +131,7 @@ pub async fn store_map(
     config: &NodeConfig,
     map: &ClusterMap,
 ) -> io::Result<()> {
-    write_checked_file(environment, &get_map_path(config), &encode(map)).await
+    // A copy of the child's disk can be from before its import.
+    let encoded = encode(&map.without_announced_splits());
+    write_checked_file(environment, &get_map_path(config), &encoded).await
 }

@@ -20,6 +20,7 @@ mod replica;
 mod requests;
 mod resolution;
 mod restore;
+mod retention_admission;
 mod revocation;
 mod service;
 mod slow_nodes;

@@ -53,6 +53,19 @@ impl PinBudget {
         (prefix_bytes * 100).div_ceil(stored_bytes.max(1)).min(100)
     }
 
+    /// Lists each node's forecast with what forks hold there, or will once retention has passed their
+    /// prefixes. It omits a node on which that is within the forks' allowance.
+    pub fn list_possible_pins(&self) -> Vec<(NodeId, DiskForecast, u64)> {
+        let state = self.0.lock();
+        let pins = state.forecasts.iter().filter_map(|(&node_id, (forecast, _))| {
+            let prefix_bytes = forecast.count_prefix_bytes(state.forked_topics.keys());
+            let pin_bytes = prefix_bytes.max(forecast.held_bytes);
+            (!forecast.is_within_allowance(pin_bytes))
+                .then(|| (node_id, forecast.clone(), pin_bytes))
+        });
+        pins.collect()
+    }
+
     pub fn admit_forks(&self, cluster: &Cluster, forks: &[NewFork]) -> Result<()> {
         let (map, view, mut state) = (cluster.map.load(), cluster.gossip.get_view(), self.0.lock());
         let parent_ids = forks.iter().map(|fork| fork.parent_id);

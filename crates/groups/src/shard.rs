@@ -211,14 +211,16 @@ impl<B: GroupBackend> Shard<B> {
         Ok(self.dependencies.backend.filter_closed_topics(self.id, topic_ids).await?)
     }
 
-    /// See [`list_stored_groups`].
+    /// See [`list_stored_groups`]. It omits the groups that a split has moved, and not yet deleted.
     pub async fn list_groups(
         &self,
         first_namespace: &str,
         is_selected: impl Fn(&GroupKey) -> bool,
     ) -> KafkaResult<Vec<(GroupKey, Arc<StoredGroup>)>> {
         let read_page = |key| self.read_store(move |store| store.list_groups_from(&key));
-        list_stored_groups(first_namespace, is_selected, read_page).await
+        let mut groups = list_stored_groups(first_namespace, is_selected, read_page).await?;
+        groups.retain(|(key, _)| self.dependencies.backend.get_shard_id(key) == Some(self.id));
+        Ok(groups)
     }
 
     /// `None` if the group is not in the store.

@@ -92,6 +92,10 @@ impl RpcHandler for Services {
             Request::AwaitMap(request) => {
                 respond(request, |AwaitMap { version }| wait_for_map(cluster, version)).await
             }
+            Request::AnnounceSplit(request) => respond_now(request, |announcement| {
+                forklog_cluster::accept_announced_split(cluster, announcement);
+                Ok(())
+            }),
             Request::RecordCatalogIndex(request) => respond_now(request, |request| {
                 cluster.record_catalog_index(request.index);
                 Ok(())

@@ -83,7 +83,7 @@ fn create_coordinator_term(raft_term: u64, is_child: bool, split_count: usize) -
     (u64::from(is_child) + split_count as u64) << RAFT_TERM_BITS | raft_term
 }
 
-/// Runs `read` if the coordinator's `term` is current. During a freeze, `on_freeze` gets it instead.
+/// Runs `read` if the coordinator's `term` is current. If it precedes a freeze, `on_freeze` gets it.
 fn read_groups(
     shards: &ShardService,
     (class, shard_id, term): (TrafficClass, ShardId, u64),
@@ -95,10 +95,10 @@ fn read_groups(
             replica.read_confirmed(move |ShardMachine { shard, .. }, raft_term| {
                 let (is_child, split_count) =
                     (shard.get_origin().is_some(), shard.get_splits().len());
-                if shard.is_frozen() {
-                    on_freeze(read);
-                } else if create_coordinator_term(raft_term, is_child, split_count) == term {
+                if create_coordinator_term(raft_term, is_child, split_count) == term {
                     read(shard);
+                } else if shard.is_frozen() {
+                    on_freeze(read);
                 }
             });
         }
@@ -122,7 +122,7 @@ impl GroupStorage for StorageServices {
         let term = statuses.get(&shard_id).filter(|status| status.is_established_leader)?.term;
         let map = self.cluster.map.load();
         let table = &map.shard_table;
-        (map.topology.find_pending_parent(shard_id).is_none()).then(|| {
+        (!map.is_unannounced_child(shard_id)).then(|| {
             create_coordinator_term(
                 term,
                 table.find_origin(shard_id).is_some(),

@@ -31,7 +31,7 @@ pub(crate) async fn collect_garbage(service: Arc<ShardService>) {
     let mut collected_versions = BTreeMap::new();
     loop {
         service.wait_for_deletion_pass(PASS_INTERVAL).await;
-        let shard_ids = service.list_led_shards();
+        let shard_ids = service.list_led_complete_shards();
         collected_versions.retain(|shard_id, _| shard_ids.contains(shard_id));
         if shard_ids.is_empty() {
             continue;

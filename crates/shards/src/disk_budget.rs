@@ -58,18 +58,21 @@ fn sample_shard(shard: &Shard, map: &ClusterMap) -> ShardSample {
     let segment_bytes = shard.get_segment_bytes();
     let (mut held_bytes, mut unsealed_bytes, mut topics) = (segment_bytes, 0, Vec::new());
     for topic_id in map.iter_topics().map(|topic| topic.placement.root_id) {
-        let (logs, mut retained_bytes) = (shard.get_logs(topic_id), 0);
-        for &(partition, ref log) in logs {
+        let (mut log_count, mut retained_bytes) = (0, 0);
+        for &(partition, ref log) in shard.get_logs(topic_id) {
             let sealed_bytes =
                 shard.count_pending_retained_bytes(LogId { owner_id: topic_id, partition });
             held_bytes = held_bytes.saturating_sub(sealed_bytes);
             let cached_bytes = log.count_unsealed_bytes();
             unsealed_bytes += cached_bytes;
-            retained_bytes += sealed_bytes + cached_bytes;
+            // A split's child has a moved log too, and counting it twice would double the topic's peak.
+            if shard.check_partition(topic_id, partition).is_ok() {
+                retained_bytes += sealed_bytes + cached_bytes;
+                log_count += 1;
+            }
         }
-        if !logs.is_empty() {
-            let (log_count, appended_bytes) =
-                (logs.len() as u64, shard.count_appended_bytes(topic_id));
+        if log_count > 0 {
+            let appended_bytes = shard.count_appended_bytes(topic_id);
             topics.push(TopicSample { topic_id, log_count, retained_bytes, appended_bytes });
         }
     }
@@ -212,6 +215,26 @@ fn publish_report(
     service.cluster.gossip.report_changed.notify_one();
 }
 
+/// Whether only the copies of pending splits exhaust the pin budget. Their end frees as much space.
+async fn is_exhausted_by_splits(
+    service: &ShardService,
+    forecast: &DiskForecast,
+    forked_ids: &[TopicId],
+) -> bool {
+    let (map, mut forecast) = (service.cluster.map.load_full(), forecast.clone());
+    // Production cannot wait for that end.
+    if forecast.free_bytes <= LOW_SPACE_FACTOR * get_reserve_bytes(forecast.limit_bytes) {
+        return false;
+    }
+    for (parent_id, split) in &map.topology.pending_splits {
+        if service.router.get_status().contains_key(parent_id) {
+            forecast.free_bytes +=
+                service.segments.measure_shard(split.child_id).await.unwrap_or(0);
+        }
+    }
+    forecast.can_pin(forked_ids.iter())
+}
+
 /// Sends the latest forecast to the controller, which answers with the topics that have forks.
 /// The controller stops continuous forks on a forecast that cannot pin those. So until a stop is
 /// due, which the forecast's flag says, it gets one that just can, and only this node's report
@@ -299,7 +322,9 @@ pub(crate) async fn measure_disk(service: Arc<ShardService>) {
                     forecast.free_bytes = forecast.free_bytes.saturating_sub(margin_bytes);
                 }
                 publish_report(&service, &forecast, used_bytes, &trend, &forked_ids.load());
-                if !service.disk_report.load().is_over_fork_budget {
+                if !service.disk_report.load().is_over_fork_budget
+                    || is_exhausted_by_splits(&service, &forecast, &forked_ids.load_full()).await
+                {
                     meter.excess_bytes = 0;
                 }
                 let is_stop_due =

@@ -35,9 +35,11 @@ pub async fn list_production_groups(
         service.access_shard(Priority::Low, shard_id, list)
     };
     let groups = list_stored_groups("", |key| key.namespace.is_empty(), read_page).await;
+    let map = service.cluster.map.load();
     groups
         .into_iter()
         .flatten()
+        .filter(|(key, _)| forklog_cluster::find_group_shard(&map, key) == Some(shard_id))
         .map(|(key, group)| (key.group_id, group.iter_offsets().collect()))
         .collect()
 }
@@ -52,7 +54,7 @@ pub(crate) async fn list_committed_offsets(
 ) -> Result<GroupOffsets> {
     let read_page = |key| async move {
         let list = move |ShardMachine { shard, .. }: &mut ShardMachine, _| -> Result<_> {
-            shard.check_split_count(split_count)?;
+            shard.check_released_count(split_count)?;
             Ok(shard.get_groups().list_groups_from(&key))
         };
         service.router.host_for(shard_id).read_confirmed(Priority::Low, shard_id, list).await?

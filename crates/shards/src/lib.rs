@@ -16,6 +16,7 @@ mod follower_reads;
 mod fork_stops;
 mod group_offsets;
 mod holdings;
+mod largest_forks;
 mod machine;
 mod metrics;
 mod moves;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use forklog_cluster::Result;
 use forklog_core::ShardId;
+use forklog_core::catalog::ClusterMap;
 use forklog_core::shard::LiveChunks;
 use forklog_replication::Priority;
 use forklog_storage::{SegmentError, SegmentId};
@@ -124,7 +125,10 @@ async fn has_expected_size(service: &ShardService, shard_id: ShardId) -> bool {
 /// without a gap in its ordinals is read last, and slowly.
 async fn reconcile_shard(service: Arc<ShardService>, shard_id: ShardId) {
     // The child of a split has its files before the state that refers to them.
-    while !service.cluster.map.load().topology.is_shard_complete(shard_id) {
+    let has_state = |map: &ClusterMap| {
+        map.topology.is_shard_complete(shard_id) || map.shard_table.find_origin(shard_id).is_some()
+    };
+    while !has_state(&service.cluster.map.load()) {
         sleep(PASS_INTERVAL).await;
     }
     let Ok(live) = list_live_segments(&service, shard_id, 0).await else { return };

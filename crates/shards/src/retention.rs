@@ -169,7 +169,7 @@ pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
         let (map, mut previous_reads) =
             (service.cluster.map.load_full(), std::mem::take(&mut mark_reads));
         let mut starts = BTreeMap::<ShardId, Vec<_>>::new();
-        for shard_id in service.list_led_shards() {
+        for shard_id in service.list_led_complete_shards() {
             let map = map.clone();
             let inspection = service.access_shard(Priority::Low, shard_id, move |machine| {
                 inspect_shard(&machine.shard, &map, now_ms)

@@ -56,15 +56,22 @@ pub struct ShardService {
 }
 
 impl ShardService {
-    /// The shards whose local replica has the leader role, without the children of pending splits.
+    /// The shards whose local replica has the leader role, without the children that serve no client yet.
     pub fn list_led_shards(&self) -> Vec<ShardId> {
         let (status, map) = (self.router.get_status(), self.cluster.map.load());
         status
             .iter()
             .filter(|(_, status)| status.is_established_leader)
             .map(|(shard_id, _)| *shard_id)
-            .filter(|&shard_id| map.topology.find_pending_parent(shard_id).is_none())
+            .filter(|&shard_id| !map.is_unannounced_child(shard_id))
             .collect()
+    }
+
+    /// Those of [`Self::list_led_shards`] that may delete records: the catalog lists their pins.
+    pub(crate) fn list_led_complete_shards(&self) -> Vec<ShardId> {
+        let (mut shard_ids, map) = (self.list_led_shards(), self.cluster.map.load());
+        shard_ids.retain(|&shard_id| map.topology.find_pending_parent(shard_id).is_none());
+        shard_ids
     }
 
     /// Waits for the next pass of a step of deletion. The steps' waits add up to seconds of appends,

@@ -23,6 +23,7 @@ use crate::disk_account::DiskAccount;
 use crate::disk_budget::measure_disk;
 use crate::end_leases::EndLeases;
 use crate::files::{NewSegment, ShardFiles};
+use crate::largest_forks::track_largest_forks;
 use crate::moves::MoveTransfers;
 use crate::producer_archival::archive_producers;
 use crate::promotion_resources::PromotionResources;
@@ -105,10 +106,10 @@ impl ShardTasks {
         environment.spawn(Pool::Background, enforce_retention(service.clone()));
         environment.spawn(Pool::Background, collect_garbage(service.clone()));
         environment.spawn(Pool::Background, measure_disk(service.clone()));
+        environment.spawn(Pool::Fork, track_largest_forks(service.cluster.clone()));
         environment.spawn(Pool::Background, free_dead_chunks(service.clone()));
         environment.spawn(Pool::Background, free_space_of_lagging_replicas(service.clone()));
-        environment
-            .spawn(Pool::Background, async move { segments.recover_blob_references().await });
+        environment.spawn(Pool::Background, async move { segments.collect_blobs().await });
         environment
             .spawn(Pool::Background, repair_segments(service.clone(), self.suspect_segments));
         environment.spawn(Pool::Fork, summarize_segments(service.clone(), self.new_segments));

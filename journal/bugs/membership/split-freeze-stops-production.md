@@ -1,18 +1,26 @@
-# A split's freeze can stop production for long (open)
+# A split's freeze could stop production for long
 
-**Found by** a model-written tester: `split_needs_controller` and `fork_tails_prolong_split`. Neither is fixed. The designs below were reasoned about, and not built.
+**Found by** a model-written tester: `split_needs_controller` and `fork_tails_prolong_split`. The second is open.
 
 ## Without the controller
 
 **Symptom.** Two controller voters failed during a split's last step. The moving partitions took no request until one returned, although all their replicas were up.
 
-**Cause.** Only the catalog's `FinishSplit` ends a freeze, since every node routes by the map's shard table.
+**Cause.** Only the catalog's `FinishSplit` ended a freeze, since every node routes by the map's shard table.
 
-**Done.** While the controller is unavailable, the status names each pending split and its partitions: `status_names_a_split_that_waits_for_the_controller`.
+**Why a cancellation is not enough.** Once the child's leader has sent `FinishSplit`, neither shard can know whether it has committed. A parent that thawed would then acknowledge appends that its release deletes.
 
-**Why a cancellation is not enough.** Once the child's leader has sent `FinishSplit`, neither shard can know whether it has committed. A parent that thawed would then acknowledge appends that its
-release deletes. A cancellation before that request only narrows the gap. So the split must be finished without the controller: the child's import becomes the decision, its leader
-gossips the split, and each node adds it to its shard table. Leader epochs, map leases, coordinators and replay nodes all read that table, and would have to accept one that is ahead of the map's version.
+**Fix.** The child's committed import is the decision. While the catalog has not recorded it, the child's leader announces the split to all nodes every 0.5 s. They add it to the shard table of their map,
+where it also stays pending, and keep it through later maps until one has it.
+
+- Clients, groups, transactions and uploads then use the child. The frozen parent serves its remaining groups, and leaves the moved ones out of its listings.
+- All that deletes waits for the catalog, which lists pins by shard: the parent's release, and the child's retention, collection and compaction. So a forced recovery can still repeat the import.
+- No node stores an announcement, and none keeps it through a restore, since a copy of the child's disk can be from before its import.
+- The child's `term_offset` is now part of its import. If each leader computed its own, a late `FinishSplit` could lower the leader epochs that a later announcement had given to clients.
+
+**Test.** `split_serves_partitions_and_groups_while_the_controller_commits_nothing`.
+
+**Cost.** A new peer request, behind `AnnouncedSplits`. The parent keeps its copies until the controller returns.
 
 ## Beside many fork tails
 

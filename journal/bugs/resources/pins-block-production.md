@@ -1,11 +1,34 @@
-# Forks' pins can fill the disk, and production is refused (open)
+# Forks' pins can fill the disk, and production is refused
 
 **Found by** the audit of 0.4.0, and shown by a model-written tester: `pins_block_production`.
 
-**Symptom.** On nodes of 400 MiB, one idle fork pins 100 MiB. A second topic then raises production's need to 300 MiB, and every append gets 503 until the fork is dropped.
-The audit lists a second case: a follower whose reserve other programs have taken stays full after an outage of the store.
+**Symptom.** On nodes of 400 MiB, one idle fork pins 100 MiB. A second topic then raises production's need to 300 MiB, and every append gets 503 until the fork is dropped. Neither the error nor the status named it.
 
-**Cause.** Space is forecast, and not held. The pin budget is checked only at a fork's creation, by a measured rate (`crates/shards/src/disk_budget.rs`), and the reserve is only a number (`disk_account.rs`).
+**Cause.** The pin budget was checked only at a fork's creation.
 
-**Fix to try.** No fork may be dropped to make room, since its appends were acknowledged. Refuse a new topic or a higher retention that fits only without the pins, and name the forks.
-If ingest rises instead, name them in the status before the disk is full, and in the error. Hold the reserve as a preallocated file. None of this was built.
+**Fix.** The controller refuses a new topic, a higher retention or further partitions if the full retention of all topics would fit on a node only without what forks pin or can pin, and names the largest forks.
+`retention.bytes` counts in full. A higher `retention.ms` scales what the topic retains. Limits that exceed the disk even without forks are accepted as before, since they say nothing about the need.
+
+While a disk is short of space, the status and the refusal of an append name the node, what forks hold there, and the five largest forks. Each node fetches those names before its disk is full, so the refusal needs no controller.
+An agent's refusal has no names, and a status only those that its principal can see.
+
+**What remains.** Ingest can rise after a fork was admitted, and a node can receive a lost node's replicas. The disk then cannot hold both production's retention and the fork's prefix. A server can only refuse appends, delete
+records within their retention, or take from a fork what it has shown and acknowledged. It refuses. No admission prevents this, except one that refuses every fork of a topic without `retention.bytes`, since no rate is bounded.
+`severed_fork_leaves_space_for_ingest_that_rises_later` stays an expected failure.
+
+**Tests.** `retention_that_fits_only_without_a_fork_is_refused`, `status_and_refusal_name_the_fork_that_fills_the_disk`.
+
+**Cost.** While forks hold space on a disk that is short of it, a node measures all forks every 15 s. Not measured.
+
+## A follower without its reserve
+
+**Symptom.** A follower whose reserve other programs had taken stayed full after an outage of the object store.
+
+**Cause.** It frees an uploaded chunk only after a checkpoint has recorded the upload, and had no space for that checkpoint.
+
+**Fix.** If its volume has less room than the installation needs, it frees its oldest chunks that the leader's committed checkpoint has in objects, until there is enough. A preallocated reserve was
+[rejected before](../../decisions/disk-account.md).
+
+**Test.** `follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage`.
+
+**Cost.** Until the installation, that replica names no object for those chunks. A forced recovery from it alone would lack them.

@@ -33,10 +33,13 @@ impl DiskForecast {
     /// The free space that [`Self::can_pin`] must exceed.
     pub fn get_required_bytes<'a>(&self, topic_ids: impl Iterator<Item = &'a TopicId>) -> u64 {
         let prefix_bytes = self.count_prefix_bytes(topic_ids);
-        let get_share = |percent| self.limit_bytes / 100 * percent;
-        let is_small = self.held_bytes + prefix_bytes <= get_share(FORK_ALLOWANCE_PERCENT);
+        let is_small = self.is_within_allowance(self.held_bytes + prefix_bytes);
         let headroom_bytes = if is_small { 0 } else { prefix_bytes + self.growth_bytes };
-        headroom_bytes + get_share(FORK_RESERVE_PERCENT)
+        headroom_bytes + self.limit_bytes / 100 * FORK_RESERVE_PERCENT
+    }
+
+    pub fn is_within_allowance(&self, fork_bytes: u64) -> bool {
+        fork_bytes <= self.limit_bytes / 100 * FORK_ALLOWANCE_PERCENT
     }
 
     pub fn count_prefix_bytes<'a>(&self, topic_ids: impl Iterator<Item = &'a TopicId>) -> u64 {

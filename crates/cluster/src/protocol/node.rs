@@ -8,7 +8,7 @@ use bytes::Bytes;
 use forklog_api::TrafficCounts;
 use forklog_core::catalog::{ClusterMap, RequestGuard};
 use forklog_core::shard::AppendAttempt;
-use forklog_core::{LogId, NodeId, ShardId, TopicId, encode};
+use forklog_core::{LogId, NodeId, ShardId, ShardSplit, TopicId, encode};
 use forklog_replication::Channel;
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,8 @@ define_requests! {
         GetProcessTime -> crate::ProcessTime = 61;
         /// It needs [`forklog_core::Feature::NodeHealth`].
         GetNodeHealth -> super::NodeHealth = 100;
+        /// It needs [`forklog_core::Feature::AnnouncedSplits`].
+        AnnounceSplit { cluster_uid: u64, parent_id: ShardId, split: ShardSplit } -> () = 120;
     }
 }
 

@@ -1,6 +1,7 @@
 //! The controller's state machine: the cluster's shards, and one namespace of topics and forks with
 //! their leases. Its order decides every race between creation, retention, expiry and drops.
 
+mod announced_splits;
 mod apply;
 mod audit;
 mod base_fences;

@@ -134,6 +134,10 @@ impl<B: GroupBackend> Coordinator<B> {
         let shard_id = self.dependencies.backend.get_shard_id(&key);
         let shard =
             self.load_shard(shard_id.ok_or(ResponseError::CoordinatorNotAvailable)?).await?;
+        // The shard's term can be that after a split which has moved the group.
+        if self.dependencies.backend.get_shard_id(&key) != shard_id {
+            return Err(ResponseError::NotCoordinator);
+        }
         Ok((key, shard))
     }
 

@@ -1,16 +1,36 @@
 //! The status of the cluster, as this node sees it.
 
 use forklog_access::{LogAccess, Principal};
-use forklog_api::{ClusterStatus, Health};
+use forklog_admission::MAX_NAMED_FORK_COUNT;
+use forklog_api::{ClusterStatus, ForkUsage, Health};
 use forklog_cluster::protocol::CountForks;
-use forklog_cluster::{RequestError, TrafficClass, describe_cluster};
+use forklog_cluster::{Cluster, NodeReport, RequestError, TrafficClass, describe_cluster};
+use tokio::time::timeout;
 
 use super::client_problems::find_client_problems;
 use super::group_problems::find_group_problems;
 use super::object_store::describe_object_store;
 use super::problems::{QUERY_TIMEOUT, find_divergences, find_problems};
 use super::replay_nodes::{add_replay_reports, find_replay_problems};
+use crate::forks::measure_forks;
 use crate::links::summarize_links;
+
+/// Lists those that `principal` can see, if forks hold space on a disk that is short of it.
+async fn list_largest_forks(cluster: &Cluster, principal: &Principal) -> Vec<ForkUsage> {
+    let is_short = |NodeReport { disk, .. }: &NodeReport| {
+        disk.fork_held_bytes > 0 && (disk.is_full || disk.is_over_fork_budget)
+    };
+    if !cluster.gossip.get_view().live_nodes.values().any(|report| is_short(report)) {
+        return Vec::new();
+    }
+    match timeout(QUERY_TIMEOUT, measure_forks(cluster, principal, None, MAX_NAMED_FORK_COUNT))
+        .await
+    {
+        Ok(Ok(usages)) => usages,
+        _ if principal.require_admin().is_ok() => cluster.gossip.largest_forks.load().to_vec(),
+        _ => Vec::new(),
+    }
+}
 
 pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal) -> ClusterStatus {
     let cluster = &access.cluster;
@@ -23,10 +43,11 @@ pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal
         Some(_) => cluster.call_controller(TrafficClass::Production, CountForks).await,
         None => Err(RequestError::not_leader("it has no leader")),
     };
-    let (mut problems, (stalled_groups, group_problems), client_problems) = futures::join!(
+    let (mut problems, (stalled_groups, group_problems), client_problems, largest_forks) = futures::join!(
         find_divergences(cluster, &status),
         find_group_problems(cluster, &status, principal),
-        find_client_problems(access, &status, principal)
+        find_client_problems(access, &status, principal),
+        list_largest_forks(cluster, principal)
     );
     problems.extend(group_problems);
     problems.extend(find_problems(
@@ -36,6 +57,7 @@ pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal
         principal,
         fork_count.as_ref().err(),
         &stalled_groups,
+        &largest_forks,
     ));
     if fork_count.is_ok() {
         add_replay_reports(cluster, &mut status.replay_nodes).await;

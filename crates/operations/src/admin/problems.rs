@@ -5,7 +5,8 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use forklog_access::{Permission, Principal};
-use forklog_api::{ClusterStatus, Health, ShardStatus};
+use forklog_admission::explain_disk_use;
+use forklog_api::{ClusterStatus, ForkUsage, Health, ShardStatus};
 use forklog_cluster::protocol::ListDivergedGroups;
 use forklog_cluster::{Cluster, ClusterView, NodeReport, RequestError, TrafficClass};
 use forklog_core::NodeId;
@@ -183,8 +184,9 @@ fn explain_live_node(
     report: &NodeReport,
     lagging_count: usize,
     shards: &[ShardStatus],
+    largest_forks: &[ForkUsage],
 ) -> Vec<Problem> {
-    let mut problems = Vec::new();
+    let (mut problems, disk_use) = (Vec::new(), explain_disk_use(&report.disk, largest_forks));
     if report.disk.is_full {
         let is_other_full = |id: &NodeId| {
             *id != node_id && view.live_nodes.get(id).is_some_and(|report| report.disk.is_full)
@@ -197,15 +199,14 @@ fn explain_live_node(
             true => (Health::Unavailable, "appends are refused"),
             false => (Health::Degraded, "its replicas can fall behind"),
         };
-        let message = format!(
-            "the disk of node {node_id} is full: {effect}; drop forks, shorten retention or add space"
-        );
+        let message = format!("the disk of node {node_id} is full: {effect}; {disk_use}");
         problems.push((health, message));
     }
     let mut add_problem = |message| problems.push((Health::Degraded, message));
     if report.disk.is_over_fork_budget && !report.disk.is_full {
         add_problem(format!(
-            "the pin budget of node {node_id} is exhausted: forks are refused; see `forklog fork usage`"
+            "the pin budget of node {node_id} is exhausted: forks are refused, and production will \
+             be if that disk fills; {disk_use}"
         ));
     }
     if let Some(relay) = view.relays.get(&node_id) {
@@ -293,6 +294,7 @@ pub(crate) fn find_problems(
     principal: &Principal,
     controller_error: Option<&RequestError>,
     stalled_groups: &BTreeSet<Group>,
+    largest_forks: &[ForkUsage],
 ) -> Vec<Problem> {
     let mut problems = Vec::new();
     if status.shards.is_empty() {
@@ -324,12 +326,11 @@ pub(crate) fn find_problems(
         let effect = "forks, topic changes, retention and repair wait for it";
         (Health::Degraded, format!("the controller is unavailable: {}; {effect}", error.message))
     }));
-    let waiting_splits = map.topology.pending_splits.iter().filter(|_| controller_error.is_some());
-    problems.extend(waiting_splits.map(|(parent_id, split)| {
+    let waiting_splits = map.topology.pending_splits.keys().filter(|_| controller_error.is_some());
+    problems.extend(waiting_splits.map(|parent_id| {
         let message = format!(
-            "the split of shard {parent_id} waits for the controller: if its last step has begun, \
-             that shard's partitions from {} and some of its groups take no request until then",
-            split.first_partition
+            "the split of shard {parent_id} waits for the controller, and its records can take \
+             twice their space until then"
         );
         (Health::Degraded, message)
     }));
@@ -355,6 +356,7 @@ pub(crate) fn find_problems(
                 report,
                 lagging_count,
                 &status.shards,
+                largest_forks,
             )),
             None => problems.push(explain_absence(view, member.node_id, member.replica_count)),
         }

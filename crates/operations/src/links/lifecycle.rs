@@ -158,7 +158,7 @@ async fn fence_link(access: &LogAccess, link: &Link) -> Result<()> {
     let (cluster, map) = (&*access.cluster, access.cluster.map.load_full());
     let mut shard_ids = Vec::from_iter(0..map.topology.shards.len() as ShardId);
     // The child of a pending split gets its parent's fences.
-    shard_ids.retain(|&shard_id| map.topology.find_pending_parent(shard_id).is_none());
+    shard_ids.retain(|&shard_id| !map.is_unannounced_child(shard_id));
     let fence_shard = |shard_id| {
         let change = LinkChange::Fence { split_count: map.shard_table.count_splits(shard_id) };
         commit_entry(cluster, shard_id, (link, link.epoch), change, Vec::new())

@@ -106,6 +106,7 @@ impl Services {
             | Request::Relay(_)
             | Request::GetReport(_)
             | Request::AwaitMap(_)
+            | Request::AnnounceSplit(_)
             | Request::GetMap(_)
             | Request::GetMapState(_)
             | Request::RecordCatalogIndex(_)

@@ -95,7 +95,7 @@ pub(crate) async fn compact_logs(service: Arc<ShardService>) {
         }
         let mut due_log_ids = BTreeSet::new();
         check_time = Instant::now();
-        for shard_id in service.list_led_shards() {
+        for shard_id in service.list_led_complete_shards() {
             let plans = plan_passes(&service, shard_id, service.cluster.map.load_full()).await;
             for (plan, topic) in plans.unwrap_or_default() {
                 let (log_id, start_time) = (plan.log_id, Instant::now());

@@ -23,7 +23,7 @@ pub(crate) async fn list_production_offsets(
         let read_page = move |key| async move {
             let list = move |machine: &mut ShardMachine, _, _| {
                 let check =
-                    machine.shard.check_split_count(split_count).map_err(RequestError::from);
+                    machine.shard.check_released_count(split_count).map_err(RequestError::from);
                 Some(check.map(|()| machine.shard.get_groups().list_groups_from(&key)))
             };
             service

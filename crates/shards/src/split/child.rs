@@ -8,7 +8,9 @@ use forklog_cluster::protocol::{
     CheckLocalCopies, CopyParentSegment, END_LEASE, ExportSplit, ListSegmentFiles, PeerRequest,
     ShardRequest,
 };
-use forklog_cluster::{Freshness, RequestError, Result, TrafficClass, change_topology};
+use forklog_cluster::{
+    Freshness, RequestError, Result, TrafficClass, announce_split, change_topology,
+};
 use forklog_core::membership::{TERM_AND_VERSION_STEP, TopologyCommand};
 use forklog_core::shard::{Chunk, ImportPage, ShardCommand, SplitCommand, SplitExport};
 use forklog_core::{Feature, NodeId, ShardId, ShardSplit, encode};
@@ -32,6 +34,8 @@ const MAX_LAST_ROUND_BYTES: u64 = 4 << 20;
 const IMPORT_PAGE_BYTES: usize = 128 << 10;
 /// Each round makes the parent write a segment.
 const FAILED_ROUND_DELAY: Duration = Duration::from_secs(1);
+/// How long the moved partitions wait for the controller, and a restarted node for an announcement.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(500);
 
 fn count_bytes<'a>(chunks: impl IntoIterator<Item = &'a Chunk>) -> u64 {
     chunks.into_iter().map(|chunk| u64::from(chunk.byte_count)).sum()
@@ -106,17 +110,45 @@ impl<'a> SplitDriver<'a> {
         let split = self.read_origin().await?.ok_or(ReplicaError::NotLeader)?;
         // A replay node can hold the parent's lease on a fork's end.
         sleep_until(freeze_time + END_LEASE.get_grantor_duration()).await;
-        // A node with an older map goes on giving clients the parent's terms.
-        let parent_term =
-            cluster.gossip.get_view().get_shard(parent_id).term + TERM_AND_VERSION_STEP;
-        let term_offset = map.shard_table.get_term_offset(parent_id) + parent_term as u32;
-        let split = ShardSplit { term_offset, ..split };
+        let announce = async {
+            loop {
+                sleep(ANNOUNCEMENT_DELAY).await;
+                if cluster.supports(Feature::AnnouncedSplits) {
+                    announce_split(cluster, parent_id, self.renew_term_offset(parent_id, split))
+                        .await;
+                }
+            }
+        };
+        let finish = async {
+            while let Err(error) = self.finish_split(parent_id, split).await {
+                tracing::debug!(parent_id, error.message, "cannot record a split; retrying");
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        tokio::select! { biased; () = finish => {}, () = announce => {} }
+        tracing::info!(parent_id, ?split, import_duration = ?freeze_time.elapsed(), "split a shard");
+        Ok(())
+    }
+
+    /// A node with an older map goes on giving clients the parent's terms, which the child's must
+    /// exceed. The imported offset stays while they do by far, so that all leaders announce and record
+    /// the same one.
+    fn renew_term_offset(&self, parent_id: ShardId, split: ShardSplit) -> ShardSplit {
+        let (cluster, step) = (&self.service.cluster, TERM_AND_VERSION_STEP as u32);
+        let parent_term = cluster.gossip.get_view().get_shard(parent_id).term as u32
+            + cluster.map.load().shard_table.get_term_offset(parent_id);
+        match split.term_offset > parent_term + step / 2 {
+            true => split,
+            false => ShardSplit { term_offset: parent_term + step, ..split },
+        }
+    }
+
+    async fn finish_split(&self, parent_id: ShardId, split: ShardSplit) -> Result<u64> {
+        let (cluster, split) = (&self.service.cluster, self.renew_term_offset(parent_id, split));
         let controller_id =
             cluster.gossip.get_view().controller_leader.ok_or(ReplicaError::NotLeader)?;
         let finish = change_topology(cluster, TopologyCommand::FinishSplit { parent_id, split });
-        wait_while_live(cluster, controller_id, finish).await??;
-        tracing::info!(parent_id, ?split, import_duration = ?freeze_time.elapsed(), "split a shard");
-        Ok(())
+        wait_while_live(cluster, controller_id, finish).await?
     }
 
     /// Returns the imported split, once no new replica can get the import without its segments.
@@ -163,6 +195,7 @@ impl<'a> SplitDriver<'a> {
         let snapshot = self
             .call_node(self.find_leader(parent_id)?, ExportSplit { parent_id, split, is_final })
             .await?;
+        let split = self.renew_term_offset(parent_id, split);
         let export =
             Checkpoint::decode(snapshot).and_then(|parent| SplitExport::new(parent.entries, split));
         Ok(export.map_err(SegmentError::Io)?)
@@ -173,7 +206,7 @@ impl<'a> SplitDriver<'a> {
         Ok(statuses.get(&self.child_id).ok_or(ReplicaError::NotLeader)?.configuration.clone())
     }
 
-    /// Fails while the controller is unavailable, since only it can end a freeze.
+    /// Fails while the controller is unavailable, since only it lets the parent free its copies.
     async fn check_controller(&self) -> Result<()> {
         let freshness = Freshness::Linearizable(TrafficClass::Production);
         self.service.cluster.read_map(freshness).await.map(drop)

@@ -61,7 +61,7 @@ pub(crate) async fn drive_splits(service: Arc<ShardService>) {
         for (&shard_id, status) in service.router.get_status().iter() {
             let job = match (
                 map.topology.find_pending_parent(shard_id),
-                map.shard_table.count_splits(shard_id),
+                map.get_recorded_splits(shard_id).len(),
             ) {
                 _ if !status.is_established_leader => continue,
                 (Some(_), _) => Job::Import,

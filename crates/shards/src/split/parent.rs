@@ -47,9 +47,9 @@ pub(crate) async fn export_split(service: &ShardService, request: ExportSplit) -
 /// Deletes what the finished splits of `parent_id` have moved.
 pub(super) async fn release_splits(service: &ShardService, parent_id: ShardId) -> Result<()> {
     loop {
-        let table = service.cluster.map.load().shard_table.clone();
+        let map = service.cluster.map.load_full();
         let find_split = move |machine: &mut ShardMachine| {
-            machine.shard.find_releasable_split(table.get_splits(parent_id))
+            machine.shard.find_releasable_split(map.get_recorded_splits(parent_id))
         };
         let Some(split) = service.access_shard(Priority::High, parent_id, find_split).await? else {
             return Ok(());

@@ -22,7 +22,7 @@ impl ShardService {
         let pending = map.topology.pending_splits.get(&shard_id);
         // The child can have imported topics that the survivor does not know.
         let pending = pending.map(|split| ShardSplit { last_root_id: TopicId::MAX, ..*split });
-        let mut splits = map.shard_table.get_splits(shard_id).to_vec();
+        let mut splits = map.get_recorded_splits(shard_id).to_vec();
         splits.extend(pending);
         let mut origin = None;
         if let Some((_, split)) = map.shard_table.find_origin(shard_id) {

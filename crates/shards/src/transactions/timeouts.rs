@@ -117,6 +117,7 @@ fn list_unfinished(
     ShardMachine { shard, .. }: &mut ShardMachine,
 ) -> (Vec<LatestTransaction>, BTreeSet<TransactionId>) {
     let states = shard.iter_coordinator_states();
+    let states = states.filter(|(key, _)| shard.check_key_hash(key.compute_hash()).is_ok());
     let coordinated = states.filter_map(|(_, state)| state.get_unfinished_transaction().cloned());
     (coordinated.collect(), shard.iter_open_transaction_ids().collect())
 }

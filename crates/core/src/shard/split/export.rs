@@ -90,6 +90,7 @@ impl SplitExport {
         let split = ShardSplit {
             last_root_id: frozen.map_or(TopicId::MAX, |split| split.last_root_id),
             first_object_epoch: fence.map_or(0, |fence| fence.epoch + 1),
+            term_offset: pending.term_offset,
             // Another leader of the child can have frozen an abandoned split, or the reverse.
             ..frozen.copied().unwrap_or(pending)
         };

@@ -149,6 +149,11 @@ impl Shard {
         if is_known { Ok(()) } else { Err(ReadError::Moved) }
     }
 
+    /// Like [`Self::check_split_count`], but it also fails while the shard still stores what has moved.
+    pub fn check_released_count(&self, split_count: usize) -> Result<(), ReadError> {
+        if self.is_frozen() { Err(ReadError::Moved) } else { self.check_split_count(split_count) }
+    }
+
     pub(super) fn has_moved_log(&self, item: &AppendItem) -> bool {
         self.check_partition(item.get_root_id(), item.log_id.partition).is_err()
     }

@@ -15,7 +15,7 @@ use forklog_client::{
 use forklog_env::OpenMode;
 use forklog_simulator::{ClusterSettings, wait_until};
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::scenario::*;
 
@@ -249,21 +249,109 @@ fn severed_fork_leaves_space_for_ingest_that_rises_later() {
 }
 
 #[test]
+fn status_and_refusal_name_the_fork_that_fills_the_disk() {
+    run_with_disk_limit(async |scenario| {
+        let list_problems = async || {
+            let problems = scenario.cluster.get_node(1).get_cluster_status().await?.problems;
+            Ok(problems.into_iter().filter(|problem| problem.contains(FORK)).collect::<String>())
+        };
+        start_rising_ingest(scenario, &[FORK]).await?;
+        let has_warning = Cell::new(false);
+        let watch_status = async |_| {
+            let problems: Result<_> = list_problems().await;
+            has_warning.set(has_warning.get() || problems?.contains("pin budget"));
+            Ok(())
+        };
+        let error = format!("{:#}", run_under_load(scenario, 60, watch_status).await.unwrap_err());
+        ensure!(error.contains("is full: forks hold") && error.contains(FORK), "{error}");
+        ensure!(has_warning.get(), "no status has named {FORK} before the disk was full");
+        // Retention would free some space now and then.
+        scenario.set_topic_config("retention.ms", -1).await?;
+        wait_until(TIMEOUT, async || {
+            let _ = timeout(Duration::from_secs(1), scenario.append_records(TOPIC, 0..400)).await;
+            let problems = list_problems().await?;
+            ensure!(problems.contains("is full"), "{problems}");
+            Ok(())
+        })
+        .await
+    });
+}
+
+#[test]
+fn retention_that_fits_only_without_a_fork_is_refused() {
+    run_with_disk_limit(async |scenario| {
+        let create_topic = async |name, retention_bytes: u64| {
+            let configs = [("retention.bytes".into(), retention_bytes.to_string())];
+            Ok(scenario.client.create_topic(name, 1, &configs).await.map(drop)?)
+        };
+        let check_refusal = |result: Result<()>| {
+            let error = result.unwrap_err().to_string();
+            assert!(error.contains("only without") && error.contains(FORK), "{error}");
+        };
+        run_under_load(scenario, 13, async |_| Ok(())).await?;
+        sleep(Duration::from_secs(5)).await;
+        scenario.set_topic_config("retention.bytes", 1_000_000).await?;
+        sleep(Duration::from_secs(2)).await;
+        scenario.create_fork(FORK, TOPIC).await?;
+        sleep(Duration::from_secs(2)).await;
+        check_refusal(create_topic("large", 2_000_000).await);
+        check_refusal(scenario.set_topic_config("retention.bytes", 3_000_000).await);
+        create_topic("unlimited", 1 << 40).await?;
+        create_topic("first", 1_000_000).await?;
+        check_refusal(create_topic("second", 1_000_000).await);
+        scenario.set_topic_config("retention.bytes", 999_000).await?;
+        scenario.client.delete_topic(FORK).await?;
+        wait_until(TIMEOUT, async || create_topic("second", 1_000_000).await).await
+    });
+}
+
+#[test]
+fn copies_of_a_split_stop_no_continuous_fork() {
+    run_with_disk_limit(async |scenario| {
+        run_under_load(scenario, 12, async |_| Ok(())).await?;
+        sleep(Duration::from_secs(5)).await;
+        scenario.set_topic_config("retention.ms", 3_600_000).await?;
+        sleep(Duration::from_secs(2)).await;
+        let fork = json!({"name": FORK, "parent": TOPIC, "mode": "continuous"});
+        scenario.execute_json(json!({"create_fork": fork})).await?;
+        // The split stays pending while one replica cannot write its copies.
+        let (leader, [follower, _]) = scenario.get_roles().await?;
+        let (disk, directory) = (follower.host.get_disk(), follower.get_data_path("segments/1"));
+        disk.set_write_failure(directory.clone(), std::io::ErrorKind::PermissionDenied, u64::MAX);
+        leader.execute_admin(AdminRequest::SplitShard { shard_id: 0, first_partition: 0 }).await?;
+        sleep(Duration::from_secs(3)).await;
+        scenario.append_records(TOPIC, 4800..6000).await?;
+        sleep(Duration::from_secs(2)).await;
+        let problems = leader.get_cluster_status().await?.problems.concat();
+        ensure!(problems.contains("pin budget"), "{problems}");
+        disk.set_write_failure(directory, std::io::ErrorKind::PermissionDenied, 0);
+        scenario.cluster.wait_until_healthy().await?;
+        assert_ne!(describe_fork(scenario, FORK).await?["summary"]["is_stopped"], true);
+        Ok(())
+    });
+}
+
+#[test]
 fn topic_without_forks_has_space_for_ingest_that_rises() {
     check_rising_ingest(&[]);
 }
 
+async fn start_rising_ingest(scenario: &Scenario, fork_names: &[&str]) -> Result<()> {
+    // At the full rate, the topic alone fills most of the limit.
+    scenario.set_topic_config("retention.ms", 28_000).await?;
+    for _ in 0..12 {
+        run_under_load(scenario, 1, async |_| Ok(())).await?;
+        sleep(Duration::from_millis(1400)).await;
+    }
+    for name in fork_names {
+        scenario.create_fork(name, TOPIC).await?;
+    }
+    Ok(())
+}
+
 fn check_rising_ingest(fork_names: &[&str]) {
     run_with_disk_limit(async |scenario| {
-        // At the full rate, the topic alone fills most of the limit.
-        scenario.set_topic_config("retention.ms", 28_000).await?;
-        for _ in 0..12 {
-            run_under_load(scenario, 1, async |_| Ok(())).await?;
-            sleep(Duration::from_millis(1400)).await;
-        }
-        for name in fork_names {
-            scenario.create_fork(name, TOPIC).await?;
-        }
+        start_rising_ingest(scenario, fork_names).await?;
         run_under_load(scenario, 60, async |_| Ok(())).await
     });
 }

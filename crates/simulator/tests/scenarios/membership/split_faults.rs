@@ -95,6 +95,46 @@ fn silent_node_prolongs_a_freeze_only_until_it_is_noticed() {
 }
 
 #[test]
+fn split_serves_partitions_and_groups_while_the_controller_commits_nothing() {
+    for delay_ms in [0, 10] {
+        run_scenario(async |scenario| {
+            let set_controller_failures = |node: &Node, failure_count| {
+                let (disk, directory) = (node.host.get_disk(), node.get_data_path("controller"));
+                disk.set_write_failure(directory, ErrorKind::StorageFull, failure_count);
+            };
+            let nodes = &scenario.cluster.nodes;
+            scenario.append_records(TOPIC, 0..100).await?;
+            scenario.create_fork(FORK, TOPIC).await?;
+            scenario.check_groups_work(1).await?;
+            scenario.start_freeze(0).await?;
+            nodes.iter().for_each(|node| set_controller_failures(node, u64::MAX));
+            // The child's next leader repeats the import, or the announcement.
+            sleep(Duration::from_millis(delay_ms)).await;
+            for (node, index) in nodes.iter().zip(1..) {
+                node.host.kill_process();
+                scenario.append_records(TOPIC, 100 * index..100 * (index + 1)).await?;
+                scenario.check_groups_work(index + 1).await?;
+                set_controller_failures(node, 0);
+                node.start_server()?;
+                sleep(Duration::from_secs(5)).await;
+                set_controller_failures(node, u64::MAX);
+            }
+            assert_eq!(scenario.client.list_groups().await?.len(), GROUP_COUNT);
+            scenario.check_records(TOPIC, 0..400).await?;
+            ensure!(!scenario.cluster.get_node(1).get_cluster_status().await?.moves.is_empty());
+
+            nodes.iter().for_each(|node| set_controller_failures(node, 0));
+            scenario.cluster.wait_until_healthy().await?;
+            sleep(COLLECTION_TIMEOUT).await;
+            scenario.restart_cluster().await?;
+            scenario.check_groups_work(7).await?;
+            scenario.check_records(FORK, 0..100).await?;
+            scenario.check_records(TOPIC, 0..400).await
+        });
+    }
+}
+
+#[test]
 fn group_requests_are_refused_only_once_the_split_has_finished() {
     run_scenario(async |scenario| {
         scenario.check_groups_work(0).await?;

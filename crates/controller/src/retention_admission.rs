@@ -1,0 +1,143 @@
+//! Refuses a topic or a higher retention that would fit on the disks only without what forks pin.
+//! No fork is dropped to make room, so production would be refused once it had filled the rest.
+
+use forklog_admission::{MAX_NAMED_FORK_COUNT, describe_largest_forks};
+use forklog_cluster::protocol::DiskForecast;
+use forklog_cluster::{DiskReport, RequestError, Result};
+use forklog_core::catalog::{CatalogCommand, ClusterMap, ForkScope, TopicConfig};
+use forklog_core::{NodeId, TopicId};
+use forklog_kafka::protocol::ResponseError;
+use tokio::time::timeout;
+
+use crate::controller::Controller;
+use crate::usage::list_usage;
+
+/// The refusal names no fork if their measurement takes longer.
+const MEASUREMENT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
+/// A topic as a command leaves it.
+struct ChangedTopic<'a> {
+    /// `None` for a new topic.
+    id: Option<TopicId>,
+    partition_count: u32,
+    config: &'a TopicConfig,
+}
+
+fn find_changed_topic<'a>(
+    command: &'a CatalogCommand,
+    map: &'a ClusterMap,
+) -> Option<ChangedTopic<'a>> {
+    let (id, partition_count, config) = match command {
+        CatalogCommand::Audited { command, .. } | CatalogCommand::Guarded { command, .. } => {
+            return find_changed_topic(command, map);
+        }
+        CatalogCommand::CreateTopic { name, partition_count, config, .. }
+            if map.get_topic(name).is_none() =>
+        {
+            (None, *partition_count, config)
+        }
+        CatalogCommand::AlterTopic { topic_id, config, .. } => {
+            (Some(*topic_id), map.get_topic_by_id(*topic_id)?.placement.partition_count, config)
+        }
+        CatalogCommand::AddPartitions { topic_id, partition_count, .. } => {
+            (Some(*topic_id), *partition_count, &map.get_topic_by_id(*topic_id)?.config)
+        }
+        _ => return None,
+    };
+    Some(ChangedTopic { id, partition_count, config })
+}
+
+/// One node's disk.
+struct NodeSpace<'a> {
+    map: &'a ClusterMap,
+    forecast: &'a DiskForecast,
+    /// The part of all shards of which the node has a replica.
+    shard_share: f64,
+}
+
+impl<'a> NodeSpace<'a> {
+    fn new(map: &'a ClusterMap, node_id: NodeId, forecast: &'a DiskForecast) -> Self {
+        let has_replica = |id: &_| map.topology.get_replicas(*id).contains(&node_id);
+        let replica_count = map.iter_shards_in_use().filter(has_replica).count();
+        let shard_share = replica_count as f64 / map.iter_shards_in_use().count().max(1) as f64;
+        Self { map, forecast, shard_share }
+    }
+
+    /// The size of `topic` at its full retention, or `None` if nothing shows it. Its present records
+    /// have arrived within its present `retention.ms`, which gives its lowest rate.
+    fn estimate_full_bytes(&self, topic: &ChangedTopic) -> Option<u64> {
+        let extrapolate_bytes = || {
+            let retained_bytes = self.forecast.retained_bytes.get(&topic.id?)?;
+            let present_ms = self.map.get_topic_by_id(topic.id?)?.config.get_retention_ms()?;
+            let factor = topic.config.get_retention_ms()? as f64 / present_ms.max(1) as f64;
+            (factor > 1.0).then_some((*retained_bytes as f64 * factor) as u64)
+        };
+        let log_count = f64::from(topic.partition_count) * self.shard_share;
+        let size_limit = topic.config.get_retention_bytes();
+        let size_limit = size_limit.map(|byte_count| (byte_count as f64 * log_count) as u64);
+        let size_limit = size_limit.filter(|&byte_count| byte_count <= self.forecast.limit_bytes);
+        size_limit.into_iter().chain(extrapolate_bytes()).min()
+    }
+
+    fn estimate_present_limit(&self, topic_id: TopicId) -> Option<u64> {
+        let topic = self.map.get_topic_by_id(topic_id)?;
+        let (partition_count, config) = (topic.placement.partition_count, &topic.config);
+        self.estimate_full_bytes(&ChangedTopic { id: Some(topic_id), partition_count, config })
+    }
+
+    /// What all topics lack of their full retention after `change`, unless that adds nothing.
+    fn estimate_growth(&self, change: &ChangedTopic) -> Option<u64> {
+        let retained_bytes = &self.forecast.retained_bytes;
+        let present_bytes = change
+            .id
+            .and_then(|id| self.estimate_present_limit(id).max(retained_bytes.get(&id).copied()));
+        let added_bytes =
+            self.estimate_full_bytes(change)?.checked_sub(present_bytes.unwrap_or(0))?;
+        // A node forecasts only the topics that have records.
+        let topic_ids = self.map.iter_topics().map(|topic| topic.placement.root_id);
+        let empty_ids = topic_ids.filter(|id| !retained_bytes.contains_key(id));
+        let empty_bytes: u64 = empty_ids.filter_map(|id| self.estimate_present_limit(id)).sum();
+        (added_bytes > 0)
+            .then(|| added_bytes.saturating_add(self.forecast.growth_bytes + empty_bytes))
+    }
+}
+
+impl Controller {
+    /// Returns a node on which `command` fits only without forks, and the bytes that those can pin.
+    fn find_pinned_node(&self, command: &CatalogCommand) -> Option<(NodeId, u64)> {
+        let (map, view) = (self.replica.cluster.map.load(), self.replica.cluster.gossip.get_view());
+        // With an object store, retention needs no space on the disks.
+        let change = find_changed_topic(command, &map).filter(|_| map.object_store.is_none())?;
+        self.pin_budget.list_possible_pins().into_iter().find_map(
+            |(node_id, forecast, pin_bytes)| {
+                // A forecast can overstate the free space, to delay a stop of the continuous forks.
+                let DiskReport { limit_bytes, used_bytes, .. } =
+                    view.live_nodes.get(&node_id)?.disk;
+                let unpinned_bytes = limit_bytes.saturating_sub(used_bytes) + forecast.held_bytes;
+                let growth_bytes =
+                    NodeSpace::new(&map, node_id, &forecast).estimate_growth(&change)?;
+                let spare_bytes = unpinned_bytes.checked_sub(growth_bytes)?;
+                (spare_bytes < pin_bytes).then_some((node_id, pin_bytes))
+            },
+        )
+    }
+
+    pub(crate) async fn admit_retention(&self, command: &CatalogCommand) -> Result<()> {
+        let Some((node_id, pin_bytes)) = self.find_pinned_node(command) else { return Ok(()) };
+        let usages = list_usage(
+            &self.replica,
+            self.usage.clone(),
+            ForkScope::All,
+            None,
+            MAX_NAMED_FORK_COUNT,
+        );
+        let usages = timeout(MEASUREMENT_TIMEOUT, usages).await.ok().and_then(Result::ok);
+        let message = format!(
+            "this retention fits on the disk of node {node_id} only without the {} MiB that forks \
+             pin or can pin{}. Drop forks, choose a lower retention, or add disk space",
+            pin_bytes.div_ceil(1 << 20),
+            describe_largest_forks(&usages.unwrap_or_default()),
+        );
+        Err(RequestError::new(ResponseError::PolicyViolation, message))
+    }
+}
