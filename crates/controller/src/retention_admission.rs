@@ -85,20 +85,24 @@ impl<'a> NodeSpace<'a> {
         self.estimate_full_bytes(&ChangedTopic { id: Some(topic_id), partition_count, config })
     }
 
-    /// What all topics lack of their full retention after `change`, unless that adds nothing.
-    fn estimate_growth(&self, change: &ChangedTopic) -> Option<u64> {
-        let retained_bytes = &self.forecast.retained_bytes;
-        let present_bytes = change
-            .id
-            .and_then(|id| self.estimate_present_limit(id).max(retained_bytes.get(&id).copied()));
+    /// What all topics lack of their full retention after `change`, unless that adds nothing: by
+    /// their `retention.bytes` alone, and by the node's forecast, which also has their recent rates.
+    fn estimate_growth(&self, change: &ChangedTopic) -> Option<[u64; 2]> {
+        let get_retained_bytes = |id| self.forecast.retained_bytes.get(&id).copied();
+        let present_bytes =
+            change.id.and_then(|id| self.estimate_present_limit(id).max(get_retained_bytes(id)));
         let added_bytes =
             self.estimate_full_bytes(change)?.checked_sub(present_bytes.unwrap_or(0))?;
-        // A node forecasts only the topics that have records.
-        let topic_ids = self.map.iter_topics().map(|topic| topic.placement.root_id);
-        let empty_ids = topic_ids.filter(|id| !retained_bytes.contains_key(id));
-        let empty_bytes: u64 = empty_ids.filter_map(|id| self.estimate_present_limit(id)).sum();
-        (added_bytes > 0)
-            .then(|| added_bytes.saturating_add(self.forecast.growth_bytes + empty_bytes))
+        let (mut configured_bytes, mut forecast_bytes) = (0, self.forecast.growth_bytes);
+        for topic_id in self.map.iter_topics().map(|topic| topic.placement.root_id) {
+            let limit_bytes = self.estimate_present_limit(topic_id).unwrap_or(0);
+            let retained_bytes = get_retained_bytes(topic_id);
+            configured_bytes += limit_bytes.saturating_sub(retained_bytes.unwrap_or(0));
+            // A node forecasts only the topics that have records.
+            forecast_bytes += if retained_bytes.is_none() { limit_bytes } else { 0 };
+        }
+        let estimates = [configured_bytes, forecast_bytes];
+        (added_bytes > 0).then(|| estimates.map(|bytes| bytes.saturating_add(added_bytes)))
     }
 }
 
@@ -114,10 +118,11 @@ impl Controller {
                 let DiskReport { limit_bytes, used_bytes, .. } =
                     view.live_nodes.get(&node_id)?.disk;
                 let unpinned_bytes = limit_bytes.saturating_sub(used_bytes) + forecast.held_bytes;
-                let growth_bytes =
+                let estimates =
                     NodeSpace::new(&map, node_id, &forecast).estimate_growth(&change)?;
-                let spare_bytes = unpinned_bytes.checked_sub(growth_bytes)?;
-                (spare_bytes < pin_bytes).then_some((node_id, pin_bytes))
+                let mut spare_bytes =
+                    estimates.into_iter().filter_map(|b| unpinned_bytes.checked_sub(b));
+                spare_bytes.any(|bytes| bytes < pin_bytes).then_some((node_id, pin_bytes))
             },
         )
     }
