@@ -161,6 +161,22 @@ def test_leader_keeps_one_of_several_partitions_that_one_follower_would_get(
     assert redirect_count < partition_count
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="docs/known-issues.md")
+def test_consumer_with_one_partition_on_each_leader_keeps_two_nodes(
+    confluent: ConfluentClient, raw: RawClient, name: str
+) -> None:
+    confluent.create_topic(name, 12)
+    indexes = {raw.find_leader(name, index): index for index in range(12)}
+    node_ids = set()
+    for leader_id, index in indexes.items():
+        request = build_fetch(name, 0, index, max_wait_ms=0)
+        request.rack_id = "rack-1"
+        result = raw.connect_node(leader_id).call(request).responses[0].partitions[0]
+        replica_id = result.preferred_read_replica
+        node_ids.add(replica_id if replica_id >= 0 else leader_id)
+    assert len(node_ids) > 1
+
+
 def test_setting_turns_redirects_off(tmp_path: Path) -> None:
     with contextlib.closing(Cluster(tmp_path, {})) as cluster:
         cluster.create_nodes(3)

@@ -19,4 +19,7 @@ its own `client_id` whose other connections are idle. Their request equals that 
 
 **Cost.** One request of protocol 5, sent only for Java and the two Python clients, after 100 ms without an answer of the controller. Speed was not measured.
 
-**Fix to try,** for `aiokafka_needs_controller_voter`. Since release 0.4, no fork takes a dropped name without `name.reuse`. So keep digests of dropped topics' names in the map, and answer "unknown" for them.
+**Rejected after the audit of 0.4.0,** by reasoning: keeping digests of dropped topics' names in the map, and answering "unknown" for them. Since that release a fork takes such a name only with `name.reuse=true`,
+but it still can, and that creation would have to remove the digest. Nodes that are cut off from the controller keep their old map and its lease for as long as they hold a shard's majority. They would then tell an aiokafka
+consumer of that fork that it does not exist, and the consumer would give up its positions. That trades the stall of `aiokafka_needs_controller_voter` for skipped records. It would be sound only if no fork could take a
+deleted topic's name, and would still not cover a name that never existed.

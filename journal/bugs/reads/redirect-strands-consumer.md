@@ -14,7 +14,9 @@ guess costs only traffic between racks. `follower_reads_enabled=false` turns red
 sends its Metadata request to a connected broker, and only the silent one was left.
 
 **Not fixed.** A consumer with exactly one partition on each of several leaders can still end up on one node. A leader cannot tell it from a consumer
-of one partition, for which the redirect adds no risk. Keeping that partition too would end follower reads for both.
+of one partition, for which the redirect adds no risk. Keeping that partition too would end follower reads for both. With partition 0 on leader A and partition 1 on leader B, each leader receives the
+same fetch whether one consumer has both partitions, or each has a consumer of its own. Nothing names the consumer, since client IDs and hosts can be shared. So the leaders either strand the first, or
+deny one of the others its follower. `test_consumer_with_one_partition_on_each_leader_keeps_two_nodes` is the expected failure.
 
 **Tests.** The last three of `tests/kafka_api/test_follower_reads.py`.
 
