@@ -1,6 +1,7 @@
 """Every record that is not stored is raised, or sets the exit status."""
 
 import http.server
+import os
 import subprocess
 import sys
 import threading
@@ -69,21 +70,39 @@ append = functools.partial(topic.append_record, "refused", timestamp_ms={REFUSED
     assert path.read_text() == "cleaned up"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="docs/known-issues.md")
-def test_pool_delivers_or_reports_the_records_of_its_tasks(
-    cluster: Cluster, api: HttpClient, topic: str
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_terminated_workers_deliver_or_print_their_records(
+    cluster: Cluster, api: HttpClient, tmp_path: Path, topic: str, start_method: str
 ) -> None:
     script = f"""
-import forklog, multiprocessing
-def append(value):
+import forklog, multiprocessing, signal, threading
+def append(value, timestamp_ms=None):
     client = forklog.Client({cluster.bootstrap_servers!r}, client_id="service")
-    client.get_topic({topic!r}).append_record(value, partition=0)
-with multiprocessing.get_context("fork").Pool(1) as pool:
-    pool.map(append, ["queued"])
+    client.get_topic({topic!r}).append_record(value, partition=0, timestamp_ms=timestamp_ms)
+def append_and_block(event):
+    append("refused", {REFUSED_TIMESTAMP_MS})
+    event.set()
+    threading.Event().wait()
+if __name__ == "__main__":
+    context = multiprocessing.get_context({start_method!r})
+    with context.Pool(1) as pool:
+        pool.map(append, ["queued"])
+    event = context.Event()
+    child = context.Process(target=append_and_block, args=[event], daemon=True)
+    child.start()
+    event.wait()
+    child.terminate()
+    child.join()
+    assert child.exitcode == -signal.SIGTERM
 """
-    directory = Path(forklog.__file__).parents[1]
-    result = subprocess.run([sys.executable, "-c", script], cwd=directory, timeout=TIMEOUT_S)
-    assert result.returncode != 0 or api.read_values(topic) == ["queued"]
+    (path := tmp_path / "script.py").write_text(script)
+    environment = os.environ | {"PYTHONPATH": str(Path(forklog.__file__).parents[1])}
+    result = subprocess.run(
+        [sys.executable, path], env=environment, capture_output=True, text=True, timeout=TIMEOUT_S
+    )
+    assert result.returncode == 0, result.stderr
+    assert api.read_values(topic) == ["queued"]
+    assert "DeliveryError" in result.stderr
 
 
 def test_fork_handle_follows_the_partitioner_of_its_topic(
