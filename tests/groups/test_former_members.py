@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator
+from functools import partial
 
 import aiokafka
 import confluent_kafka
 import pytest
 from confluent_kafka.admin import AdminClient, NewTopic
 from kafka.protocol.consumer import HeartbeatRequest
-from kafka.protocol.metadata import FindCoordinatorRequest
+from kafka.protocol.metadata import ApiVersionsRequest, FindCoordinatorRequest
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, run_cluster
@@ -109,8 +110,11 @@ def test_replay_node_remembers_that_its_client_has_lost_its_membership(
     confluent.create_topic(name, 1)
     address = cluster.nodes[REPLAY_NODE_ID].kafka_address
     with contextlib.closing(Connection(address, "agent-1")) as connection:
+        # These two versions identify aiokafka.
+        connection.call(ApiVersionsRequest(version=0))
+        commit_offset = partial(connection.commit_offset, name, name, version=3)
         retry_request(lambda: connection.call(FindCoordinatorRequest(version=3, key=name)))
-        retry_request(lambda: connection.commit_offset(name, name, 0))
+        retry_request(partial(commit_offset, 0))
         heartbeat = HeartbeatRequest(version=1, group_id=name, generation_id=1, member_id="evicted")
         assert connection.call(heartbeat).error_code == UNKNOWN_MEMBER_ID
-        assert connection.commit_offset(name, name, 5).error_code == UNKNOWN_MEMBER_ID
+        assert commit_offset(5).error_code == UNKNOWN_MEMBER_ID

@@ -227,14 +227,16 @@ class Connection:
         response = self.call(DeleteRecordsRequest(version=1, topics=topics, timeout_ms=5000))
         return response.topics[0].partitions[0]
 
-    def commit_offset(self, group_id: str, topic: str, offset: int, metadata: str = "") -> Any:
+    def commit_offset(
+        self, group_id: str, topic: str, offset: int, metadata: str = "", version: int = 7
+    ) -> Any:
         """Commits for partition 0, without membership in the group."""
         topic_type = OffsetCommitRequest.OffsetCommitRequestTopic
         item = topic_type.OffsetCommitRequestPartition(
             committed_offset=offset, committed_metadata=metadata
         )
         topics = [topic_type(name=topic, partitions=[item])]
-        response = self.call(OffsetCommitRequest(version=7, group_id=group_id, topics=topics))
+        response = self.call(OffsetCommitRequest(version=version, group_id=group_id, topics=topics))
         return response.topics[0].partitions[0]
 
     def fetch_partition(self, topic: str, offset: int, **options: int) -> Any:

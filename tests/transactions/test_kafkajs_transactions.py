@@ -13,7 +13,7 @@ import pytest
 from confluent_kafka import TopicPartition
 from kafka.protocol.metadata import FindCoordinatorRequest
 
-from support.cluster import Cluster
+from support.cluster import Cluster, run_cluster
 from support.links import read_contents
 from support.ports import parse_address
 from support.proxy import HookProxy, add_length
@@ -248,3 +248,35 @@ def test_delayed_batch_does_not_commit_after_a_retry_in_another_partition(
     start_producer(cluster, name)
     values = [value for _, _, value, _ in read_contents(cluster, name).values()]
     assert b"aborted" not in values, results
+
+
+class TestMovedLeader:
+    @pytest.fixture
+    def cluster(self, tmp_path: Path) -> Iterator[Cluster]:
+        with run_cluster(tmp_path, ["initial_shard_count=3"]) as cluster:
+            yield cluster
+
+    @pytest.mark.parametrize("has_earlier_batch", [False, True])
+    def test_commit_lacks_no_partition_whose_leader_has_moved(
+        self, cluster: Cluster, name: str, run_steps: RunSteps, has_earlier_batch: bool
+    ) -> None:
+        """kafkajs sends no retry to a node that has answered another part of the send."""
+
+        def format_send(value: str) -> str:
+            messages = [{"key": "key", "value": value, "partition": index} for index in range(3)]
+            return f"transaction.send({{ topic, messages: {json.dumps(messages)} }})"
+
+        cluster.create_topic(name, 3)
+        cluster.wait_until_healthy()
+        steps = [] if has_earlier_batch else ["transaction.commit()", "begin()"]
+        run_steps("begin()", format_send("first"), *steps)
+        with contextlib.closing(RawClient(cluster)) as raw:
+            request = FindCoordinatorRequest(version=3, key=name, key_type=1)
+            coordinator_id = retry_request(lambda: raw.connect_node().call(request)).node_id
+        node_id = max(cluster.nodes.keys() - {coordinator_id})
+        cluster.stop_nodes([node_id])
+        results = run_steps(format_send("second"), "transaction.commit()")
+        cluster.restart_nodes([node_id])
+        start_producer(cluster, name)
+        values = [value for _, _, value, _ in read_contents(cluster, name).values()]
+        assert values.count(b"second") in ([3] if results == ["ok", "ok"] else [0, 3]), results

@@ -58,11 +58,11 @@ impl ConnectionFlags {
     pub(crate) fn set_former_member(&self, group_id: &str, is_former_member: bool) {
         if is_former_member != self.is_former_member(group_id) {
             let value = if is_former_member { compute_hash(group_id) } else { 0 };
-            self.0.lock().insert(FORMER_MEMBER_KEY, value);
+            self.0.lock().extend([(FORMER_MEMBER_KEY, value), (FETCHED_GROUP_KEY, 0)]);
         }
     }
 
-    /// Whether the connection's last OffsetFetch was for this group.
+    /// Whether the connection's last OffsetFetch was for this group, and no membership has ended since.
     pub(crate) fn has_fetched_offsets(&self, group_id: &str) -> bool {
         self.0.lock().get(&FETCHED_GROUP_KEY) == Some(&compute_hash(group_id))
     }

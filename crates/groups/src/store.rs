@@ -9,7 +9,7 @@ use crate::consumer::EpochFloor;
 use crate::consumer_protocol::PROTOCOL_TYPE;
 use crate::limits::MAX_DELETED_TOPICS_OF_AGENTS;
 use crate::offset_table::OffsetTable;
-use crate::stored_group::{EntryId, Header};
+use crate::stored_group::{EntryId, Header, InitialOffsetUse};
 use crate::{
     CommittedOffset, ConsumerChanges, GroupCommand, GroupKey, Membership, PartitionId, Scope,
     Silences, StoredGroup,
@@ -94,6 +94,9 @@ impl GroupStore {
                 self.evict_agent_deletions();
             }
             GroupCommand::ClearTopicDeletions { key, names } => self.clear_deletions(&key, &names),
+            GroupCommand::RecordInitialOffsetFetch { key, deleted_topics } => {
+                self.record_initial_offset_fetch(&key, deleted_topics);
+            }
             GroupCommand::StoreConsumers { key, scope, changes, group_epoch } => {
                 self.epoch_floor.record_epoch(group_epoch);
                 self.store_consumers(&key, scope, changes, Silences::new(), now_ms);
@@ -174,8 +177,8 @@ impl GroupStore {
                 self.checkpointed_epoch_floor = self.epoch_floor;
             }
             EntryId::DeletedTopic(name) => {
-                let topic_id = forklog_encoding::decode(&value)?;
-                self.update_group(&key, |group| group.deleted_topics.insert(name, topic_id));
+                let deleted = forklog_encoding::decode(&value)?;
+                self.update_group(&key, |group| group.deleted_topics.insert(name, deleted));
             }
             EntryId::Silences(scope) => {
                 let silences = forklog_encoding::decode(&value)?;
@@ -273,6 +276,21 @@ impl GroupStore {
         }
     }
 
+    fn record_initial_offset_fetch(&mut self, key: &GroupKey, deleted_topics: Vec<(String, u64)>) {
+        self.mark_changed(key);
+        self.update_group(key, |group| {
+            for (name, topic_id) in deleted_topics {
+                if group.has_members()
+                    && let Some(deleted) = group.deleted_topics.get_mut(&name)
+                    && deleted.topic_id == topic_id
+                {
+                    deleted.offset_use = InitialOffsetUse::UntilMembersChange;
+                }
+            }
+        });
+        self.free_group_if_empty(key);
+    }
+
     fn clear_deletions(&mut self, key: &GroupKey, names: &[String]) {
         self.mark_changed(key);
         self.update_group(key, |group| {
@@ -287,7 +305,10 @@ impl GroupStore {
         let first_key = GroupKey { namespace: "\0".into(), group_id: String::new() };
         let mut deletions =
             Vec::from_iter(self.groups.range(first_key..).flat_map(|(key, group)| {
-                group.deleted_topics.iter().map(move |(name, &topic_id)| (topic_id, key, name))
+                group
+                    .deleted_topics
+                    .iter()
+                    .map(move |(name, deleted)| (deleted.topic_id, key, name))
             }));
         let excess_count = deletions.len().saturating_sub(MAX_DELETED_TOPICS_OF_AGENTS);
         if excess_count == 0 {
@@ -396,8 +417,7 @@ impl GroupStore {
         membership: Option<Arc<Membership>>,
         now_ms: i64,
     ) {
-        self.mark_changed(key);
-        self.update_group(key, |group| match membership {
+        self.update_members(key, |group| match membership {
             Some(membership) => {
                 group.header.protocol_type.clone_from(&membership.protocol_type);
                 group.header.uses_consumer_protocol = false;
@@ -408,6 +428,11 @@ impl GroupStore {
                 group.header.idle_since_ms = group.header.idle_since_ms.max(now_ms);
             }
         });
+    }
+
+    fn update_members(&mut self, key: &GroupKey, update: impl FnOnce(&mut StoredGroup)) {
+        self.mark_changed(key);
+        self.update_group(key, |group| group.update_members(update));
         self.free_group_if_empty(key);
     }
 
@@ -419,8 +444,7 @@ impl GroupStore {
         mut silences: Silences,
         now_ms: i64,
     ) {
-        self.mark_changed(key);
-        self.update_group(key, |group| {
+        self.update_members(key, |group| {
             for (member_id, record) in changes {
                 match record {
                     Some(record) => group.consumers.insert((scope, member_id), record),
@@ -437,7 +461,6 @@ impl GroupStore {
             let protocol_type = PROTOCOL_TYPE.to_owned();
             group.header = Header { protocol_type, uses_consumer_protocol: true, idle_since_ms };
         });
-        self.free_group_if_empty(key);
     }
 
     fn clear_memberships(&mut self, cluster_uid: u64, marks_offsets: bool, now_ms: i64) {

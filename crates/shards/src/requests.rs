@@ -33,6 +33,7 @@ impl ShardService {
                 GetCoordinatorState => transactions::read_state,
                 ListCoordinatorStates => transactions::list_states,
                 HasStagedOffsets => transactions::has_staged_offsets,
+                HasTransactionBatches => transactions::has_transaction_batches,
                 DescribeProducers => transactions::describe_producers,
                 GetHistoryPositions => transactions::read_positions,
                 ListTransactionWrites => transactions::list_writes,

@@ -25,8 +25,7 @@ Refusing by client ID and host refuses an admin client that has its library's de
 
 **Tests.** `test_running_aiokafka_member_continues_from_the_restored_offset`, `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection`, `former_member_on_a_new_connection_replaces_no_reset_or_restored_offset` and `test_replay_node_remembers_that_its_client_has_lost_its_membership`.
 
-**Cost.** An evicted aiokafka member gets the records since its last commit again. A former member that assigns its own partitions at explicit offsets must fetch the group's offsets before it commits.
+**Cost.** An evicted aiokafka member gets the records since its last commit again. A former aiokafka member that assigns its own partitions at explicit offsets must fetch the group's offsets before it commits.
 So must an aiokafka consumer with its own assignment whose first commit after a reset is on a new connection. Its commits on such a connection take a confirmed read, and a mark takes 13 bytes on disk. Not measured.
 
-One run of each client unsubscribed, assigned its own partition, and committed. Java, kafka-python and aiokafka now get `CommitFailed` if another client has committed that partition in between and they
-seek to an explicit offset. They pass without that other commit, or if they start at the group's offset. librdkafka gets `UNKNOWN_MEMBER_ID` in all three cases, as in release 0.4. kafkajs cannot assign its own partitions.
+The rule first applied to all clients, which [refused their own assignments](../groups/former-member-cannot-commit-after-election.md).

@@ -6,7 +6,7 @@
 
 **Cause.** It sends no software name, so [the refusal](commit-lacks-refused-batch.md) counted as final.
 
-**Fix.** The node also recognizes its default client ID.
+**Fix.** The node also recognizes its default client ID. So it no longer applies the rules for kafkajs either, which failed a reconnection after an abort (`pinned_api_version_fails_after_abort`).
 
 **What remains.** With its own `client_id`, it sends the versions of kafkajs, which does not split batches. The commit then still fails, since it could lack a batch.
 

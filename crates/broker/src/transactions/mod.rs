@@ -3,6 +3,7 @@
 mod coordinator;
 mod description;
 mod offsets;
+mod omitted_batches;
 mod producer;
 mod stalled_offsets;
 

@@ -24,6 +24,7 @@ use uuid::Uuid;
 use super::coordinator::{
     authorize_key, call_coordinator, create_log_participant, get_class, get_error_code,
 };
+use super::omitted_batches::check_batches;
 use super::stalled_offsets::ExpectedOffsets;
 use crate::client::Client;
 use crate::client_profile::ClientLibrary;
@@ -250,6 +251,9 @@ pub(crate) async fn end_transaction(
     let decision = async {
         let key =
             authorize_key(&client.access, &client.principal, &request.transactional_id).await?;
+        if request.committed && client.profile.may_omit_batches(version, &client.client_id) {
+            Box::pin(check_batches(&client.access.cluster, &key, producer)).await?;
+        }
         let result = call_coordinator(
             client,
             tracker,

@@ -85,6 +85,14 @@ define_requests! {
         DescribeProducers { class: TrafficClass, log: LogParticipant } -> Vec<ProducerDescription> = 105;
         /// Whether the producer's open transaction has offsets of the group. The answer can be outdated.
         HasStagedOffsets { shard_id: ShardId, class: TrafficClass, key: GroupKey, producer_id: i64 } -> bool = 106;
+        /// See `Shard::has_transaction_batch`. It needs `Feature::TransactionGuards`.
+        HasTransactionBatches {
+            shard_id: ShardId,
+            class: TrafficClass,
+            id: TransactionId,
+            logs: Vec<LogParticipant>,
+            requires_one_term: bool,
+        } -> bool = 187;
         /// This and the next need `Feature::Transactions`.
         GetHistoryPositions {
             split_counts: BTreeMap<ShardId, usize>,

@@ -283,7 +283,12 @@ impl Shard {
             appended.base_offset = self.get_visible_offset(item.log_id, appended.base_offset);
         }
         if header.is_transactional && !appended.is_retry {
-            self.record_transactional_batch(item, header.producer_id, own_end, append_time_ms);
+            self.record_transactional_batch(
+                item,
+                header.producer_id,
+                own_end,
+                (batch.leader_epoch, append_time_ms),
+            );
         }
         self.check_transactional_retry(item, &header, appended)?;
         // A retry can have other timestamps than the stored batch.

@@ -293,6 +293,18 @@ fn agent_with_many_ids_evicts_only_its_own_idle_ones() {
     assert_eq!(cluster.initialize(&keys[3], None).map(|producer| producer.epoch), Ok(0));
 }
 
+#[test]
+fn evicted_producer_starts_an_epoch_below_protocol_7() {
+    let expected = Some(ProducerEpoch { producer_id: 1, epoch: 5 });
+    let output = Cluster::new().commit_step(TransactionCommand::Coordinate {
+        key: create_key("agent-1", "evicted"),
+        cluster_uid: 1,
+        command: CoordinatorCommand::Initialize { timeout_ms: 1000, expected },
+        has_guards: false,
+    });
+    assert!(matches!(output, ShardOutput::Coordinated(state, _) if state.producer.epoch == 0));
+}
+
 /// Otherwise a delayed batch of the aborted one could enter it, and a delayed `End` would commit that.
 #[test]
 fn delayed_begin_reopens_no_transaction_after_an_abort() {

@@ -196,7 +196,7 @@ impl<B: GroupBackend> Coordinator<B> {
         request: LeaveGroupRequest,
     ) -> LeaveGroupResponse {
         let location = self.locate_joinable_group(context, &request.group_id).await;
-        let result = location.and_then(|(key, shard)| {
+        let result = location.clone().and_then(|(key, shard)| {
             if request.members.len() > MAX_MEMBERS_PER_SCOPE {
                 return Err(ResponseError::InvalidRequest);
             }
@@ -234,6 +234,10 @@ impl<B: GroupBackend> Coordinator<B> {
                 Ok(responses.collect())
             })
         });
+        if let (Ok((key, shard)), Ok(_)) = (location, &result) {
+            // After a failure, the group reads those topics once more.
+            let _ = self.clear_recreated_topics(context, key, &shard).await;
+        }
         LeaveGroupResponse::default()
             .with_error_code(get_error_code(&result))
             .with_members(result.unwrap_or_default())

@@ -149,7 +149,10 @@ impl<B: GroupBackend> Coordinator<B> {
         }
 
         let is_standalone = generation < 0 && producer.is_none();
-        if is_standalone {
+        let is_former_member = is_standalone
+            && is_aiokafka_commit(context)
+            && context.connection_flags.is_former_member(&key.group_id);
+        if is_standalone && !is_former_member {
             check_reset_offsets(context, (&key, &shard), request, &resolutions).await?;
         }
         let is_reset = is_standalone && !is_aiokafka_commit(context);
@@ -162,9 +165,7 @@ impl<B: GroupBackend> Coordinator<B> {
             RequestEffects::for_standalone_commit(&key, &names, partitions, tolerates_refusal)
         };
         // aiokafka commits its old position in this form before it joins again.
-        let former_member_effects = (is_standalone
-            && context.connection_flags.is_former_member(&key.group_id))
-        .then(|| create_standalone_effects(true));
+        let former_member_effects = is_former_member.then(|| create_standalone_effects(true));
         let effects = match (&producer, generation) {
             (Some(producer), _) => {
                 RequestEffects::for_member_commit(&key, &producer.transactional_id, &names)
@@ -246,6 +247,10 @@ impl<B: GroupBackend> Coordinator<B> {
             Ok(Some(shard.hold_permit(commit, permit)))
         })?;
         let commit_result = OptionFuture::from(commit).await.unwrap_or(Ok(()));
+        if is_former_member && commit_result.is_ok() && results.iter().all(Result::is_ok) {
+            // The history of requests ends with the term. The marks of offsets protect later resets.
+            context.connection_flags.set_former_member(&request.group_id, false);
+        }
         if get_short_retention_ms(request).is_some() {
             shard.retention_shortened.notify_one();
         }
@@ -276,8 +281,16 @@ impl<B: GroupBackend> Coordinator<B> {
         let grants = Vec::from_iter(grants);
         let logs = logs.into_iter().map(|log| log.filter(|log| log.is_readable));
         let topics = requested.clone().into_iter().zip(logs.clone());
-        let GroupSnapshot { group, unstable_partitions } = shard.read_group(key).await?;
+        let GroupSnapshot { group, unstable_partitions } = shard.read_group(key.clone()).await?;
         let group = group.as_deref();
+        let named_logs = names.iter().zip(logs.clone());
+        let named_logs = named_logs.filter_map(|((name, _), log)| Some((name.as_str(), log?)));
+        let deleted_topics = (group.filter(|group| group.has_members()))
+            .map_or(Vec::new(), |group| group.list_unused_deletions(named_logs));
+        if !deleted_topics.is_empty() {
+            let command = GroupCommand::RecordInitialOffsetFetch { key, deleted_topics };
+            shard.commit_command(command).await?;
+        }
         let indexes_by_id = logs
             .zip(requested.values())
             .filter_map(|(log, indexes)| Some((log?.topic.id, indexes)));

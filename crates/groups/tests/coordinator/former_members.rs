@@ -8,7 +8,8 @@ use crate::consumer::*;
 
 /// As aiokafka does before it joins again.
 async fn commit_without_generation(member: &Client, offset: i64) -> KafkaResult<()> {
-    Client { joined: Default::default(), ..member.clone() }.commit_offset("orders", offset).await
+    let client = Client { joined: Default::default(), retries_refusals: true, ..member.clone() };
+    commit_as_aiokafka(&client, "orders", offset).await
 }
 
 async fn reset_offset(member: &Client) {
@@ -150,5 +151,28 @@ async fn aiokafka_with_its_own_assignment_commits_across_connections() {
     assert_eq!(commit_as_aiokafka(&first, "orders", 1).await, Ok(()));
     for topic in ["orders", "sensors"] {
         assert_eq!(commit_as_aiokafka(&reconnect_aiokafka(&first), topic, 2).await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_member_with_its_own_assignment_commits_after_a_failover() {
+    for is_aiokafka in [false, true] {
+        let mut member = Client::start_production();
+        rebalance_clients(&mut [&mut member]).await;
+        member.fetch_offset("orders").await.unwrap();
+        member.leave_group().await.unwrap();
+        member.joined = Default::default();
+        for term in [1, 2] {
+            sleep_ms(1).await;
+            member.backend.set_term(Some(term));
+            member.describe_group().await;
+            let result = match is_aiokafka {
+                true => commit_without_generation(&member, 5).await,
+                false => member.commit_offset("orders", 5).await,
+            };
+            assert_eq!(result, Ok(()));
+        }
+        reset_offset(&member).await;
+        assert_eq!(commit_without_generation(&member, 6).await, Err(UnknownMemberId));
     }
 }

@@ -86,3 +86,35 @@ async fn members_of_an_agent_leave_the_unresolved_scope_once_their_name_exists()
     rebalance_clients(&mut [&mut first]).await;
     assert!(!first.joined.member_id.ends_with(".unresolved"), "{:?}", first.joined.member_id);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_group_that_commits_gets_the_first_offset_again_after_its_members_change() {
+    for has_committed in [false, true] {
+        let client = Client::start_production();
+        let mut member = Consumer::new(&client, "member", &["orders"]);
+        assert_eq!(member.send_heartbeat().await, Ok(4));
+        if has_committed {
+            member.commit_offset("orders", member.get_epoch()).await.unwrap();
+        }
+        drop_orders(&client);
+        client.backend.create_topic("orders", SUCCESSOR_ID, false);
+        for _ in 0..2 {
+            assert_eq!(reconcile_consumers(&mut [&mut member]).await, [4]);
+            assert_eq!(client.fetch_offset("orders").await, Ok(get_first_offset(SUCCESSOR_ID)));
+        }
+        let mut other = Consumer::new(&client, "other", &["orders"]);
+        assert_eq!(reconcile_consumers(&mut [&mut member, &mut other]).await, [2, 2]);
+        let expected = if has_committed { get_first_offset(SUCCESSOR_ID) } else { -1 };
+        assert_eq!(client.fetch_offset("orders").await, Ok(expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_offset_of_a_group_without_commits_ends_with_a_member_of_the_new_topic() {
+    let mut member = Client::start_production();
+    rebalance_clients(&mut [&mut member]).await;
+    drop_orders(&member);
+    member.backend.create_topic("orders", SUCCESSOR_ID, false);
+    member.leave_group().await.unwrap();
+    assert_eq!(member.fetch_offset("orders").await, Ok(-1));
+}

@@ -13,5 +13,7 @@ pub(crate) use self::coordinator::{
 };
 pub(crate) use self::history::{list_writes, read_positions};
 pub(crate) use self::metrics::TransactionMetrics;
-pub(crate) use self::participant::{commit_commands, describe_producers, has_staged_offsets};
+pub(crate) use self::participant::{
+    commit_commands, describe_producers, has_staged_offsets, has_transaction_batches,
+};
 pub(crate) use self::timeouts::finish_overdue_transactions;

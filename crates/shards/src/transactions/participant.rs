@@ -1,6 +1,8 @@
 //! Requests to the leader of a transaction's participants.
 
-use forklog_cluster::protocol::{CommitToParticipants, DescribeProducers, HasStagedOffsets};
+use forklog_cluster::protocol::{
+    CommitToParticipants, DescribeProducers, HasStagedOffsets, HasTransactionBatches,
+};
 use forklog_cluster::{Cluster, Result, TrafficClass};
 use forklog_core::shard::{
     Outcome, Participant, ProducerDescription, Shard, ShardCommand, ShardOutput,
@@ -98,6 +100,18 @@ pub(crate) async fn has_staged_offsets(
         .host_for(shard_id)
         .read_confirmed(class.get_priority(), shard_id, read)
         .await?)
+}
+
+pub(crate) async fn has_transaction_batches(
+    service: &ShardService,
+    HasTransactionBatches { shard_id, class, id, logs, requires_one_term }: HasTransactionBatches,
+) -> Result<bool> {
+    let read = move |ShardMachine { shard, .. }: &mut ShardMachine, term| {
+        logs.iter().try_for_each(|log| shard.check_partition(log.root_id, log.log_id.partition))?;
+        let required_term = requires_one_term.then_some(term);
+        Ok(logs.iter().all(|log| shard.has_transaction_batch(log.log_id, id, required_term)))
+    };
+    service.router.host_for(shard_id).read_confirmed(class.get_priority(), shard_id, read).await?
 }
 
 pub(crate) async fn describe_producers(

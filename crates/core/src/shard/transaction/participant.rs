@@ -11,7 +11,7 @@ use crate::shard::append::create_batch;
 use crate::shard::{
     AppendError, AppendItem, Appended, FollowedLogs, SessionId, Shard, ShardOutput,
 };
-use crate::{LogId, TopicId};
+use crate::{LogId, ShardId, TopicId};
 
 /// A transaction between its `Begin` and its `End` in one log.
 #[wire_format]
@@ -30,12 +30,33 @@ pub struct OpenTransaction {
     /// See [`Shard::confirm_session`].
     #[tag(178)]
     pub(super) presumed_session_id: Option<SessionId>,
+    /// The shard and the term of its first batch, if that has [`AppendItem::presumes_session`].
+    #[tag(189)]
+    first_leadership: Option<(ShardId, i32)>,
 }
 
 impl Shard {
     /// Includes the transactions that have no record in the log yet.
     pub fn iter_open_transactions(&self, log_id: LogId) -> impl Iterator<Item = &OpenTransaction> {
         self.transactions.open.range((log_id, 0)..=(log_id, i64::MAX)).map(|(_, open)| open)
+    }
+
+    /// Whether the open transaction `id` has a batch in the log, unless that is dropped. With
+    /// `required_term`, its first batch must be of that term of this shard.
+    pub fn has_transaction_batch(
+        &self,
+        log_id: LogId,
+        id: TransactionId,
+        required_term: Option<u64>,
+    ) -> bool {
+        let has_batch = |open: &OpenTransaction| {
+            let leaderships = open.first_leadership.zip(required_term);
+            open.transaction.id == id
+                && open.first_offset.is_some()
+                && leaderships.is_none_or(|(first, term)| first == (self.shard_id, term as i32))
+        };
+        self.is_closed(log_id.owner_id)
+            || self.transactions.open.get(&(log_id, id.producer_id)).is_some_and(has_batch)
     }
 
     fn has_moved_participant(&self, participants: &[Participant]) -> bool {
@@ -87,6 +108,7 @@ impl Shard {
                 followed: None,
                 assumed_abort: None,
                 presumed_session_id: None,
+                first_leadership: None,
             };
             self.transactions.open.insert(key, open);
         }
@@ -211,7 +233,7 @@ impl Shard {
         item: &AppendItem,
         producer_id: i64,
         own_offset: i64,
-        time_ms: i64,
+        (term, time_ms): (i32, i64),
     ) {
         let size = item.batch_size as usize;
         self.index_transactional_batch((item.log_id, own_offset), producer_id, (size, time_ms));
@@ -219,6 +241,7 @@ impl Shard {
         if self.transactions.open[&key].first_offset.is_none() {
             let open = self.transactions.open.get_mut(&key).expect("the transaction is open");
             open.first_offset = Some(own_offset);
+            open.first_leadership = item.presumes_session.then_some((self.shard_id, term));
             open.followed = item.tail_origin.as_ref().and_then(|origin| origin.followed.clone());
         }
     }

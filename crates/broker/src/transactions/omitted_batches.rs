@@ -1,0 +1,72 @@
+//! Refuses a commit of kafkajs that can lack a batch.
+//!
+//! It omits a batch only from a send to several nodes, whose partition has a new leader by the retry.
+//! No node need have seen that batch. But its partition was added, and so it either has no batch in
+//! the transaction, or got its first one from an earlier leader.
+
+use std::collections::BTreeMap;
+
+use forklog_cluster::protocol::{GetCoordinatorState, HasTransactionBatches};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, find_participant_shard};
+use forklog_core::Feature;
+use forklog_core::shard::{LatestTransaction, Participant, ProducerEpoch, TransactionKey};
+use forklog_kafka::protocol::ResponseError;
+use futures::future::try_join_all;
+
+use super::coordinator::{find_shard, get_class};
+
+async fn find_open_transaction(
+    cluster: &Cluster,
+    key: &TransactionKey,
+    producer: ProducerEpoch,
+) -> Result<Option<LatestTransaction>> {
+    let shard_id = find_shard(cluster, key)?;
+    let request = GetCoordinatorState { shard_id, key: key.clone() };
+    let state = cluster.call_shard_leader(get_class(key), shard_id, request).await?;
+    let latest = state.and_then(|state| state.latest);
+    Ok(latest.filter(|open| open.outcome.is_none() && open.transaction.get_producer() == producer))
+}
+
+async fn has_all_batches(cluster: &Cluster, open: &LatestTransaction) -> Result<bool> {
+    let (map, mut logs_by_shard) = (cluster.map.load_full(), BTreeMap::<_, Vec<_>>::new());
+    for participant in open.participants.iter() {
+        if let Participant::Log(log) = participant {
+            let shard_id = find_participant_shard(&map, participant).unwrap_or(log.shard_id);
+            logs_by_shard.entry(shard_id).or_default().push(*log);
+        }
+    }
+    let class = match open.participants.iter().any(Participant::is_fork) {
+        true => TrafficClass::Fork,
+        false => get_class(&open.transaction.key),
+    };
+    let requires_one_term = logs_by_shard.values().flatten().count() > 1;
+    let calls = logs_by_shard.into_iter().map(|(shard_id, logs)| {
+        let id = open.transaction.id;
+        let request = HasTransactionBatches { shard_id, class, id, logs, requires_one_term };
+        cluster.call_shard_leader(class, shard_id, request)
+    });
+    Ok(!try_join_all(calls).await?.contains(&false))
+}
+
+/// Call it before a commit.
+pub(super) async fn check_batches(
+    cluster: &Cluster,
+    key: &TransactionKey,
+    producer: ProducerEpoch,
+) -> Result<()> {
+    if !cluster.supports(Feature::TransactionGuards) {
+        return Ok(());
+    }
+    let Some(open) = find_open_transaction(cluster, key, producer).await? else { return Ok(()) };
+    if has_all_batches(cluster, &open).await? {
+        return Ok(());
+    }
+    // An earlier attempt of the request can have ended the transaction meanwhile.
+    match find_open_transaction(cluster, key, producer).await? {
+        Some(current) if current.transaction.id == open.transaction.id => Err(RequestError::new(
+            ResponseError::InvalidTxnState,
+            "a partition of the transaction has no batch or a new leader, so the commit could lack records",
+        )),
+        _ => Ok(()),
+    }
+}
