@@ -22,7 +22,7 @@ enum ClusterCommand {
         /// Also show each shard; JSON always does
         #[arg(long = "shards")]
         includes_shards: bool,
-        /// Exit with an error unless the cluster is healthy, as between the steps of a restart
+        /// Exit with an error unless the cluster is healthy or only awaits the restarts of a `move-store`
         #[arg(long = "check")]
         requires_health: bool,
     },
@@ -62,7 +62,7 @@ pub async fn run_cluster(
         sections.push(format_problems(&status));
         sections.join("\n")
     })?;
-    let is_healthy = status.health == Health::Healthy;
+    let is_healthy = status.health == Health::Healthy || status.awaits_restarts;
     anyhow::ensure!(is_healthy || !requires_health, "the cluster is {}", format_health(&status));
     Ok(())
 }

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use forklog_api::{ClusterStatus, NodeState, RecoveredGroup, RecoveryRequest, execute_admin};
+use forklog_api::{
+    CLAIM_TAKEOVER_DURATION, ClusterStatus, NodeState, RecoveredGroup, RecoveryRequest,
+    execute_admin,
+};
 use forklog_client::Client;
 use serde::Serialize;
 use serde_json::json;
@@ -44,6 +47,7 @@ Example:
     #[command(after_help = "\
 Stop every other copy of the cluster first. After object_deletion_delay_ms, this cluster deletes
 all objects that it does not refer to, such as those that were written after the backup.
+The command takes 10 s, in which the nodes that a restored cluster replaces find its claim and exit.
 
 Example:
   forklog cluster claim-objects")]
@@ -122,6 +126,7 @@ pub async fn run_membership(
         }
         MembershipCommand::ClaimObjects => {
             execute_admin!(client, ClaimObjects)?;
+            tokio::time::sleep(CLAIM_TAKEOVER_DURATION).await;
             output.print_result(&json!({ "is_owner": true }), || {
                 "The cluster owns its prefix in the object store.".into()
             })

@@ -24,6 +24,7 @@ pub fn get_transaction_error_code(error: TransactionError) -> ResponseError {
         TransactionError::Fenced => ResponseError::InvalidProducerEpoch,
         TransactionError::NoTransaction
         | TransactionError::OtherOutcome
+        | TransactionError::Recovered
         | TransactionError::RefusedBatch => ResponseError::InvalidTxnState,
         TransactionError::Unconfirmed { .. } | TransactionError::NoProducerId => {
             ResponseError::CoordinatorLoadInProgress

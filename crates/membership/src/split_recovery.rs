@@ -2,7 +2,9 @@
 
 use forklog_api::RecoveredGroup;
 use forklog_cluster::protocol::CheckMovedState;
-use forklog_cluster::{Cluster, Result, TrafficClass, change_topology, wait_for_map_everywhere};
+use forklog_cluster::{
+    Cluster, Result, TrafficClass, change_topology, wait_for_map, wait_for_map_everywhere,
+};
 use forklog_core::membership::TopologyCommand;
 use forklog_core::{Feature, NodeId, ShardId};
 use forklog_replication::Priority;
@@ -35,16 +37,28 @@ pub(crate) async fn reopen_splits(cluster: &Cluster, groups: &[RecoveredGroup]) 
     let find_survivor = |shard_id: ShardId| -> Option<NodeId> {
         Some(groups.iter().find(|group| group.shard_id == Some(shard_id))?.survivor_id)
     };
-    for child_id in Vec::from_iter(groups.iter().filter_map(|group| group.shard_id)) {
+    let query_survivor = async |shard_id, child_id| {
+        let Some(node_id) = find_survivor(shard_id) else { return Ok(None) };
+        let request = CheckMovedState { shard_id, child_id };
+        cluster.call(node_id, TrafficClass::Production, request).await.map(Some)
+    };
+    // Later splits have higher IDs, and are reopened first.
+    for child_id in Vec::from_iter(groups.iter().rev().filter_map(|group| group.shard_id)) {
         let Some((parent_id, _)) = map.shard_table.find_origin(child_id) else { continue };
-        let query_survivor = async |shard_id| {
-            let Some(node_id) = find_survivor(shard_id) else { return Ok(false) };
-            let request = CheckMovedState { shard_id, child_id };
-            cluster.call(node_id, TrafficClass::Production, request).await
-        };
-        if !query_survivor(child_id).await? && query_survivor(parent_id).await? {
+        let mut is_reopened = query_survivor(child_id, child_id).await? == Some(false)
+            && query_survivor(parent_id, child_id).await? == Some(true);
+        // The parent of a queued split serves its partitions, so its child must have no copy of them.
+        let topology = &cluster.map.load_full().topology;
+        let later = topology.iter_unfinished_splits();
+        for (_, id) in Vec::from_iter(later.filter(|(id, _)| [parent_id, child_id].contains(id))) {
+            let is_formed = topology.shards[id as usize].configuration.version > 0;
+            is_reopened &= !query_survivor(id, id).await?.unwrap_or(is_formed);
+        }
+        if is_reopened {
             let command = TopologyCommand::ReopenSplit { parent_id, child_id };
-            wait_for_map_everywhere(cluster, change_topology(cluster, command).await?).await;
+            let version = change_topology(cluster, command).await?;
+            wait_for_map(cluster, version).await?;
+            wait_for_map_everywhere(cluster, version).await;
         }
     }
     Ok(())

@@ -48,7 +48,8 @@ async fn find_successor(cluster: &Cluster) -> Option<u64> {
 
 pub(crate) async fn stop_if_superseded(cluster: Arc<Cluster>) {
     if let Some(successor_uid) = find_successor(&cluster).await {
-        let reason = mark_as_superseded(&cluster.environment, &cluster.config, successor_uid).await;
+        let reason =
+            mark_as_superseded(&cluster.environment, &cluster.config, successor_uid, None).await;
         cluster.environment.stop_node(&reason).await
     }
 }

@@ -1,5 +1,7 @@
 //! The status of a cluster.
 
+use std::time::Duration;
+
 use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -37,6 +39,9 @@ pub struct ClusterStatus {
     /// What is wrong, why, and what to do, worst first. A healthy cluster lists only the problems of
     /// links, and the producers that it refuses for lack of idempotence.
     pub problems: Vec<String>,
+    /// It is degraded only until its storage nodes have restarted after `cluster move-store`.
+    #[serde(default)]
+    pub awaits_restarts: bool,
 }
 
 /// It covers the storage nodes that have answered.
@@ -138,3 +143,9 @@ impl ShardStatus {
         self.replicas.iter().copied().filter(|node_id| !self.in_sync_replicas.contains(node_id))
     }
 }
+
+/// Each storage node reads the owner of its prefix in the object store at least this often.
+pub const OWNER_READ_INTERVAL: Duration = Duration::from_secs(5);
+/// This long after a restored cluster's claim, each node of the previous owner that reaches the store has
+/// stopped. It leaves as much time again for the read and the stop.
+pub const CLAIM_TAKEOVER_DURATION: Duration = OWNER_READ_INTERVAL.saturating_mul(2);

@@ -1,9 +1,11 @@
 //! What nodes tell each other about the object store.
 
+use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
 /// A storage node's view of the object store.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[wire_format]
+#[derive(Clone, Debug, Default)]
 pub struct ObjectStatus {
     /// Present if the node reaches a prefix of its cluster.
     pub store_id: Option<u64>,
@@ -14,6 +16,19 @@ pub struct ObjectStatus {
     pub obstacle: Option<String>,
     pub last_error: Option<String>,
     pub progress: UploadProgress,
+    /// It needs `Feature::RestoreIsolation`.
+    #[tag(70)]
+    pub move_step: Option<MoveStep>,
+}
+
+/// How far a node has followed the last `cluster move-store`.
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MoveStep {
+    /// It has the source's URL.
+    AwaitsRestart = 0,
+    /// It finds a current copy at the destination.
+    Restarted = 1,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

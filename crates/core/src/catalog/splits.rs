@@ -39,15 +39,18 @@ impl Catalog {
         Ok(())
     }
 
-    /// Has no effect if either shard has taken part in a later split.
+    /// Has no effect if either shard has finished a later split. Their pending ones wait for it.
     pub(super) fn reopen_split(&mut self, parent_id: ShardId, child_id: ShardId) {
-        let (table, topology) = (&self.map.shard_table, &self.map.topology);
+        let table = &self.map.shard_table;
         if table.get_splits(parent_id).last().is_some_and(|split| split.child_id == child_id)
             && table.count_splits(child_id) == 0
-            && !topology.is_splitting(parent_id)
-            && !topology.is_splitting(child_id)
         {
             let map = self.get_map_mut();
+            for shard_id in [parent_id, child_id] {
+                if let Some(later) = map.topology.pending_splits.remove(&shard_id) {
+                    map.topology.queued_splits.entry(shard_id).or_default().insert(0, later);
+                }
+            }
             let split = map.shard_table.remove_last_split(parent_id);
             let pending = ShardSplit { first_object_epoch: 0, term_offset: 0, ..split };
             map.topology.pending_splits.insert(parent_id, pending);
@@ -56,10 +59,17 @@ impl Catalog {
     }
 
     pub(super) fn finish_split(&mut self, parent_id: ShardId, split: ShardSplit) {
-        if self.map.topology.find_pending_parent(split.child_id) == Some(parent_id) {
+        let pending = self.map.topology.pending_splits.get(&parent_id);
+        if pending.is_some_and(|pending| pending.child_id == split.child_id) {
             let map = self.get_map_mut();
             map.topology.pending_splits.remove(&parent_id);
             map.shard_table.add_split(parent_id, split);
+            for shard_id in [parent_id, split.child_id] {
+                if let Some(queued) = map.topology.queued_splits.get_mut(&shard_id) {
+                    map.topology.pending_splits.insert(shard_id, queued.remove(0));
+                }
+            }
+            map.topology.queued_splits.retain(|_, queued| !queued.is_empty());
             // The pin table lists its pins by shard.
             self.release_index = self.counters.index;
         }

@@ -26,6 +26,9 @@ pub struct Topology {
     /// By parent. Nothing is routed to a child until its split is in the map's shard table.
     #[tag(121)]
     pub pending_splits: BTreeMap<ShardId, ShardSplit>,
+    /// By parent, oldest first: the splits that wait for a reopened one of that parent or its ancestors.
+    #[tag(237)]
+    pub queued_splits: BTreeMap<ShardId, Vec<ShardSplit>>,
 }
 
 #[wire_format]
@@ -144,6 +147,7 @@ impl Topology {
             shards_per_node: initial_share.min(super::MAX_SHARDS_PER_NODE),
             nodes,
             pending_splits: BTreeMap::new(),
+            queued_splits: BTreeMap::new(),
             controller: Assignment::new(controller_voters),
             initial_shard_count: shard_voters.len() as u32,
             active_shard_count: shard_voters.len() as u32,
@@ -156,9 +160,16 @@ impl Topology {
         (self.shards_per_node * node_count as u32).min(super::MAX_SHARD_COUNT)
     }
 
-    /// The parent of `child_id`, while its split is pending.
+    /// The parent and the child of each pending or queued split.
+    pub fn iter_unfinished_splits(&self) -> impl Iterator<Item = (ShardId, ShardId)> {
+        let queued = self.queued_splits.iter();
+        let queued = queued.flat_map(|(id, splits)| splits.iter().map(move |split| (id, split)));
+        self.pending_splits.iter().chain(queued).map(|(id, split)| (*id, split.child_id))
+    }
+
+    /// The parent of `child_id`, while its split is pending or queued.
     pub fn find_pending_parent(&self, child_id: ShardId) -> Option<ShardId> {
-        self.pending_splits.iter().find(|(_, split)| split.child_id == child_id).map(|(id, _)| *id)
+        self.iter_unfinished_splits().find(|(_, id)| *id == child_id).map(|(id, _)| id)
     }
 
     /// Whether `shard_id` is the parent or the child of a pending split.

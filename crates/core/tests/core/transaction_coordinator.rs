@@ -10,6 +10,7 @@ use forklog_core::shard::{
     is_foreign_producer_id,
 };
 use forklog_core::{LogId, encode};
+use forklog_groups::GroupKey;
 
 use crate::cluster::Cluster;
 
@@ -165,6 +166,28 @@ fn first_epoch_after_a_forced_recovery_takes_a_new_producer_id() {
         shard.get_coordinator_state(key).unwrap().producer.producer_id == old.producer_id
     });
     assert_eq!(has_old_id, [true, false]);
+}
+
+#[test]
+fn transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted() {
+    let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
+    let producer = cluster.initialize(key, None).unwrap();
+    let shard = &mut cluster.shards[0][0].shard;
+    let mut is_accepted = |term, command| {
+        let (key, time_ms) = (key.clone(), 1_800_000_001_000);
+        let command =
+            TransactionCommand::Coordinate { key, cluster_uid: 1, command, has_guards: true };
+        let entry = encode(&ShardCommand::Transaction { time_ms, command: Box::new(command) });
+        matches!(shard.apply(term, &entry, |_| ()), ShardOutput::Coordinated(..))
+    };
+    let participants =
+        vec![Participant::Group(GroupKey { namespace: String::new(), group_id: "group".into() })];
+    assert!(is_accepted(2, CoordinatorCommand::Add { producer, participants }));
+    let results = [Outcome::Committed, Outcome::Aborted].map(|outcome| {
+        let command = CoordinatorCommand::Decide { producer, outcome, target: EndTarget::Epoch };
+        is_accepted(2 + TERM_AND_VERSION_STEP, command)
+    });
+    assert_eq!(results, [false, true]);
 }
 
 #[test]

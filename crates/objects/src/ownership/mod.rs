@@ -13,12 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use forklog_cluster::protocol::ObjectStatus;
+use forklog_api::OWNER_READ_INTERVAL;
+use forklog_cluster::protocol::{MoveStep, ObjectStatus};
 use forklog_cluster::{Result, commit_change, mark_as_superseded, wait_for_map};
-use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogCommand, PrefixClaim};
+use forklog_core::{Feature, NodeId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::claims::{Confirmation, RenewalTimer};
 use crate::client::StoreClient;
@@ -26,7 +27,6 @@ use crate::marker::{COPY_MESSAGE, MARKER_KEY, Marker, check_marker};
 use crate::metrics::RequestKind;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
-const REFRESH_INTERVAL: Duration = Duration::from_secs(15);
 
 const UNCONFIRMED_MESSAGE: &str = "the node has not yet found a new claim in the prefix that a \
     majority of the storage nodes find too; if that lasts, check that object_store_url is the same \
@@ -106,7 +106,16 @@ impl Ownership {
 
     /// Returns the part of the node's status that concerns ownership.
     pub fn get_status(&self, incarnation: u64) -> ObjectStatus {
+        let map = self.client.cluster.map.load();
+        let last_move = map.object_store.as_ref().and_then(|binding| binding.last_move.as_ref());
+        let move_step = last_move.filter(|_| map.supports(Feature::RestoreIsolation)).and_then(
+            |last| match self.client.url == last.destination_url {
+                true => self.get_stored_claim(incarnation).ok().map(|_| MoveStep::Restarted),
+                false => (self.client.url == last.source_url).then_some(MoveStep::AwaitsRestart),
+            },
+        );
         ObjectStatus {
+            move_step,
             store_id: self.get_marker().ok().map(|marker| marker.store_id),
             incarnation,
             is_owner_disk: self.is_owner_disk(incarnation),
@@ -173,24 +182,45 @@ impl Ownership {
 
     /// Runs on each storage node.
     pub async fn maintain_ownership(&self, get_incarnation: impl Fn() -> u64) {
+        let successor_uid = tokio::select! {
+            biased;
+            successor_uid = self.run_passes(get_incarnation) => successor_uid,
+            successor_uid = self.watch_for_successor() => successor_uid,
+        };
+        let (cluster, url) = (&self.client.cluster, Some(self.client.url.clone()));
+        let environment = &cluster.environment;
+        let reason = mark_as_superseded(environment, &cluster.config, successor_uid, url).await;
+        environment.stop_node(&reason).await
+    }
+
+    /// A pass can wait for the controller or for peers, which must not delay these reads.
+    async fn watch_for_successor(&self) -> u64 {
+        let mut read_time = Instant::now();
+        loop {
+            sleep_until(read_time + OWNER_READ_INTERVAL).await;
+            read_time = Instant::now();
+            self.refresh_marker().await;
+            if let Some(successor_uid) = self.find_successor() {
+                return successor_uid;
+            }
+        }
+    }
+
+    /// Returns the UID of a successor.
+    async fn run_passes(&self, get_incarnation: impl Fn() -> u64) -> u64 {
         let cluster = &self.client.cluster;
-        let (mut refresh_time, mut timer) = (Instant::now(), RenewalTimer::new());
-        let mut announcement_time = Instant::now();
+        let (mut timer, mut announcement_time) = (RenewalTimer::new(), Instant::now());
         loop {
             let incarnation = get_incarnation();
             let committed_claim = cluster.map.load().object_store.as_ref().map(|b| b.claim);
             if self.check_ownership(incarnation).is_err()
                 || self.get_stored_claim(incarnation).ok() != committed_claim
                 || timer.has_recent_change()
-                || refresh_time.elapsed() > REFRESH_INTERVAL
             {
-                refresh_time = Instant::now();
                 self.refresh_marker().await;
             }
             if let Some(successor_uid) = self.find_successor() {
-                let environment = &cluster.environment;
-                let reason = mark_as_superseded(environment, &cluster.config, successor_uid).await;
-                return environment.stop_node(&reason).await;
+                return successor_uid;
             }
             let marker = self.get_marker().and_then(|m| self.client.check_use(&m).map(|()| m));
             let result = match (&cluster.map.load_full().object_store, marker) {

@@ -64,7 +64,10 @@ pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal
     }
     problems.extend(find_replay_problems(&status.replay_nodes));
     let is_admin = principal.require_admin().is_ok();
-    if let Some((store, store_problems)) = describe_object_store(cluster, &view, is_admin).await {
+    let store = describe_object_store(cluster, &view, is_admin).await;
+    if let Some((store, store_problems, is_moving)) = store {
+        let mut others = problems.iter().chain(&client_problems);
+        status.awaits_restarts = is_moving && others.all(|(health, _)| *health == Health::Healthy);
         status.object_store = Some(store);
         problems.extend(store_problems);
     }

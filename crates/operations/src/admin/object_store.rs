@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use forklog_access::{AuditedAction, LogAccess, Principal};
 use forklog_api::{Health, NodeConfig, ObjectStoreStatus};
 use forklog_cluster::protocol::{
-    ClaimPrefix, GetObjectStatus, ListObjectProblems, MoveStore, ObjectStatus,
+    ClaimPrefix, GetObjectStatus, ListObjectProblems, MoveStep, MoveStore, ObjectStatus,
 };
 use forklog_cluster::{Cluster, ClusterView, RequestError, Result, TrafficClass, commit_change};
 use forklog_core::catalog::CatalogCommand;
@@ -41,12 +41,12 @@ fn explain_node(cluster: &Cluster, status: &ObjectStatus) -> Vec<(&'static str, 
 }
 
 /// Returns `None` without an object store. A store's errors name its bucket and its access key, so
-/// they are left out unless `includes_causes`.
+/// they are left out unless `includes_causes`. The flag tells that a move only waits for restarts.
 pub(crate) async fn describe_object_store(
     cluster: &Cluster,
     view: &ClusterView,
     includes_causes: bool,
-) -> Option<(ObjectStoreStatus, Vec<Problem>)> {
+) -> Option<(ObjectStoreStatus, Vec<Problem>, bool)> {
     if cluster.config.object_store_url.is_none() && cluster.map.load().object_store.is_none() {
         return None;
     }
@@ -59,6 +59,8 @@ pub(crate) async fn describe_object_store(
     let queries = view.live_nodes.keys().map(|&id| timeout(QUERY_TIMEOUT, query_node(id)));
     let (statuses, problem_lists): (Vec<_>, Vec<_>) =
         join_all(queries).await.into_iter().flatten().flatten().unzip();
+    let steps = Vec::from_iter(statuses.iter().map(|(_, status)| status.move_step));
+    let is_moving = steps.contains(&Some(MoveStep::AwaitsRestart)) && !steps.contains(&None);
     let (mut total, mut affected) = (ObjectStoreStatus::default(), BTreeMap::new());
     for (node_id, status) in statuses {
         total.upload_lag_ms = total.upload_lag_ms.max(status.progress.upload_lag_ms);
@@ -89,7 +91,8 @@ pub(crate) async fn describe_object_store(
         )
     }));
     messages.extend(problem_lists.into_iter().flatten());
-    Some((total, messages.into_iter().map(|message| (Health::Degraded, message)).collect()))
+    let problems = messages.into_iter().map(|message| (Health::Degraded, message)).collect();
+    Some((total, problems, is_moving && total.missing_object_count == 0))
 }
 
 fn get_controller_leader(cluster: &Cluster) -> Result<NodeId> {

@@ -70,13 +70,14 @@ impl<'a> SplitDriver<'a> {
         let Some(parent_id) = map.topology.find_pending_parent(self.child_id) else {
             return Ok(());
         };
+        let pending = map.topology.pending_splits.get(&parent_id);
+        let Some(&pending) = pending.filter(|split| split.child_id == self.child_id) else {
+            return Err(RequestError::timed_out("an earlier split must finish first"));
+        };
         let mut freeze_time = Instant::now();
         if self.read_origin().await?.is_none() {
             let topic_ids = map.iter_topics().map(|topic| topic.placement.root_id);
-            let split = ShardSplit {
-                last_root_id: topic_ids.fold(0, u64::max),
-                ..map.topology.pending_splits[&parent_id]
-            };
+            let split = ShardSplit { last_root_id: topic_ids.fold(0, u64::max), ..pending };
             if !self.is_urgent {
                 let export = self.fetch_export(parent_id, split, false).await?;
                 match self.copy_ahead(parent_id, split, export).await {

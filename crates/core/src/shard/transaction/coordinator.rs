@@ -92,6 +92,9 @@ pub struct LatestTransaction {
     pub outcome: Option<Outcome>,
     #[tag(173)]
     pub has_refused_batch: bool,
+    /// The shard's term when it started. It is 0 before protocol 7.
+    #[tag(238)]
+    start_term: u64,
 }
 
 impl LatestTransaction {
@@ -163,7 +166,12 @@ impl CoordinatorState {
         if producer == self.producer { Ok(()) } else { Err(TransactionError::Fenced) }
     }
 
-    fn check_decision(&self, outcome: Outcome, target: EndTarget) -> Result<(), TransactionError> {
+    fn check_decision(
+        &self,
+        outcome: Outcome,
+        target: EndTarget,
+        term: u64,
+    ) -> Result<(), TransactionError> {
         let Some(current) = self.get_current_transaction() else {
             return match outcome {
                 Outcome::Aborted => Ok(()),
@@ -182,6 +190,13 @@ impl CoordinatorState {
             }
             (None, _) if current.has_refused_batch && outcome == Outcome::Committed => {
                 Err(TransactionError::RefusedBatch)
+            }
+            (None, _)
+                if outcome == Outcome::Committed
+                    && current.start_term > 0
+                    && term >= current.start_term + TERM_AND_VERSION_STEP =>
+            {
+                Err(TransactionError::Recovered)
             }
             _ => Ok(()),
         }
@@ -280,7 +295,7 @@ impl Shard {
                         .ok_or(TransactionError::OtherOutcome);
                 }
                 state.check_producer(producer)?;
-                state.check_decision(outcome, target)?;
+                state.check_decision(outcome, target, context.term)?;
                 state.decide_transaction(outcome);
                 if matches!(target, EndTarget::Epoch) {
                     self.advance_epoch(&mut state, Some((producer, Some(outcome))), context);
@@ -357,7 +372,7 @@ impl Shard {
         key: &TransactionKey,
         state: &mut CoordinatorState,
         participants: Vec<Participant>,
-        CommandContext { time_ms, has_guards, .. }: CommandContext,
+        CommandContext { term, time_ms, has_guards, .. }: CommandContext,
     ) -> Result<(), TransactionError> {
         let follows_abort = has_guards
             && state.get_current_transaction().is_some_and(|previous| {
@@ -383,6 +398,7 @@ impl Shard {
                     participants,
                     outcome: None,
                     has_refused_batch: false,
+                    start_term: if has_guards { term } else { 0 },
                 }
             }
         };

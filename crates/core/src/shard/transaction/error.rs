@@ -36,4 +36,6 @@ pub enum TransactionError {
     RefusedBatch = 10,
     #[error("the shard has issued all producer IDs of this second; retry")]
     NoProducerId = 11,
+    #[error("a forced recovery can have lost a part of the transaction, so it can only be aborted")]
+    Recovered = 20,
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
-use forklog_client::{Connection, OffsetQuery, ResponseError};
+use forklog_client::{Connection, OffsetQuery, ResponseError, TopicPartition};
 use forklog_kafka::protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
@@ -245,4 +245,46 @@ fn survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_p
         scenario.client.delete_topic(TOPIC).await?;
         scenario.cluster.wait_until_segments_are_deleted().await
     });
+}
+
+#[test]
+fn survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor() {
+    // Each is a shard, and its first moved partition.
+    for splits in [&[(0, 0), (1, 0)][..], &[(0, 1), (0, 0)], &[(0, 1), (1, 2), (0, 0)]] {
+        run_scenario_with(&create_settings(3, 0, 1), async |scenario| {
+            scenario.client.create_topic("wide", 3, &[]).await?;
+            let partitions = [0, 1, 2].map(|index| TopicPartition::new("wide", index));
+            for partition in &partitions {
+                scenario.append_batch(partition, &scenario.prepare_batch(0..10).await?).await?;
+            }
+            scenario.append_records(TOPIC, 0..100).await?;
+            scenario.create_fork(FORK, TOPIC).await?;
+            sleep(Duration::from_secs(2)).await;
+            let status = scenario.cluster.get_node(1).get_cluster_status().await?;
+            let leader =
+                scenario.cluster.get_node(status.controller_leader.expect("it is healthy"));
+            let survivor = scenario.cluster.list_other_nodes(leader)[0];
+            let (disk, directory) = (survivor.host.get_disk(), survivor.get_data_path("shards"));
+            disk.set_write_failure(directory.clone(), ErrorKind::StorageFull, u64::MAX);
+            for &(shard_id, first_partition) in splits {
+                let request = AdminRequest::SplitShard { shard_id, first_partition };
+                scenario.execute_until_accepted(leader, request).await?;
+                sleep(Duration::from_secs(10)).await;
+            }
+            survivor.host.cut_power();
+            disk.set_write_failure(directory, ErrorKind::StorageFull, 0);
+            scenario.recover_from_survivor(survivor).await?;
+            scenario.check_groups_work(7).await?;
+            scenario.check_records(FORK, 0..100).await?;
+            scenario.append_records(TOPIC, 100..200).await?;
+            scenario.restart_cluster().await?;
+            for partition in &partitions {
+                let batch = scenario.prepare_batch(10..20).await?;
+                assert_eq!(scenario.append_batch(partition, &batch).await?, 10, "{partition}");
+            }
+            let status = survivor.get_cluster_status().await?;
+            assert_eq!((status.shards.len(), status.moves.len()), (splits.len() + 1, 0));
+            scenario.check_records(TOPIC, 0..200).await
+        });
+    }
 }

@@ -1,9 +1,10 @@
 //! `cluster move-store`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_api::{AdminRequest, execute_admin};
+use forklog_api::{AdminRequest, Health, execute_admin};
 use forklog_simenv::ObjectStoreFaults;
 use tokio::time::sleep;
 
@@ -150,5 +151,39 @@ fn a_backup_from_before_the_move_claims_only_the_new_prefix() {
         wait_until(TIMEOUT, claim).await?;
         scenario.append_evicted_records(300..600).await?;
         scenario.check_records(TOPIC, 0..600).await
+    });
+}
+
+#[test]
+fn a_move_allows_each_restart_unless_a_node_is_down_or_has_an_outdated_copy() {
+    run_store_scenario(async |scenario| {
+        let nodes = &scenario.cluster.nodes;
+        let wait_for_flag = async |expected: bool| {
+            sleep(Duration::from_secs(10)).await;
+            wait_until(TIMEOUT, async || {
+                let status = nodes[2].get_cluster_status().await?;
+                ensure!(status.awaits_restarts == expected, "{:?}", status.problems);
+                ensure!(status.health == Health::Degraded, "{:?}", status.problems);
+                Ok(())
+            })
+            .await
+        };
+        scenario.append_evicted_records(0..300).await?;
+        scenario.copy_prefix(OBJECT_STORE_URL, NEW_URL);
+        scenario.move_store(NEW_URL).await?;
+        scenario.append_records(TOPIC, 300..600).await?;
+        // The uploads then lag too.
+        sleep(Duration::from_secs(100)).await;
+        wait_for_flag(true).await?;
+        nodes[0].host.kill_process();
+        wait_for_flag(false).await?;
+        restart_with_url(&nodes[0], Some(NEW_URL))?;
+        wait_for_flag(false).await?;
+        scenario.copy_prefix(OBJECT_STORE_URL, NEW_URL);
+        for node in &nodes[1..] {
+            wait_for_flag(true).await?;
+            restart_with_url(node, Some(NEW_URL))?;
+        }
+        scenario.wait_until_uploaded().await
     });
 }
