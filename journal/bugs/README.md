@@ -671,7 +671,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | --- | --- | --- | --- |
 | `added_topic_lacks_output_of_copied_offset` | Open | [added-topic-lacks-output](links/added-topic-lacks-output.md) | Expected failure |  |
 | `linked_fork_lacks_keys_after_policy_change` | Open | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | Expected failure |  |
-| `restart_loop_stalls_store_move` | Open | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | [Expected failure](../../tests/known_bugs/restart_loop_stalls_store_move.py) |  |
+| `restart_loop_stalls_store_move` | Open | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | Expected failure |  |
 | `agent_delays_production_producer` | Open | [agent-delays-production-producer](producers/agent-delays-production-producer.md) |  |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
 | `concurrent_promotions_split_transaction` | Open | [concurrent-promotions-split-transaction](promotion/concurrent-promotions-split-transaction.md) | None |  |

@@ -1,5 +1,6 @@
 """The group offsets that a link keeps, raises and reports as conflicts."""
 
+import pytest
 from confluent_kafka import TopicPartition
 
 from support.cluster import Cluster
@@ -7,6 +8,7 @@ from support.links import (
     Link,
     commit_offsets,
     create_topic,
+    delete_records,
     fetch_offset,
     open_admin,
     open_consumer,
@@ -163,3 +165,33 @@ def test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped(lin
     link.run_command("cutover", "--accept-data-loss", f"--keep-offsets={moved_id}")
     offsets = [fetch_offset(link.target, group_id, name) for group_id in (dropped_id, moved_id)]
     assert offsets == [None, 4]
+
+
+def test_cutover_refuses_a_group_whose_input_only_the_source_still_has(link: Link) -> None:
+    source, name = link.source, link.name
+    create_topic(source, name)
+    produce_records(source, name, 10)
+    commit_offsets(source, name, name, {0: 2})
+    link.create()
+    link.start_process()
+    link.wait_for_equal_contents()
+    delete_records(link.target, name, 0, 6)
+    assert f'["{name}"] have not read offsets' in link.get_error("cutover")
+    link.run_command("cutover", f"--keep-offsets={name}")
+    assert fetch_offset(link.target, name, name) == 6
+
+
+@pytest.mark.parametrize(("options", "expected"), [(["--accept-data-loss"], 0), ([], None)])
+def test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset(
+    link: Link, options: list[str], expected: int | None
+) -> None:
+    source, name = link.source, link.name
+    create_topic(source, name, 2)
+    link.create()
+    link.start_process()
+    with open_consumer(source, name) as consumer:
+        consumer.subscribe([name])
+        wait_until(lambda: consumer.poll(0.1) or consumer.assignment(), "an assignment")
+        wait_for_offset(link, name, 0)
+    link.run_command("cutover", *options)
+    assert [fetch_offset(link.target, name, name, index) for index in (0, 1)] == [expected] * 2

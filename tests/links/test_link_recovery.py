@@ -70,3 +70,45 @@ def test_source_that_cannot_report_a_recovery_is_refused(
         create_topic(source, name)
         error = link.get_error("create", f"--source={source.bootstrap_servers}", f"--topics={name}")
         assert "a forklog cluster at protocol version 5" in error
+
+
+def test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted(
+    tmp_path: Path, target: Cluster, name: str
+) -> None:
+    with (
+        run_cluster(tmp_path, ["initial_shard_count=1"]) as source,
+        open_link(source, target, name) as link,
+    ):
+
+        def append_keys(node_id: int, *keys: str) -> None:
+            records = [{"key": key, "value": "1"} for key in keys]
+            source.open_failover_http([node_id]).append_records(name, records)
+
+        source.create_topic(name, 1, "cleanup.policy=compact", "max.compaction.lag.ms=100")
+        append_keys(1, "first")
+        link.create()
+        link.start_process()
+        source.wait_until_healthy()
+        source.stop_nodes([1])
+        append_keys(2, "lost-1", "lost-2")
+        link.wait_for_partitions("end_offset", [3])
+        link.kill_processes()
+        source.kill_nodes([2, 3])
+        source.start_nodes([1])
+        arguments = [
+            "cluster",
+            "recover",
+            "--lost-nodes=2,3",
+            "--survivors=1",
+            "--accept-data-loss",
+        ]
+        wait_until(
+            lambda: not source.attempt_command(*arguments, node_ids=[1]).returncode,
+            "the recovery",
+            interval_s=0.5,
+        )
+        append_keys(1, "new-1", "new-2", "new-2")
+        wait_until(lambda: (0, 2) not in read_contents(source, name), "a pass", interval_s=0.5)
+        link.start_process()
+        link.wait_for_partitions("state", ["stopped"])
+        assert "forced recovery" in link.list_partitions("stop_reason")[0]

@@ -1,12 +1,45 @@
-"""A drill's claim of a copy of the prefix does not affect the original cluster."""
+"""A drill and its original do not take each other for their successors."""
 
 import contextlib
 import shutil
+import time
 from pathlib import Path
 
 from support.backups import run_checked_tool
 from support.cluster import Cluster
 from support.waiting import wait_until
+
+
+def restore_nodes(cluster: Cluster, backup: Path, plan_name: str) -> None:
+    arguments = ["--from", backup, "--plan", backup / plan_name]
+    run_checked_tool("restore", "plan", *arguments)
+    for node_id, node in cluster.nodes.items():
+        shutil.rmtree(node.data_dir, ignore_errors=True)
+        options = ["--node-id", node_id, "--data-dir", node.data_dir]
+        run_checked_tool("restore", "node", *arguments, *options)
+
+
+def test_drill_of_a_backup_from_before_a_restore_runs_beside_its_original(tmp_path: Path) -> None:
+    backup, settings = tmp_path / "backup", {"initial_shard_count": 1}
+    for name in ("original", "drill"):
+        (tmp_path / name).mkdir()
+    with (
+        contextlib.closing(Cluster(tmp_path / "original", settings)) as original,
+        contextlib.closing(Cluster(tmp_path / "drill", settings)) as drill,
+    ):
+        original.create_nodes(3)
+        original.initialize()
+        original.stop_nodes(original.nodes)
+        for node in original.nodes.values():
+            run_checked_tool("backup", "create", "--data-dir", node.data_dir, "--to", backup)
+        restore_nodes(original, backup, "original.plan")
+        original.restart_nodes(original.nodes)
+        addresses = [drill.create_node(node_id).peer_address for node_id in original.nodes]
+        drill.update_settings(seed_addresses=",".join(addresses))
+        restore_nodes(drill, backup, "drill.plan")
+        drill.restart_nodes(drill.nodes)
+        for cluster in (drill, original):
+            cluster.wait_until_healthy()
 
 
 def test_move_to_the_prefix_of_a_drill_stops_no_node(tmp_path: Path) -> None:
@@ -30,13 +63,12 @@ def test_move_to_the_prefix_of_a_drill_stops_no_node(tmp_path: Path) -> None:
             run_checked_tool("backup", "create", "--data-dir", node.data_dir, "--to", backup)
         shutil.copytree(store, copy)
 
-        arguments = ["--from", backup, "--plan", backup / "drill.plan"]
-        run_checked_tool("restore", "plan", *arguments)
-        for node_id, node in drill.nodes.items():
-            options = ["--node-id", node_id, "--data-dir", node.data_dir]
-            run_checked_tool("restore", "node", *arguments, *options)
+        restore_nodes(drill, backup, "drill.plan")
         drill.restart_nodes(drill.nodes)
+        start_time = time.monotonic()
         drill.run_command("cluster", "claim-objects")
+        # Nodes of a previous owner have this long to read the claim.
+        assert time.monotonic() - start_time >= 10
         drill.stop_nodes(drill.nodes)
 
         original.restart_nodes(original.nodes)

@@ -159,6 +159,8 @@ pub struct SourceCompaction {
     pub offsets: Range<i64>,
     /// See [`ReadDetails::initial_horizon`].
     pub initial_horizon: Option<i64>,
+    /// The highest [`ReadDetails::leader_epoch`].
+    pub leader_epoch: Option<i32>,
 }
 
 #[wire_format]
@@ -209,6 +211,12 @@ pub struct ReadDetails {
     pub initial_horizon: Option<i64>,
     /// The copied range has a record of a transaction.
     pub has_transactions: bool,
+    /// That of the source's partition during the read.
+    pub leader_epoch: Option<i32>,
+    /// The source has removed the last copied record, so that does not show that it continues the copy.
+    pub lacks_last_record: bool,
+    /// With `lacks_last_record`, see [`PartitionOffsets::split_epochs`](crate::PartitionOffsets).
+    pub split_epochs: Option<Vec<i32>>,
 }
 
 #[wire_format]
@@ -238,11 +246,15 @@ pub struct CopyChange {
 }
 
 #[wire_format]
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LinkedOffset {
     pub partition_id: LinkedPartitionId,
     pub offset: i64,
     pub metadata: String,
+    /// The source's group consumes the topic without an offset, so this one is only for a failover.
+    /// It needs [`READ_DETAILS_PROTOCOL_VERSION`].
+    #[tag(1)]
+    pub is_placeholder: bool,
 }
 
 /// By group ID, all offsets that the source has for a link's topics.

@@ -8,10 +8,13 @@ use crate::{CommittedOffset, GroupCommand, GroupKey, GroupStore, PartitionId};
 const COPIED_EPOCH: i32 = i32::MIN;
 /// Marks a copied offset of a topic in which the source no longer shows its group an offset.
 const ABSENT_EPOCH: i32 = i32::MIN + 1;
+/// Marks the offset for a failover of a group that consumes a topic without an offset.
+const PLACEHOLDER_EPOCH: i32 = i32::MIN + 2;
 
 impl CommittedOffset {
-    pub fn create_copy(offset: i64, metadata: String) -> Self {
-        Self { offset, leader_epoch: COPIED_EPOCH, metadata, retention_ms: None, is_reset: false }
+    pub fn create_copy(offset: i64, metadata: String, is_placeholder: bool) -> Self {
+        let leader_epoch = if is_placeholder { PLACEHOLDER_EPOCH } else { COPIED_EPOCH };
+        Self { offset, leader_epoch, metadata, retention_ms: None, is_reset: false }
     }
 
     /// The epoch that clients see.
@@ -20,7 +23,7 @@ impl CommittedOffset {
     }
 
     fn is_copy(&self) -> bool {
-        matches!(self.leader_epoch, COPIED_EPOCH | ABSENT_EPOCH)
+        matches!(self.leader_epoch, COPIED_EPOCH | ABSENT_EPOCH | PLACEHOLDER_EPOCH)
     }
 }
 
@@ -31,12 +34,13 @@ impl GroupStore {
     /// A copied offset that `offsets` lacks is deleted if they have another of its topic, which shows
     /// that the source does not hide it, and is marked as absent otherwise. `keeps_absent_offsets` is
     /// false only below protocol version 7. It is then deleted in any case, and a client's is no conflict.
+    /// A placeholder is no conflict either, and stays until its topic has an offset or `is_final` is set.
     pub fn copy_offsets(
         &mut self,
         group_id: String,
         topic_ids: &[u64],
         mut offsets: BTreeMap<PartitionId, CommittedOffset>,
-        keeps_absent_offsets: bool,
+        (keeps_absent_offsets, is_final): (bool, bool),
         now_ms: i64,
     ) -> bool {
         let key = GroupKey { namespace: String::new(), group_id };
@@ -49,7 +53,10 @@ impl GroupStore {
                 let stored = group.offsets.get_offset(id);
                 let is_clients = stored.as_ref().is_some_and(|stored| !stored.is_copy());
                 let is_deletable = !is_clients && listed_topic_ids.contains(&id.topic_id);
-                if keeps_absent_offsets && !offsets.contains_key(&id) && !is_deletable {
+                if stored.as_ref().is_some_and(|stored| stored.leader_epoch == PLACEHOLDER_EPOCH) {
+                    let is_obsolete = (is_final || is_deletable) && !offsets.contains_key(&id);
+                    partitions.extend(is_obsolete.then_some(id));
+                } else if keeps_absent_offsets && !offsets.contains_key(&id) && !is_deletable {
                     has_conflict = true;
                     if let Some(copy) = stored.filter(|copy| copy.leader_epoch == COPIED_EPOCH) {
                         offsets.insert(id, CommittedOffset { leader_epoch: ABSENT_EPOCH, ..copy });

@@ -257,9 +257,9 @@ impl Copier {
         .await
     }
 
-    /// A report of a hole needs the source's state from after its fetch.
+    /// A report of a hole, also at the last copied record, needs the source's state from after its fetch.
     async fn explain_holes(&mut self) {
-        let has_holes = |change: &CopyChange| matches!(&change.step, CopyStep::Append(SourceReport { details: Some(d), .. }) if d.has_holes);
+        let has_holes = |change: &CopyChange| matches!(&change.step, CopyStep::Append(SourceReport { details: Some(d), .. }) if d.has_holes || d.lacks_last_record);
         let changes = self.changes.iter().filter(|(_, change)| has_holes(change));
         let indexes = changes.map(|(index, _)| *index).collect();
         self.query_compactions(indexes, |copier, index, compaction| {

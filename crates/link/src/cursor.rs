@@ -67,6 +67,8 @@ pub(crate) struct Cursor {
     /// The copy has no record, and has never reached the source's end.
     is_new: bool,
     initial_horizon: Option<i64>,
+    /// See [`ReadDetails::lacks_last_record`]. The next report has it.
+    lacks_last_record: bool,
 }
 
 impl Cursor {
@@ -81,6 +83,7 @@ impl Cursor {
             may_skip_to_start: false,
             is_new: false,
             initial_horizon: None,
+            lacks_last_record: false,
         }
     }
 
@@ -139,7 +142,7 @@ impl Cursor {
             let message = Some("the source's leader epoch is below that of the copy".into());
             return Err(ClientError::Broker { code: ResponseError::FencedLeaderEpoch, message });
         }
-        self.source_end_offset = None;
+        (self.source_end_offset, self.lacks_last_record) = (None, false);
         self.is_new = position.last_record.is_none() && !position.has_first_copy;
         self.may_skip_to_start = position.accepts_data_loss
             || (self.assignment.is_initial && position.report_time_ms.is_none());
@@ -215,6 +218,7 @@ impl Cursor {
         }
         if offsets.start > self.fetch_offset {
             self.fetch_offset = offsets.start;
+            self.lacks_last_record = offsets.start < self.end_offset;
             self.phase = match offsets.start < self.end_offset {
                 true => Phase::Verifying { expected_record: None },
                 false => Phase::Copying,
@@ -247,6 +251,7 @@ impl Cursor {
         if self.fetch_offset == self.end_offset {
             self.phase = Phase::Copying;
             let is_compacted = self.assignment.tombstone_retention_ms.is_some();
+            self.lacks_last_record |= expected_record.is_some();
             let missing_record = expected_record.filter(|_| !is_compacted);
             differing_offset = differing_offset.or(missing_record.map(|(offset, _)| offset));
         }
@@ -287,6 +292,8 @@ impl Cursor {
                 tombstone_retention_ms: self.assignment.tombstone_retention_ms,
                 initial_horizon: self.initial_horizon,
                 has_transactions: copy.has_transactions,
+                leader_epoch: Some(self.assignment.leader_epoch).filter(|epoch| *epoch >= 0),
+                lacks_last_record: std::mem::take(&mut self.lacks_last_record),
                 ..ReadDetails::default()
             }),
         };

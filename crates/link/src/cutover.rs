@@ -17,7 +17,7 @@ use crate::groups::{
 };
 use crate::process::run_process;
 use crate::source_topics::follow_topics;
-use crate::start_offsets::complete_group_offsets;
+use crate::start_offsets::{check_deleted_input, complete_group_offsets};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A link cannot fence the source's producers. This time only exposes one that was overlooked.
@@ -175,10 +175,12 @@ impl Cutover<'_> {
     }
 
     async fn copy_final_offsets(&self, link: &Link) -> Result<()> {
-        let groups = read_source_offsets(self.clients, link, OffsetRead::Final).await?;
+        let mut groups = read_source_offsets(self.clients, link, OffsetRead::Final).await?;
+        let kept_group_patterns = &self.options.kept_group_patterns;
+        check_deleted_input(self.clients, link, &mut groups, kept_group_patterns).await?;
         let ends = &self.idle_source.as_ref().expect("the clusters were compared").ends;
         let mut group_ids = commit_offsets(self.clients, link, groups, ends).await?;
-        group_ids.retain(|id| !matches_any_pattern(&self.options.kept_group_patterns, id));
+        group_ids.retain(|id| !matches_any_pattern(kept_group_patterns, id));
         group_ids.sort_unstable();
         group_ids.is_empty().then_some(()).ok_or_else(|| {
             anyhow!(

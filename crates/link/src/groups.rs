@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use crate::Clients;
 use crate::administration::{find_link, read_copies};
 use crate::source_topics::{list_topic_names, read_source_metadata};
-use crate::start_offsets::add_start_offsets;
+use crate::start_offsets::{add_placeholders, add_start_offsets};
 
 pub(crate) const CONCURRENT_REQUEST_COUNT: usize = 16;
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -54,6 +54,7 @@ pub(crate) async fn fetch_offsets(
                 },
                 offset: entry.committed_offset,
                 metadata: entry.metadata.unwrap_or_default().to_string(),
+                is_placeholder: false,
             }));
         }
     }
@@ -64,14 +65,14 @@ pub(crate) async fn fetch_offsets(
 pub(crate) enum OffsetRead {
     /// Only the groups that the source lists.
     Listed,
-    /// Also the target's groups, whose offsets the source can lack.
+    /// Also the target's groups, whose offsets the source can lack, and placeholders.
     All,
-    /// Like `All`, and it waits for the offsets of open transactions.
+    /// Like `All` without placeholders, and it waits for the offsets of open transactions.
     Final,
 }
 
 pub(crate) async fn read_source_offsets(
-    Clients { source, target }: &Clients,
+    clients @ Clients { source, target }: &Clients,
     link: &Link,
     read: OffsetRead,
 ) -> Result<LinkedGroups> {
@@ -103,7 +104,12 @@ pub(crate) async fn read_source_offsets(
             offsets.with_context(|| format!("cannot read the source's group {group_id:?}"));
         anyhow::Ok((group_id.clone(), offsets?))
     }));
-    futures::stream::iter(reads).buffered(CONCURRENT_REQUEST_COUNT).try_collect().await
+    let reads = futures::stream::iter(reads).buffered(CONCURRENT_REQUEST_COUNT);
+    let mut groups = reads.try_collect().await?;
+    if read == OffsetRead::All {
+        add_placeholders(clients, link, source_groups, &mut groups).await?;
+    }
+    Ok(groups)
 }
 
 /// The high watermarks, in the order of [`Link::iter_partitions`].
@@ -157,7 +163,8 @@ async fn raise_early_offsets(
     let copies = link.iter_partitions().zip(read_copies(&clients.target, link).await?);
     let starts = copies.map(|((topic, id), copy)| (id, (topic, copy.position.first_offset)));
     let (starts, mut results) = (BTreeMap::from_iter(starts), BTreeMap::new());
-    for LinkedOffset { partition_id: id, offset, .. } in groups.values_mut().flatten() {
+    let offsets = groups.values_mut().flatten().filter(|offset| !offset.is_placeholder);
+    for LinkedOffset { partition_id: id, offset, .. } in offsets {
         let Some(&(topic, start)) = starts.get(id).filter(|(_, start)| *offset < *start) else {
             continue;
         };
@@ -231,19 +238,21 @@ pub(crate) fn is_read_since(copies: &[CopyState], earlier: &[CopyState]) -> bool
     pairs.all(|(copy, earlier)| copy.position.report_time_ms > Some(earlier.read_time_ms))
 }
 
-/// Whether the group's members can still commit offsets of `topic_names`.
-async fn has_consumers(
+/// The topics of which the group's members have partitions. `None` if those are unknown, as in a rebalance.
+pub(crate) async fn list_consumed_topics(
     source: &Client,
     (group_id, listing): (&str, &GroupListing),
-    topic_names: &[&str],
-) -> Result<bool, ClientError> {
+) -> Result<Option<BTreeSet<String>>, ClientError> {
     match (listing.state.as_str(), listing.protocol.to_ascii_lowercase().as_str()) {
-        ("Empty" | "Dead", _) | (_, "share") => Ok(false),
-        (_, "" | "classic") => Ok(source.describe_group(group_id).await?.is_some_and(|group| {
-            let mut partitions = group.members.iter().flat_map(|member| &member.partitions);
-            (group.state != "Stable" && !group.members.is_empty())
-                || partitions.any(|partition| topic_names.contains(&partition.topic.as_str()))
-        })),
+        ("Empty" | "Dead", _) | (_, "share") => Ok(Some(BTreeSet::new())),
+        (_, "" | "classic") => {
+            let Some(group) = source.describe_group(group_id).await? else {
+                return Ok(Some(BTreeSet::new()));
+            };
+            let partitions = group.members.iter().flat_map(|member| &member.partitions);
+            let topics = partitions.map(|partition| partition.topic.to_string());
+            Ok((group.state == "Stable" || group.members.is_empty()).then(|| topics.collect()))
+        }
         ("Stable", "consumer") => {
             let group_ids = vec![GroupId(group_id.to_owned().into())];
             let request = &ConsumerGroupDescribeRequest::default().with_group_ids(group_ids);
@@ -251,12 +260,12 @@ async fn has_consumers(
                 let groups = connection.send(request).await?.groups;
                 groups.iter().try_for_each(|group| check_error_code(group.error_code, None))?;
                 let members = groups.iter().flat_map(|group| &group.members);
-                let mut topics = members.flat_map(|member| &member.assignment.topic_partitions);
-                Ok(topics.any(|topic| topic_names.contains(&topic.topic_name.as_str())))
+                let topics = members.flat_map(|member| &member.assignment.topic_partitions);
+                Ok(Some(topics.map(|topic| topic.topic_name.to_string()).collect()))
             };
             source.retry_on_coordinator(group_id, attempt).await
         }
-        _ => Ok(true),
+        _ => Ok(None),
     }
 }
 
@@ -269,7 +278,9 @@ pub(crate) async fn list_active_groups(source: &Client, link: &Link) -> Result<V
     }
     for (group_id, listing) in source.list_groups().await? {
         if matches_any_pattern(patterns, &group_id)
-            && has_consumers(source, (&group_id, &listing), &topic_names).await?
+            && list_consumed_topics(source, (&group_id, &listing))
+                .await?
+                .is_none_or(|consumed| topic_names.iter().any(|name| consumed.contains(*name)))
         {
             group_ids.push(group_id);
         }

@@ -20,14 +20,19 @@ impl TopicCompaction {
         self.partitions.as_ref()?.get(partition as usize)
     }
 
-    /// `report` is of an earlier fetch from `offset` that had holes.
+    /// `report` is of an earlier fetch from `offset`.
     pub fn update_report(&self, partition: u32, offset: i64, report: &mut SourceReport) {
         let Some(details) = &mut report.details else { return };
+        let offsets = self.find_partition(partition);
+        details.split_epochs = offsets.and_then(|offsets| offsets.split_epochs.clone());
+        if !details.has_holes {
+            return;
+        }
         report.tombstone_retention_ms =
             report.tombstone_retention_ms.into_iter().chain(self.tombstone_retention_ms).min();
         details.tombstone_retention_ms = self.tombstone_retention_ms;
         // Only forklog has holes for other reasons, such as aborts.
-        let Some(offsets) = self.find_partition(partition) else {
+        let Some(offsets) = offsets else {
             details.is_compacted = true;
             return;
         };
@@ -75,7 +80,8 @@ mod tests {
             (Some(vec![offsets.clone()]), 4, (true, 5)),
             (Some(vec![offsets]), 5, (false, 9)),
         ] {
-            let details = Some(ReadDetails { stable_offset: 9, ..ReadDetails::default() });
+            let details =
+                Some(ReadDetails { stable_offset: 9, has_holes: true, ..ReadDetails::default() });
             let mut report = SourceReport { details, ..SourceReport::default() };
             let compaction = TopicCompaction { tombstone_retention_ms: None, partitions };
             compaction.update_report(0, offset, &mut report);

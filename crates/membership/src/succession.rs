@@ -6,6 +6,7 @@ use forklog_cluster::protocol::GetMap;
 use forklog_cluster::{Cluster, list_peer_addresses, mark_as_superseded};
 use forklog_core::catalog::ClusterMap;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
@@ -15,6 +16,17 @@ use crate::offers::MEMBER_TIMEOUT;
 fn can_be_successor(other: &ClusterMap, map: &ClusterMap) -> bool {
     other.get_origin_uid() == map.get_origin_uid()
         && !map.predecessor_uids.contains(&other.cluster_uid)
+}
+
+/// Whether the cluster `other_uid` answers at an address in this node's configuration.
+async fn is_at_configured_address(cluster: &Cluster, other_uid: u64) -> bool {
+    let initial_addresses = cluster.config.get_initial_nodes().into_iter().map(|n| n.peer_address);
+    let probe_address = |address: String| async move {
+        let probe = timeout(MEMBER_TIMEOUT, cluster.peers.dialer.probe_address(&address)).await;
+        matches!(probe, Ok(Ok(identity)) if identity.cluster_uid == other_uid)
+    };
+    let addresses = initial_addresses.chain(cluster.config.seed_addresses.iter().cloned());
+    join_all(addresses.map(probe_address)).await.contains(&true)
 }
 
 /// Returns the UID of a restored cluster that answers at the addresses of most members that both
@@ -39,7 +51,12 @@ async fn find_successor(cluster: &Cluster) -> Option<u64> {
         let is_in_other = |id| other.topology.iter_members().any(|(other_id, _)| other_id == id);
         let common_count = map.topology.iter_members().filter(|(id, _)| is_in_other(*id)).count();
         let found_count = found_uids.iter().filter(|&&uid| uid == other.cluster_uid).count();
-        if can_be_successor(&other, &map) && 2 * found_count > common_count {
+        // Two restores from one predecessor both inherit its addresses, which a drill does not use.
+        if can_be_successor(&other, &map)
+            && 2 * found_count > common_count
+            && (other.predecessor_uids.contains(&map.cluster_uid)
+                || is_at_configured_address(cluster, other.cluster_uid).await)
+        {
             return Some(other.cluster_uid);
         }
     }

@@ -10,6 +10,10 @@ the group had no offset there, began at the end, and skipped 8 copied records.
 **Fix.** A partition's start passes nothing, so it need not wait. A round that waits gives it to each group that has an offset only in the source. A failover
 gives it to each group for all other partitions of its topics. Both also raise a copied offset that the copy's retention has passed.
 
-**Tests.** `test_failover_starts_a_group_in_each_partition_without_a_copied_offset`, `test_group_gets_the_start_while_its_offsets_wait_for_a_transaction`.
+**Second fix.** librdkafka commits nothing in a topic before its first record, so the failover still skipped such a topic (`failover_skips_topic_without_offset`, by a model-written tester).
+Each round now describes the source's groups, and stores a placeholder in each consumed topic without an offset. A cut-over deletes it, since the source's group would not read that history either.
+Giving each group the start of all topics was rejected, by reasoning: that is an offset for each group and partition, and misses a group without any commit.
 
-**Cost.** While a round waits, the offsets of both clusters are read every 2 s. A failover needs the target's group coordinators. Not measured.
+**Tests.** `test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset`, `test_failover_starts_a_group_in_each_partition_without_a_copied_offset`, `test_group_gets_the_start_while_its_offsets_wait_for_a_transaction`.
+
+**Cost.** While a round waits, the offsets of both clusters are read every 2 s. Each round describes the source's groups that have members. A failover needs the target's group coordinators. Not measured.

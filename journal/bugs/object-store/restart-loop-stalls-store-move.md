@@ -1,9 +1,16 @@
-# The manual's restart loop never ends a `move-store` (open)
+# The manual's restart loop never ended a `move-store`
 
 **Found by** a model-written tester: `restart_loop_stalls_store_move`.
 
-**Symptom.** `cluster status --check` fails from `move-store` until the last node has restarted. The manual's rolling restart waits for that check, so it stalls before the first node, and nothing is uploaded or evicted.
+**Symptom.** `cluster status --check` failed from `move-store` until the last node had restarted. The manual's rolling restart waits for that check, so it stalled before the first node, and nothing was uploaded or evicted.
 
-**Cause.** Every obstacle of the store makes the status `degraded` (`crates/operations/src/admin/object_store.rs`).
+**Cause.** Every obstacle of the store makes the status `degraded`.
 
-**Fix to try.** List a pending move as a problem of a `healthy` cluster until the upload lag is one. Or add a check of the replicas alone, and use it in the loop. Neither was built.
+**Fix.** Each node reports whether it has the move's source URL, or finds a current copy at its destination. While some have the former and all others the latter, and the cluster has
+no problem outside the store, the status has `awaits_restarts`, and `--check` passes. A node that refuses its copy stops the loop.
+
+**Rejected,** by reasoning: reporting the cluster as `healthy`. A monitor would miss a move that nobody finishes, while the disks fill.
+
+**Test.** `a_move_allows_each_restart_unless_a_node_is_down_or_has_an_outdated_copy`.
+
+**Cost.** A tagged field at protocol version 7. A monitor that uses `--check` instead of `health` does not see an unfinished move.

@@ -12,15 +12,20 @@ claimed, such as a drill, never stops.
 
 The first version also trusted the `owner` of an unfinished copy. After `move-store` to a prefix that a drill had once claimed, a healthy node marked itself as superseded
 (`drill_on_bucket_copy_stops_original_node`, by a model-written tester; `test_move_to_the_prefix_of_a_drill_stops_no_node`). No successor counts now until the move has finished.
-Comparing the claims' generations was tried first, and failed: the drill's can be as high as the move's. By reading, a node whose
-`object_store_url` names such a prefix by mistake, without a move, still stops.
+Comparing the claims' generations was tried first, and failed: the drill's can be as high as the move's. A node whose
+`object_store_url` names such a prefix by mistake, without a move, cannot tell it from its own, and stops. Its mark now has that URL, so it starts again with another.
 
-**What remains.** Old nodes acknowledge until their next read of `owner`, up to 15 s, and for ever if they reach neither the store nor a
+**Second fix.** Old nodes still acknowledged for up to 15 s after the command, and for longer while a pass waited for the controller. A separate loop now reads `owner` every 5 s,
+and the command returns 10 s after its claim. Refusing appends while the last read is older was rejected, by reasoning: production would depend on the store.
+
+**What remains.** An old node that is paused, or whose read takes over 5 s, acknowledges until that read ends. Old nodes do so for ever if they reach neither the store nor a
 restored node. They then receive the same messages as a cluster that nobody has restored and whose store is down. That one must go on,
 since production does not depend on the store.
 
-**Test.** `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner`, which expected the old owner to serve before.
+**Test.** `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner`, which expected the old owner to serve before,
+and `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`.
 
-**Cost.** A tagged field at protocol version 7. `claim-objects` in a drill now stops the original; the manual says how to undo that.
+**Cost.** A tagged field at protocol version 7. `claim-objects` in a drill now stops the original; the manual says how to undo that. The command takes 10 s, and
+an idle node sends three times as many requests to the store.
 
-**Check.** A model-written tester confirmed the argument for nodes that reach neither, by reasoning. The 15 s are a polling interval, so that part is open.
+**Check.** A model-written tester confirmed the argument for nodes that reach neither, by reasoning.

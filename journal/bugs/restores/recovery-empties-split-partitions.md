@@ -15,10 +15,18 @@ can still route by the earlier map.
 **Rejected.** Importing in the child's first entry while the split stays finished. The parent would have to hold back its release, its
 uploads and its collector, and the rewind would need the parent's offsets for the child. A pending split has all that already.
 
-**Not fixed.** A survivor that has missed two splits of one lineage: the map has one pending split for each shard, so only the last split of a
-parent is reopened, and only if its child has not split. A forced recovery can also still keep a part of a transaction, since each
-shard keeps what its own survivor has.
+**Several missed splits.** The map has one pending split for each shard, so at first only the last split of a lineage was reopened, and the others' partitions were empty.
+The recovery now reopens them from the latest to the earliest, and each puts the later ones of its two shards in a queue. A finished split makes the next ones pending.
+A parent serves the partitions of a queued split, so a split is not reopened if the child of a later one has its import. That takes survivors of one lineage that have stopped at different times, and is not fixed.
 
-**Test.** `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent`, which asserted the loss before.
+**Transactions.** A transaction that the coordinator's survivor had as open could commit afterwards, without the records that were lost. The coordinator now stores the term
+in which it started, and accepts only an abort after a forced recovery's step.
 
-**Cost.** Protocol version 7. The moved partitions serve only after the second copy. Not measured.
+A transaction that was decided before the recovery can still be kept in part, and by reasoning no recovery can prevent that. Let it have one record in an intact shard, and one that only lost replicas had.
+All of it cannot be kept, since the second record exists nowhere. None of it cannot be shown either: readers and forks have seen the first. And once it is complete, no shard has its
+participants, so the survivors' disks equal those after a transaction of the first record alone, which must be kept.
+
+**Test.** `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent`, which asserted the loss before,
+`survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor` and `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`.
+
+**Cost.** Protocol version 7. The moved partitions serve only after the second copy. A transaction's state has up to 13 more bytes. Not measured.

@@ -61,6 +61,10 @@ pub struct PartitionOffsets {
     /// Compaction can have removed the tombstones of a topic below this offset.
     #[serde(default, with = "crate::json_only")]
     pub purged_offset: i64,
+    /// Only in a topic's description: the leader epochs at which splits began the partition's shard and
+    /// its ancestors. A split raises the epoch as much as a forced recovery does.
+    #[serde(default, with = "crate::json_only")]
+    pub split_epochs: Option<Vec<i32>>,
 }
 
 /// The error of a read of a topic up to `end_offset`, which is below the `compaction_horizon` afterwards.

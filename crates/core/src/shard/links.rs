@@ -15,6 +15,7 @@ use super::append::create_batch;
 use super::checkpoint::Key;
 use super::{AppendItem, Log, LogSource, ReadError, Shard, ShardOutput};
 use crate::fork::Prefix;
+use crate::membership::TERM_AND_VERSION_STEP;
 use crate::{LogId, TopicId};
 
 #[wire_format]
@@ -39,6 +40,9 @@ pub enum LinkChange {
         /// See [`GroupStore::copy_offsets`](forklog_groups::GroupStore::copy_offsets).
         #[tag(1)]
         keeps_absent_offsets: bool,
+        /// Deletes the placeholders that `groups` lack.
+        #[tag(2)]
+        is_final: bool,
     } = 1,
     /// Refuses all later entries of the link that have a lower epoch.
     Fence { split_count: usize } = 2,
@@ -84,6 +88,7 @@ fn record_compaction(position: &mut LinkPosition, report: &SourceReport, offsets
     let has_compacted_range =
         details.is_compacted || find_hole_retention(position, report).is_some();
     let compaction = &mut position.compaction;
+    compaction.leader_epoch = compaction.leader_epoch.max(details.leader_epoch);
     if position.last_record.is_none() {
         compaction.initial_horizon = details.initial_horizon;
     }
@@ -95,6 +100,22 @@ fn record_compaction(position: &mut LinkPosition, report: &SourceReport, offsets
     let earlier_ms = compaction.tombstone_retention_ms.filter(|_| offsets.end < report.end_offset);
     compaction.tombstone_retention_ms =
         details.tombstone_retention_ms.into_iter().chain(earlier_ms).min();
+}
+
+/// Without the last copied record, only the leader epoch shows a forced recovery of a forklog source.
+/// That raises it by the step of a split, from that of a survivor which can have missed elections.
+fn check_recovery(position: &LinkPosition, report: &SourceReport) -> Option<String> {
+    let details = report.details.as_ref().filter(|details| details.lacks_last_record)?;
+    let (previous, current) = position.compaction.leader_epoch.zip(details.leader_epoch)?;
+    let splits = details.split_epochs.as_ref()?.iter();
+    let split_count = splits.filter(|epoch| (previous + 1..=current).contains(epoch)).count();
+    let step = TERM_AND_VERSION_STEP as i64;
+    let increase = i64::from(current) - i64::from(previous) - step * split_count as i64;
+    (increase >= step / 2 && !position.accepts_data_loss).then(|| {
+        "the source may have been truncated: it has had a forced recovery, and has removed the last \
+         copied record"
+            .into()
+    })
 }
 
 /// Compaction removes a record before its tombstone, which it then keeps for `delete.retention.ms`.
@@ -213,19 +234,23 @@ impl Shard {
                 let batches = item.batch_sizes.iter().map(split).collect();
                 self.change_copy(item, batches, time_ms, on_change)
             })),
-            LinkChange::GroupOffsets { mut topic_ids, groups, keeps_absent_offsets } => {
+            LinkChange::GroupOffsets { mut topic_ids, groups, keeps_absent_offsets, is_final } => {
                 topic_ids.retain(|topic_id| !self.is_dropped(*topic_id));
                 Vec::from_iter(groups.into_iter().map(|(group_id, offsets)| {
                     let offsets = offsets.into_iter().map(|linked| {
                         let id = linked.partition_id;
-                        let offset = CommittedOffset::create_copy(linked.offset, linked.metadata);
+                        let offset = CommittedOffset::create_copy(
+                            linked.offset,
+                            linked.metadata,
+                            linked.is_placeholder,
+                        );
                         (PartitionId { topic_id: id.topic_id, index: id.partition }, offset)
                     });
                     self.groups.copy_offsets(
                         group_id,
                         &topic_ids,
                         offsets.collect(),
-                        keeps_absent_offsets,
+                        (keeps_absent_offsets, is_final),
                         time_ms,
                     )
                 }))
@@ -278,8 +303,8 @@ impl Shard {
             }
             CopyStep::ConfirmTransactions => position.transactions.whole_offset = expected_offset,
             CopyStep::Append(report) => {
-                position.stop_reason =
-                    check_tombstones(&position, &report, expected_offset, time_ms);
+                position.stop_reason = check_recovery(&position, &report)
+                    .or_else(|| check_tombstones(&position, &report, expected_offset, time_ms));
                 is_applied = position.stop_reason.is_none();
                 if is_applied {
                     let end_offset = self.append_copies(log_id, batches, time_ms, on_change);

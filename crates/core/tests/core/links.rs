@@ -82,10 +82,14 @@ fn link_fence_refuses_late_records_and_group_offsets() {
     shard.epoch = 2;
     shard.apply_change(LinkChange::Fence { split_count: 0 }, &[]);
     let partition_id = LinkedPartitionId { topic_id: 1, partition: 0 };
-    let offsets = vec![LinkedOffset { partition_id, offset: 0, metadata: String::new() }];
+    let offsets = vec![LinkedOffset { partition_id, ..Default::default() }];
     let groups = [("group".into(), offsets)].into();
-    let change =
-        LinkChange::GroupOffsets { topic_ids: vec![1], groups, keeps_absent_offsets: true };
+    let change = LinkChange::GroupOffsets {
+        topic_ids: vec![1],
+        groups,
+        keeps_absent_offsets: true,
+        is_final: false,
+    };
     for (epoch, expected_count) in [(1, 0), (3, 1)] {
         shard.epoch = epoch;
         shard.apply_change(LinkChange::Fence { split_count: 0 }, &[]);
@@ -216,5 +220,27 @@ fn link_stops_only_at_a_purge_beyond_its_end_and_the_horizon_of_its_first_read()
         assert_eq!(shard.apply_step(0, create_step(0)), Some(true));
         let is_applied = shard.apply_step(1, create_step(purged_offset));
         assert_eq!(is_applied, Some(expected), "{initial_horizon:?}, {purged_offset}");
+    }
+}
+
+#[test]
+fn link_stops_without_its_last_record_if_no_split_explains_the_leader_epoch() {
+    for (leader_epoch, lacks_last_record, split_epochs, expected) in [
+        (1010, true, Some(vec![1001]), true),
+        (2005, false, Some(vec![1001]), true),
+        (2005, true, Some(vec![1001]), false),
+        (2008, true, Some(vec![2007, 1001]), true),
+        (3008, true, Some(vec![2007, 1001]), false),
+        (2005, true, None, true),
+    ] {
+        let create_step = |details| {
+            CopyStep::Append(SourceReport { details: Some(details), ..Default::default() })
+        };
+        let mut shard = LinkedShard::new();
+        let details = ReadDetails { leader_epoch: Some(1007), ..Default::default() };
+        shard.apply_step(0, create_step(details.clone()));
+        let leader_epoch = Some(leader_epoch);
+        let details = ReadDetails { leader_epoch, lacks_last_record, split_epochs, ..details };
+        assert_eq!(shard.apply_step(1, create_step(details)), Some(expected), "{leader_epoch:?}");
     }
 }

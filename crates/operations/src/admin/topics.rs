@@ -64,9 +64,16 @@ pub(crate) async fn describe_topic(
     let (indexes, point) = (0..partition_count, PointRequest::ResolvedEnd);
     let contents = query_prefixes(access, principal, &target, indexes, point).await?;
     let record_count = contents.iter().map(|(_, prefix)| prefix.end - prefix.start).sum();
-    let partitions = contents.into_iter().map(describe_partition);
+    let (map, placement) = (access.cluster.map.load(), target.get_placement());
+    let partitions = contents.into_iter().map(describe_partition).map(|mut offsets| {
+        let table = &map.shard_table;
+        let lineage = table.iter_lineage(table.get_shard_id(&placement, offsets.partition));
+        let splits = lineage.filter_map(|shard_id| table.find_origin(shard_id));
+        let epochs = splits.map(|(_, split)| target.get_leader_epoch(split.term_offset.into()));
+        offsets.split_epochs = Some(epochs.collect());
+        offsets
+    });
     let (topic_id, is_fork, partitions) = (target.get_id(), target.is_fork(), partitions.collect());
-    let map = access.cluster.map.load();
     Ok(TopicDescription {
         name,
         topic_id,

@@ -126,6 +126,10 @@ fn validate_change(change: &CopyChange) -> Result<(CopyItem, Vec<Bytes>)> {
     Ok((item, batches))
 }
 
+fn create_old_map_error() -> RequestError {
+    RequestError::not_leader("this node's map has an earlier protocol version")
+}
+
 pub(super) async fn change_copies(
     access: &LogAccess,
     principal: &Principal,
@@ -147,9 +151,7 @@ pub(super) async fn change_copies(
             CopyStep::Append(SourceReport { details: Some(_), .. }) | CopyStep::ConfirmTransactions
         );
         if has_details && !cluster.supports(Feature::LinkReadDetails) {
-            return Err(RequestError::not_leader(
-                "this node's map has an earlier protocol version",
-            ));
+            return Err(create_old_map_error());
         }
         Ok((find_shard(cluster, change.partition_id)?, validate_change(change)?))
     };
@@ -187,6 +189,10 @@ pub(super) async fn copy_offsets(
         return Err(RequestError::refused("the link changed while its offsets were read"));
     }
     let keeps_absent_offsets = cluster.supports(Feature::LinkReadDetails);
+    let is_final = keeps_absent_offsets && link.state == LinkState::Closed;
+    if !keeps_absent_offsets && groups.values().flatten().any(|offset| offset.is_placeholder) {
+        return Err(create_old_map_error());
+    }
     let create_change = |topic_ids, group_ids: Vec<String>| {
         let select_offsets = |group_id: String| {
             let offsets = groups[&group_id].iter();
@@ -194,7 +200,7 @@ pub(super) async fn copy_offsets(
             (group_id, offsets.cloned().collect())
         };
         let groups = group_ids.into_iter().map(select_offsets).collect();
-        LinkChange::GroupOffsets { topic_ids, groups, keeps_absent_offsets }
+        LinkChange::GroupOffsets { topic_ids, groups, keeps_absent_offsets, is_final }
     };
     commit_to_groups(cluster, link, groups.keys(), create_change).await
 }

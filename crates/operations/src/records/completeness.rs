@@ -16,8 +16,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) fn describe_partition((partition, contents): (u32, Prefix)) -> PartitionOffsets {
     let Prefix { start: start_offset, end: end_offset, base, purged_offset, .. } = contents;
-    let compaction_horizon = base.horizon;
-    PartitionOffsets { partition, start_offset, end_offset, compaction_horizon, purged_offset }
+    let (compaction_horizon, split_epochs) = (base.horizon, None);
+    PartitionOffsets {
+        partition,
+        start_offset,
+        end_offset,
+        compaction_horizon,
+        purged_offset,
+        split_epochs,
+    }
 }
 
 /// A reader with these cuts sees what was committed when `contents` were queried.

@@ -127,7 +127,7 @@ impl Scenario {
     }
 
     /// Returns the scenario with a client that knows only node 1.
-    fn restart_client(&self) -> Self {
+    pub fn restart_client(&self) -> Self {
         let config = ClientConfig::new(&self.cluster.nodes[0].config.kafka_address, "service");
         let client = Client::new(self.client.get_environment().clone(), config);
         Self { cluster: self.cluster.clone(), client }

@@ -139,7 +139,7 @@ impl DataSet<'_> {
             client.execute_link(&request).await?,
             LinkResponse::ChangeCopies(vec![Ok(true)])
         );
-        let offsets = vec![LinkedOffset { partition_id, offset: 52, metadata: String::new() }];
+        let offsets = vec![LinkedOffset { partition_id, offset: 52, ..Default::default() }];
         let groups = [(name.clone(), offsets)].into();
         client.execute_link(&LinkRequest::CopyOffsets { name, epoch: link.epoch, groups }).await?;
         Ok(())

@@ -265,11 +265,15 @@ fn survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor()
                 scenario.cluster.get_node(status.controller_leader.expect("it is healthy"));
             let survivor = scenario.cluster.list_other_nodes(leader)[0];
             let (disk, directory) = (survivor.host.get_disk(), survivor.get_data_path("shards"));
+            // A full node frees what its leaders have released, at first 5 s after its start.
+            survivor.host.kill_process();
+            survivor.start_server()?;
+            sleep(Duration::from_secs(2)).await;
             disk.set_write_failure(directory.clone(), ErrorKind::StorageFull, u64::MAX);
             for &(shard_id, first_partition) in splits {
                 let request = AdminRequest::SplitShard { shard_id, first_partition };
                 scenario.execute_until_accepted(leader, request).await?;
-                sleep(Duration::from_secs(10)).await;
+                sleep(Duration::from_millis(700)).await;
             }
             survivor.host.cut_power();
             disk.set_write_failure(directory, ErrorKind::StorageFull, 0);

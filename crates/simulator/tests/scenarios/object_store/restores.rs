@@ -132,6 +132,6 @@ fn old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_pre
 
         scenario.cluster.get_network().heal_links(1.0);
         nodes.iter().try_for_each(|node| restart_with_url(node, Some(INTACT_URL)))?;
-        Scenario::new(scenario.cluster.clone()).append_evicted_records(300..600).await
+        scenario.restart_client().append_evicted_records(300..600).await
     });
 }
