@@ -65,12 +65,14 @@ def test_failover_uses_no_offset_from_before_a_group_restarted(link: Link) -> No
     assert fetch_offset(link.target, name, name, 1) == 0
 
 
-def test_cutover_refuses_an_offset_that_only_the_target_has(link: Link) -> None:
+@pytest.mark.parametrize("options", [[], ["--accept-data-loss"]])
+def test_cutover_refuses_an_offset_that_only_the_target_has(link: Link, options: list[str]) -> None:
     create_topic(link.source, link.name)
     produce_records(link.source, link.name, 10)
     link.create()
     commit_offsets(link.target, link.name, link.name, {0: 10})
-    assert f'["{link.name}"] have offsets in this cluster' in link.get_error("cutover")
+    error = link.get_error("cutover", *options)
+    assert f'["{link.name}"] have offsets' in error and "in this cluster" in error
 
 
 def test_offset_of_an_earlier_source_topic_becomes_the_first_offset(
@@ -160,7 +162,7 @@ def test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped(lin
         commit_offsets(source, name, name, {0: offset})
         wait_for_offset(link, name, offset)
     error = link.get_error("cutover", "--accept-data-loss")
-    assert f'["{dropped_id}", "{moved_id}"] have copied offsets' in error
+    assert f'["{dropped_id}", "{moved_id}"] have offsets that' in error
     link.target.run_text_command("group", "drop", dropped_id)
     link.run_command("cutover", "--accept-data-loss", f"--keep-offsets={moved_id}")
     offsets = [fetch_offset(link.target, group_id, name) for group_id in (dropped_id, moved_id)]

@@ -309,8 +309,8 @@ pub enum LinkRequest {
         epoch: u64,
         groups: LinkedGroups,
     } = 8,
-    /// Returns those of `group_ids` with a copied offset in a topic for which the source has since
-    /// shown them none.
+    /// Returns those of `group_ids` with a client's offset, or with a copied one in a topic for which the
+    /// source has since shown them none.
     ListAbsentGroups {
         name: String,
         group_ids: Vec<String>,

@@ -78,13 +78,14 @@ impl GroupStore {
         has_conflict
     }
 
-    /// Whether a production group has an offset in `topic_ids`, which ascend, that is marked as absent.
+    /// Whether a production group has an offset in `topic_ids`, which ascend, that is a client's or is marked
+    /// as absent. The source's group can then be at an earlier one.
     pub fn has_absent_offsets(&self, group_id: String, topic_ids: &[u64]) -> bool {
         self.get_group(&GroupKey { namespace: String::new(), group_id }).is_some_and(|group| {
             let ids = group.iter_offsets().map(|(id, _)| id);
             ids.filter(|id| topic_ids.binary_search(&id.topic_id).is_ok())
                 .filter_map(|id| group.offsets.get_offset(id))
-                .any(|offset| offset.leader_epoch == ABSENT_EPOCH)
+                .any(|offset| !offset.is_copy() || offset.leader_epoch == ABSENT_EPOCH)
         })
     }
 }

@@ -25,6 +25,7 @@ pub(crate) async fn check_failover(
 }
 
 /// The source can have dropped such a group so that it starts again, or because it has moved here.
+/// Likewise, a client's offset can be that of a trial or of a group that has moved.
 async fn check_absent_groups(target: &Client, link: &Link, group_ids: Vec<String>) -> Result<()> {
     if read_protocol_version(target).await? < READ_DETAILS_PROTOCOL_VERSION {
         return Ok(());
@@ -34,9 +35,9 @@ async fn check_absent_groups(target: &Client, link: &Link, group_ids: Vec<String
     group_ids.sort_unstable();
     ensure!(
         group_ids.is_empty(),
-        "the groups {group_ids:?} have copied offsets that the source has since dropped or hidden: \
-         name those that continue from them in --keep-offsets, and remove the offsets of the others \
-         with `forklog group drop`"
+        "the groups {group_ids:?} have offsets that a client has committed in this cluster, or that the \
+         source has dropped or hidden: correct those that are wrong with `forklog group reset-offsets` \
+         or `forklog group drop`, and name all that remain in --keep-offsets"
     );
     Ok(())
 }

@@ -26,6 +26,7 @@ pub(crate) const CONCURRENT_REQUEST_COUNT: usize = 16;
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// While a round waits for records, it adds start offsets at every so many polls.
 const POLLS_PER_START_CHECK: usize = 4;
+const MAX_REQUEST_BYTES: usize = 4 << 20;
 const REQUIRE_STABLE_VERSION: i16 = 7;
 
 /// With `is_final`, it waits for the offsets of an open transaction.
@@ -195,8 +196,36 @@ pub(crate) async fn commit_offsets(
         linked.offset = ends.get(&linked.partition_id).map_or(0, |end| linked.offset.min(**end));
     }
     raise_early_offsets(clients, link, &mut groups).await?;
-    let (name, epoch) = (link.settings.name.clone(), link.epoch);
-    Ok(execute_link!(clients.target, CopyOffsets { name, epoch, groups })?)
+    send_offsets(&clients.target, link, groups).await
+}
+
+/// Divides `groups` into parts that exceed [`MAX_REQUEST_BYTES`] by at most their last group.
+fn split_groups(groups: LinkedGroups) -> Vec<LinkedGroups> {
+    let (mut parts, mut byte_count) = (Vec::<LinkedGroups>::new(), MAX_REQUEST_BYTES);
+    for (group_id, offsets) in groups {
+        if byte_count >= MAX_REQUEST_BYTES {
+            parts.push(LinkedGroups::new());
+            byte_count = 0;
+        }
+        let sizes = offsets.iter().map(|offset| size_of_val(offset) + offset.metadata.len());
+        byte_count += group_id.len() + sizes.sum::<usize>();
+        parts.last_mut().expect("the first group has added a part").insert(group_id, offsets);
+    }
+    parts
+}
+
+/// Returns the groups that keep an offset which `groups` do not have.
+pub(crate) async fn send_offsets(
+    target: &Client,
+    link: &Link,
+    groups: LinkedGroups,
+) -> Result<Vec<String>> {
+    let mut group_ids = Vec::new();
+    for groups in split_groups(groups) {
+        let (name, epoch) = (link.settings.name.clone(), link.epoch);
+        group_ids.extend(execute_link!(target, CopyOffsets { name, epoch, groups })?);
+    }
+    Ok(group_ids)
 }
 
 /// Copies the offsets once. They take effect only after all partitions have reached the ends that
@@ -286,4 +315,19 @@ pub(crate) async fn list_active_groups(source: &Client, link: &Link) -> Result<V
         }
     }
     Ok(group_ids)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_offsets_are_sent_in_several_requests_of_whole_groups() {
+        let offset = LinkedOffset { metadata: "x".repeat(4096), ..LinkedOffset::default() };
+        let groups = (0..5).map(|index| (format!("group-{index}"), vec![offset.clone(); 600]));
+        let groups = LinkedGroups::from_iter(groups);
+        let parts = split_groups(groups.clone());
+        assert_eq!(Vec::from_iter(parts.iter().map(LinkedGroups::len)), [2, 2, 1]);
+        assert!(parts.into_iter().flatten().eq(groups));
+    }
 }

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::Clients;
 use crate::administration::read_copies;
-use crate::groups::{CONCURRENT_REQUEST_COUNT, fetch_offsets, list_consumed_topics};
+use crate::groups::{CONCURRENT_REQUEST_COUNT, fetch_offsets, list_consumed_topics, send_offsets};
 
 fn create_start_queries(link: &Link) -> Vec<(TopicPartition, OffsetQuery)> {
     Vec::from_iter(link.iter_partitions().map(|(topic, id)| {
@@ -184,11 +184,5 @@ async fn commit_starts(
         }
         groups.extend(has_changed.then(|| (group_id.clone(), offsets.into_values().collect())));
     }
-    if !groups.is_empty() {
-        execute_link!(
-            target,
-            CopyOffsets { name: link.settings.name.clone(), epoch: link.epoch, groups }
-        )?;
-    }
-    Ok(())
+    send_offsets(target, link, groups).await.map(drop)
 }

@@ -15,6 +15,9 @@ The first version also trusted the `owner` of an unfinished copy. After `move-st
 Comparing the claims' generations was tried first, and failed: the drill's can be as high as the move's. A node whose
 `object_store_url` names such a prefix by mistake, without a move, cannot tell it from its own, and stops. Its mark now has that URL, so it starts again with another.
 
+That exemption also covered a cancelled move, so old nodes ignored a real claim after one (`cancelled_move_hides_successor`, by a model-written tester;
+`a_cancelled_move_does_not_hide_a_successor`). It no longer covers a node with the move's source URL.
+
 **Second fix.** Old nodes still acknowledged for up to 15 s after the command, and for longer while a pass waited for the controller. A separate loop now reads `owner` every 5 s,
 and the command returns 10 s after its claim. Refusing appends while the last read is older was rejected, by reasoning: production would depend on the store.
 

@@ -19,6 +19,8 @@ uploads and its collector, and the rewind would need the parent's offsets for th
 The recovery now reopens them from the latest to the earliest, and each puts the later ones of its two shards in a queue. A finished split makes the next ones pending.
 A parent serves the partitions of a queued split, so a split is not reopened if the child of a later one has its import. That takes survivors of one lineage that have stopped at different times, and is not fixed.
 
+A first version of the test kept the survivor's disk full for 20 s. That node freed the segments that its leader had released, so the reopened split could not copy them, and never finished. That is not fixed.
+
 **Transactions.** A transaction that the coordinator's survivor had as open could commit afterwards, without the records that were lost. The coordinator now stores the term
 in which it started, and accepts only an abort after a forced recovery's step.
 

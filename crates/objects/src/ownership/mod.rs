@@ -86,7 +86,12 @@ impl Ownership {
     fn find_successor(&self) -> Option<u64> {
         let (marker, map) = (self.get_marker().ok()?, self.client.cluster.map.load());
         let binding = map.object_store.as_ref()?;
-        if binding.last_move.as_ref().is_some_and(|last| last.claim == binding.claim) {
+        // A move to the same URL has cancelled an earlier one.
+        if binding
+            .last_move
+            .as_ref()
+            .is_some_and(|last| last.claim == binding.claim && last.source_url != self.client.url)
+        {
             return None;
         }
         let was_owner = !map.is_restored() || binding.claimant_uid == map.cluster_uid;

@@ -135,3 +135,28 @@ fn old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_pre
         scenario.restart_client().append_evicted_records(300..600).await
     });
 }
+
+#[test]
+fn a_cancelled_move_does_not_hide_a_successor() {
+    let settings = create_settings(|config| config.object_deletion_delay_ms = 86_400_000);
+    run_unsupervised(&settings, async |scenario| {
+        scenario.append_evicted_records(0..300).await?;
+        let nodes = &scenario.cluster.nodes;
+        let backup = scenario.back_up_cluster().await?;
+        scenario.restart_cluster().await?;
+        scenario.wait_until_uploaded().await?;
+        for url in ["s3://new-bucket/prefix", OBJECT_STORE_URL] {
+            nodes[0].execute_admin(AdminRequest::MoveStore { url: url.into() }).await?;
+        }
+        let resume_original = scenario.take_volume_snapshots();
+        scenario.restore_cluster(&backup).await?;
+        scenario.run_drill().await?;
+        scenario.claim_after_drill().await?;
+        resume_original();
+        scenario.cluster.start_servers()?;
+        for node in nodes {
+            expect_superseded(node).await?;
+        }
+        Ok(())
+    });
+}
