@@ -195,6 +195,27 @@ def test_delayed_promotion_takes_no_later_record(
         assert api.read_values(name) == ["earlier", "later"]
 
 
+def test_promotion_on_a_new_connection_needs_no_repetition_unless_the_node_stalls(
+    cluster: Cluster, confluent: ConfluentClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, {"fork.promote.enable": "true"})
+    api, failover_api = HttpClient(cluster.get_node().http_address), cluster.open_failover_http()
+    failover_api.create_fork(fork, name)
+    values, promoted_values, success_count = [], [], 0
+    for index in range(20):
+        values.append(str(index))
+        failover_api.append_values(fork, values[-1:])
+        # `send_request` would repeat it.
+        with api.open_response("POST", f"/v1/forks/{fork}/promote", {}) as response:
+            report = json.load(response)
+        if report["status"] == "promoted":
+            promoted_values, success_count = list(values), success_count + 1
+        else:
+            assert "since this request was sent" in report["message"], report
+        assert failover_api.read_values(name) == promoted_values
+    assert success_count >= 10, "more refusals than stalls of the host explain"
+
+
 def test_new_connections_that_reuse_a_name_are_refused_only_after_a_stall(
     cluster: Cluster, topic: str, fork: str
 ) -> None:

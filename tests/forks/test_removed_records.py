@@ -1,5 +1,6 @@
 """Forks by time and promotion checks beside records that a trim or a pass has removed."""
 
+import time
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,8 @@ from support.cluster import Cluster, run_cluster
 from support.http import HttpClient, Response, create_random_value, get_records_path
 from support.transactions import start_producer
 from support.waiting import TIMEOUT_S, wait_until
+
+COLLECTION_DELAY_S = 6
 
 
 def attempt_fork(api: HttpClient, parent: str, time_ms: int) -> Response:
@@ -142,3 +145,48 @@ def test_removal_of_finished_transactions_does_not_affect_a_narrow_fork(
             wait_until(lambda: len(api.read_values("state")) == 3, "the pass")
         report = api.send_request("POST", "/v1/forks/draft/promote", {}).parse_json()
         assert report["status"] == "promoted", report
+
+
+def test_continuous_fork_has_not_seen_records_behind_a_transaction_before_its_parents_history(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    producer = start_producer(cluster, topic)
+    producer.begin_transaction()
+    producer.produce(topic, "open", partition=0, timestamp=1000)
+    assert producer.flush(TIMEOUT_S) == 0
+    configs = {"fork.promote.enable": "true"}
+    api.create_fork(fork, topic, mode="continuous", configs=configs, history_ms=3_600_000)
+    api.create_fork(child := f"{fork}-child", fork, mode="continuous")
+    api.append_records(topic, [{"key": "price", "value": "unseen"}])
+    assert api.read_values(child) == []
+    api.append_records(child, [{"key": "price", "value": "own"}])
+    producer.commit_transaction(TIMEOUT_S)
+    report = api.send_request("POST", f"/v1/forks/{child}/promote", {}).parse_json()
+    assert (report["status"], report["conflict_count"]) == ("refused", 1), report
+
+
+def test_narrow_fork_conflicts_with_an_open_transaction_after_a_pass(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, ["segment_size_kb=64"], node_count=1) as cluster:
+        cluster.create_topic("state", 1, "cleanup.policy=compact", "fork.promote.enable=true")
+        api, producer = cluster.open_failover_http(), start_producer(cluster, "service")
+        producer.begin_transaction()
+        producer.produce("state", "unseen", "price", timestamp=1000)
+        assert producer.flush(TIMEOUT_S) == 0
+        api.create_fork("draft", "state", history_ms=3_600_000)
+        api.append_records("draft", [{"key": "price", "value": "own"}])
+        producer.commit_transaction(TIMEOUT_S)
+        # A section of the index of transactions ends after 2 MiB.
+        for _ in range(6):
+            producer.begin_transaction()
+            producer.produce("state", create_random_value(600_000), "large")
+            producer.commit_transaction(TIMEOUT_S)
+        cluster.run_text_command("topic", "alter", "state", "--config=max.compaction.lag.ms=100")
+
+        def is_compacted() -> bool:
+            return api.fetch_json("GET", "/v1/topics/state")["partitions"][0]["compaction_horizon"]
+
+        wait_until(is_compacted, "the pass")
+        # The result is the same before the collection that deletes the transaction's section.
+        time.sleep(COLLECTION_DELAY_S)
+        report = api.send_request("POST", "/v1/forks/draft/promote", {}).parse_json()
+        assert (report["status"], report["conflict_count"]) == ("refused", 1), report

@@ -1,13 +1,14 @@
-# A deleted transaction refused a narrow fork's promotion for good
+# The check guessed which transactions were open at a fork point
 
-**Found by** model-written testers of the fix of [hidden records](check-misses-hidden-records.md), and the last row by reading.
+**Found by** model-written testers of the fix of [hidden records](check-misses-hidden-records.md).
 
 | Script | Symptom |
 | --- | --- |
 | `narrow_fork_refused_after_trim` | A fork with `fork.history.ms` was refused, since the parent no longer had offsets from before the fork. No transaction had been open. |
 | `pass_invents_conflict_with_history` | After a pass, a record that such a fork had read was a conflict. |
 | `pass_blocks_promotion_with_history`, `dropped_ancestor_blocks_promotion` | After a pass or the topic's drop, the check got 503 for ever. |
-| None | A continuous fork overwrote a plain record that it had never shown, behind an open transaction whose records were deleted before the fork. |
+| `trimmed_transaction_hides_conflict`, `parent_history_hides_conflict` | A continuous fork overwrote a plain record that it had never shown, behind an open transaction whose records preceded its start. |
+| `pass_hides_conflict_with_history` | A pass deleted the section, and a severed fork with `fork.history.ms` overwrote the record of a transaction that was open at its point. |
 
 **Cause.** The check derived the transactions that were open at the fork point from the batches of that point's section. If the section's start was gone, it guessed:
 for a narrow fork that one was open, and for another that none was.
@@ -20,7 +21,6 @@ after the fork point still caused a refusal, and a pass or a drop deletes that r
 The guess remains for a partition that `fork.partitions` excludes, a fork from before protocol version 7, a past fork point in a section that a pass had already entered,
 and over 16,384 such transactions. It no longer reads what a pass or a drop can delete. A continuous fork does not store a transaction whose first record is deleted during the creation.
 
-**Tests.** `test_deleted_transaction_refuses_a_narrow_fork_only_if_it_was_open`, `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` and
-`test_continuous_fork_has_not_seen_records_behind_a_deleted_open_transaction`.
+**Tests.** `test_deleted_transaction_refuses_a_narrow_fork_only_if_it_was_open`, and those about transactions in `tests/forks/test_removed_records.py`.
 
 **Cost.** 32 bytes in a descriptor, and 32 for each such transaction. A fork at a past point with a history limit reads up to one more section. Not measured.
