@@ -4,7 +4,7 @@ use futures::future::join;
 
 use super::*;
 
-/// A creation takes less.
+/// A creation takes less. The last trims come many times later.
 const MAX_DELAY_MS: u64 = 16;
 
 #[test]
@@ -29,7 +29,7 @@ fn rerun_has_its_input_without_a_copied_offset_or_is_refused() {
                 create_branch(production, options).await
             };
             let delete = async {
-                sleep(Duration::from_millis(delay_ms)).await;
+                sleep(Duration::from_millis(delay_ms * delay_ms / 4)).await;
                 deleter.client.delete_records(&get_partition(topic), 2).await
             };
             let (branch, deletion) = join(create, delete).await;
