@@ -14,7 +14,7 @@ import pytest
 from aiokafka import AIOKafkaConsumer
 from aiokafka import TopicPartition as AsyncTopicPartition
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, TopicPartition
-from kafka.protocol.metadata import MetadataRequest
+from kafka.protocol.metadata import FindCoordinatorRequest, MetadataRequest
 
 from support.clients import ConfluentClient, make_values
 from support.cluster import Cluster, Node, run_cluster
@@ -134,11 +134,19 @@ def test_librdkafka_resumes_after_deposed_coordinator_that_metadata_never_omits(
     cluster: Cluster, confluent: ConfluentClient, group: str, changes_assignment: bool
 ) -> None:
     """librdkafka keeps its connection, so it always gets the deposed coordinator's response."""
-    is_metadata_allowed = threading.Event()
+    is_metadata_allowed, has_offsets_response = threading.Event(), threading.Event()
 
     def delay_metadata(request: bytes) -> None:
-        if int.from_bytes(request[:2], "big") == MetadataRequest.API_KEY:
+        # The client also closes the connection when it learns of another coordinator.
+        api_keys = [MetadataRequest.API_KEY, FindCoordinatorRequest.API_KEY]
+        if int.from_bytes(request[:2], "big") in api_keys:
             is_metadata_allowed.wait(TIMEOUT_S)
+
+    def observe_response(response: bytes) -> bytes:
+        # Only that of OffsetFetch names both the group and the topic.
+        if response.count(group.encode()) == 2:
+            has_offsets_response.set()
+        return response
 
     def count_brokers(node: Node) -> int:
         # A resumed node closes the connection until it has reached its peers.
@@ -157,13 +165,19 @@ def test_librdkafka_resumes_after_deposed_coordinator_that_metadata_never_omits(
     allow_metadata()
     with (
         run_proxy(
-            cluster, lambda frame, forward: forward(frame), delay_metadata, is_pipelined=True
+            cluster,
+            lambda frame, forward: forward(frame),
+            delay_metadata,
+            observe_response,
+            is_pipelined=True,
         ) as address,
         contextlib.closing(Consumer({"bootstrap.servers": address, "group.id": group})) as consumer,
     ):
         consumer.committed([TopicPartition(group, 0)], TIMEOUT_S)
         is_metadata_allowed.clear()
+        has_offsets_response.clear()
         with pause_coordinator(cluster, confluent, group):
             assign_partitions(consumer, group, changes_assignment)
+        assert has_offsets_response.wait(TIMEOUT_S)
         allow_metadata()
         assert read_first_offsets(consumer) == {0: COMMITTED_OFFSET, 1: COMMITTED_OFFSET}

@@ -13,3 +13,6 @@ It does not repeat a failed query of an earlier assignment. No node has sent an 
 
 An independent review found that this exemption can hide a regression: release 0.2, which lacks [the fix for OffsetFetch's errors](offset-fetch-errors.md), had one pass and one expected failure.
 `test_librdkafka_resumes_after_deposed_coordinator_that_metadata_never_omits` therefore delays Metadata until all nodes are listed again, and has no exemption. Both its cases time out on release 0.2.
+
+That second test failed in 6 of 30 runs on a loaded host. The client learned of the new coordinator from FindCoordinator before the deposed one had answered, and closed the connection.
+The proxy now holds that request too, until the deposed coordinator's response has passed. The test then passed in 64 of 64 runs.
