@@ -14,6 +14,7 @@ from confluent_kafka import TopicPartition
 from kafka.protocol.metadata import FindCoordinatorRequest
 
 from support.cluster import Cluster, run_cluster
+from support.http import HttpClient
 from support.links import read_contents
 from support.ports import parse_address
 from support.proxy import HookProxy, add_length
@@ -251,32 +252,57 @@ def test_delayed_batch_does_not_commit_after_a_retry_in_another_partition(
 
 
 class TestMovedLeader:
-    @pytest.fixture
-    def cluster(self, tmp_path: Path) -> Iterator[Cluster]:
-        with run_cluster(tmp_path, ["initial_shard_count=3"]) as cluster:
+    @pytest.fixture(params=[0, 3], ids=["storage", "replay"])
+    def cluster(self, request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
+        settings = ["initial_shard_count=3"]
+        with run_cluster(tmp_path, settings, replay_node_count=request.param) as cluster:
             yield cluster
 
     @pytest.mark.parametrize("has_earlier_batch", [False, True])
     def test_commit_lacks_no_partition_whose_leader_has_moved(
-        self, cluster: Cluster, name: str, run_steps: RunSteps, has_earlier_batch: bool
+        self,
+        cluster: Cluster,
+        proxy: HookProxy,
+        name: str,
+        run_steps: RunSteps,
+        has_earlier_batch: bool,
     ) -> None:
         """kafkajs sends no retry to a node that has answered another part of the send."""
+        partitions, has_stopped = range(12), threading.Event()
 
         def format_send(value: str) -> str:
-            messages = [{"key": "key", "value": value, "partition": index} for index in range(3)]
+            messages = [{"key": "key", "value": value, "partition": index} for index in partitions]
             return f"transaction.send({{ topic, messages: {json.dumps(messages)} }})"
 
-        cluster.create_topic(name, 3)
+        def stop_leader(link: Link, request: bytes) -> bytes | None:
+            if link.target_address != cluster.nodes[node_id].kafka_address:
+                return request
+            proxy.hooks = {}
+            cluster.stop_nodes([node_id])
+            has_stopped.set()
+            return link.close()
+
+        if cluster.replay_nodes:
+            cluster.create_topic("orders", len(partitions))
+            HttpClient(cluster.get_node().http_address, {"X-Client-Id": "kafkajs"}).create_fork(
+                name, "orders"
+            )
+        else:
+            cluster.create_topic(name, len(partitions))
         cluster.wait_until_healthy()
         steps = [] if has_earlier_batch else ["transaction.commit()", "begin()"]
         run_steps("begin()", format_send("first"), *steps)
         with contextlib.closing(RawClient(cluster)) as raw:
             request = FindCoordinatorRequest(version=3, key=name, key_type=1)
-            coordinator_id = retry_request(lambda: raw.connect_node().call(request)).node_id
+            connection = raw.connect_node(client_id="kafkajs")
+            coordinator_id = retry_request(lambda: connection.call(request)).node_id
         node_id = max(cluster.nodes.keys() - {coordinator_id})
-        cluster.stop_nodes([node_id])
+        proxy.hooks = {PRODUCE: stop_leader}
         results = run_steps(format_send("second"), "transaction.commit()")
-        cluster.restart_nodes([node_id])
-        start_producer(cluster, name)
+        if not proxy.hooks:
+            assert has_stopped.wait(TIMEOUT_S)
+            cluster.restart_nodes([node_id])
+        start_producer(cluster, name, **{"client.id": "kafkajs"})
         values = [value for _, _, value, _ in read_contents(cluster, name).values()]
-        assert values.count(b"second") in ([3] if results == ["ok", "ok"] else [0, 3]), results
+        expected_counts = [len(partitions)] if results == ["ok", "ok"] else [0, len(partitions)]
+        assert values.count(b"second") in expected_counts, results

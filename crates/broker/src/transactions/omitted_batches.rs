@@ -4,16 +4,56 @@
 //! No node need have seen that batch. But its partition was added, and so it either has no batch in
 //! the transaction, or got its first one from an earlier leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_cluster::protocol::{GetCoordinatorState, HasTransactionBatches};
-use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, find_participant_shard};
-use forklog_core::Feature;
-use forklog_core::shard::{LatestTransaction, Participant, ProducerEpoch, TransactionKey};
+use forklog_cluster::{
+    Cluster, Freshness, RequestError, Result, TrafficClass, find_participant_shard,
+};
+use forklog_core::shard::{
+    LatestTransaction, Participant, ProducerEpoch, TransactionId, TransactionKey,
+};
+use forklog_core::{Feature, LogId};
 use forklog_kafka::protocol::ResponseError;
 use futures::future::try_join_all;
 
 use super::coordinator::{find_shard, get_class};
+
+/// The logs that a connection has added to its latest transaction through a replay node. That client's
+/// leaders also move with the set of replay nodes, which no shard records.
+pub(super) struct ReplayAdditions {
+    id: TransactionId,
+    /// Of that set, at the first addition.
+    replay_version: u32,
+    log_ids: BTreeSet<LogId>,
+}
+
+impl ReplayAdditions {
+    /// Continues `previous` if that is of the transaction `id`.
+    pub fn extend_logs(
+        previous: Option<Box<Self>>,
+        (id, replay_version): (TransactionId, u32),
+        log_ids: Vec<LogId>,
+    ) -> Box<Self> {
+        let create_empty = || Box::new(Self { id, replay_version, log_ids: BTreeSet::new() });
+        let mut additions = previous.filter(|other| other.id == id).unwrap_or_else(create_empty);
+        additions.log_ids.extend(log_ids);
+        additions
+    }
+}
+
+/// Whether the set of replay nodes is known to be the one with which all `log_count` logs were added.
+async fn has_same_replay_nodes(
+    cluster: &Cluster,
+    (id, log_count): (TransactionId, usize),
+    additions: Option<&ReplayAdditions>,
+) -> Result<bool> {
+    let version = cluster.read_map(Freshness::Leased).await?.replay.version;
+    Ok(additions.is_some_and(|additions| {
+        (additions.id, additions.replay_version, additions.log_ids.len())
+            == (id, version, log_count)
+    }))
+}
 
 async fn find_open_transaction(
     cluster: &Cluster,
@@ -27,7 +67,11 @@ async fn find_open_transaction(
     Ok(latest.filter(|open| open.outcome.is_none() && open.transaction.get_producer() == producer))
 }
 
-async fn has_all_batches(cluster: &Cluster, open: &LatestTransaction) -> Result<bool> {
+async fn has_all_batches(
+    cluster: &Cluster,
+    open: &LatestTransaction,
+    additions: Option<&ReplayAdditions>,
+) -> Result<bool> {
     let (map, mut logs_by_shard) = (cluster.map.load_full(), BTreeMap::<_, Vec<_>>::new());
     for participant in open.participants.iter() {
         if let Participant::Log(log) = participant {
@@ -39,9 +83,15 @@ async fn has_all_batches(cluster: &Cluster, open: &LatestTransaction) -> Result<
         true => TrafficClass::Fork,
         false => get_class(&open.transaction.key),
     };
-    let requires_one_term = logs_by_shard.values().flatten().count() > 1;
+    let (id, log_count) = (open.transaction.id, logs_by_shard.values().flatten().count());
+    let requires_one_term = log_count > 1;
+    if requires_one_term
+        && cluster.config.is_replay_node()
+        && !has_same_replay_nodes(cluster, (id, log_count), additions).await?
+    {
+        return Ok(false);
+    }
     let calls = logs_by_shard.into_iter().map(|(shard_id, logs)| {
-        let id = open.transaction.id;
         let request = HasTransactionBatches { shard_id, class, id, logs, requires_one_term };
         cluster.call_shard_leader(class, shard_id, request)
     });
@@ -53,12 +103,13 @@ pub(super) async fn check_batches(
     cluster: &Cluster,
     key: &TransactionKey,
     producer: ProducerEpoch,
+    additions: Option<&ReplayAdditions>,
 ) -> Result<()> {
     if !cluster.supports(Feature::TransactionGuards) {
         return Ok(());
     }
     let Some(open) = find_open_transaction(cluster, key, producer).await? else { return Ok(()) };
-    if has_all_batches(cluster, &open).await? {
+    if has_all_batches(cluster, &open, additions).await? {
         return Ok(());
     }
     // An earlier attempt of the request can have ended the transaction meanwhile.

@@ -24,7 +24,7 @@ use uuid::Uuid;
 use super::coordinator::{
     authorize_key, call_coordinator, create_log_participant, get_class, get_error_code,
 };
-use super::omitted_batches::check_batches;
+use super::omitted_batches::{ReplayAdditions, check_batches};
 use super::stalled_offsets::ExpectedOffsets;
 use crate::client::Client;
 use crate::client_profile::ClientLibrary;
@@ -47,6 +47,8 @@ pub(crate) struct TransactionSession {
     /// end only the one in this list. If another is open and can have started after the request was sent,
     /// the request gets a retriable error that records it. Only a client that still waits then repeats it.
     seen_ids: Vec<TransactionId>,
+    /// Only for a client that can be kafkajs.
+    replay_additions: Option<Box<ReplayAdditions>>,
     pub expected_offsets: Option<Box<ExpectedOffsets>>,
 }
 
@@ -113,11 +115,23 @@ async fn register_participants(
     (key, producer): (TransactionKey, ProducerEpoch),
     participants: Vec<Participant>,
 ) -> Result<()> {
+    let cluster = &client.access.cluster;
+    let replay_version = cluster.map.load().replay.version;
+    let get_log_id = |participant: &Participant| match participant {
+        Participant::Log(log) => Some(log.log_id),
+        Participant::Group(_) => None,
+    };
+    let replay_log_ids = (cluster.config.is_replay_node() && client.profile.may_be_kafkajs())
+        .then(|| Vec::from_iter(participants.iter().filter_map(get_log_id)));
     let reply =
         call_coordinator(client, tracker, key, CoordinatorCommand::Add { producer, participants })
             .await??;
     if let Some(number) = reply.number {
         session.record_number(producer.producer_id, number);
+        let id = TransactionId { producer_id: producer.producer_id, number };
+        let previous = session.replay_additions.take();
+        session.replay_additions = replay_log_ids
+            .map(|log_ids| ReplayAdditions::extend_logs(previous, (id, replay_version), log_ids));
     }
     Ok(())
 }
@@ -252,7 +266,8 @@ pub(crate) async fn end_transaction(
         let key =
             authorize_key(&client.access, &client.principal, &request.transactional_id).await?;
         if request.committed && client.profile.may_omit_batches(version, &client.client_id) {
-            Box::pin(check_batches(&client.access.cluster, &key, producer)).await?;
+            let additions = session.replay_additions.as_deref();
+            Box::pin(check_batches(&client.access.cluster, &key, producer, additions)).await?;
         }
         let result = call_coordinator(
             client,
