@@ -815,7 +815,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Its consumer never fetches after a failed OffsetFetch | Open | [librdkafka-drops-offset-query](groups/librdkafka-drops-offset-query.md) | [`test_offset_fetch.py`](../../tests/groups/test_offset_fetch.py) |  |
 | Without a controller voter, kafka-python and aiokafka stall | Open | [aiokafka-needs-controller](reads/aiokafka-needs-controller.md) | [`aiokafka_needs_controller_voter`](../../tests/known_bugs/aiokafka_needs_controller_voter.py) |  |
 | Written forks of 2,000 partitions exceed a small node's limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_forks_exceed_memory`](../../tests/known_bugs/wide_forks_exceed_memory.py) |  |
-| A corrupt checkpoint stops a one-node cluster | Open | [one-node-loses-checkpoint](replication/one-node-loses-checkpoint.md) | [`one_node_corrupt_checkpoint`](../../tests/known_bugs/one_node_corrupt_checkpoint.py) |  |
+| A corrupt checkpoint stops a one-node cluster | Open | [one-node-loses-checkpoint](replication/one-node-loses-checkpoint.md) |  |  |
 | A follower whose reserve is taken stays full | Open | [pins-block-production](resources/pins-block-production.md) | [`disk_account.rs`](../../crates/simulator/tests/scenarios/capacity/disk_account.rs) |  |
 | With two live nodes, a clock that was ahead pauses retention | Open | [open-disk-and-clock-faults](replication/open-disk-and-clock-faults.md) | [`clock_ahead_pauses_retention`](../../tests/known_bugs/clock_ahead_pauses_retention.py) |  |
 | A promotion without limits never ends while new keys arrive | Partly fixed: the report has the limits to send | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | [`new_keys_restart_promotion_check`](../../tests/known_bugs/new_keys_restart_promotion_check.py) | Not measured |

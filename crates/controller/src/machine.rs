@@ -61,6 +61,10 @@ impl StateMachine for CatalogMachine {
         }
     }
 
+    fn encode_all_entries(&mut self) -> LazyChanges {
+        Box::new(self.catalog.encode_all_entries().into_iter())
+    }
+
     fn take_checkpoint(&mut self, _index: u64) -> (LazyChanges, ()) {
         (Box::new(self.catalog.take_checkpoint().into_iter()), ())
     }

@@ -1,5 +1,7 @@
 //! Builds the key-value changes of a checkpoint.
 
+use std::collections::BTreeMap;
+
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
 
@@ -30,6 +32,14 @@ impl ChangeList {
     pub fn set(&mut self, key: &impl Serialize, value: &impl Serialize) {
         let change = (self.serialize(key), Some(self.serialize(value)));
         self.changes.push(change);
+    }
+
+    pub fn set_all<'a, K, E: Serialize>(
+        &mut self,
+        entries: &'a BTreeMap<K, impl Serialize>,
+        create_key: impl Fn(&'a K) -> E,
+    ) {
+        entries.iter().for_each(|(key, value)| self.set(&create_key(key), value));
     }
 
     pub fn set_encoded(&mut self, key: &impl Serialize, value: Option<Bytes>) {

@@ -145,6 +145,18 @@ impl GroupStore {
         changes.chain(restored_uid).chain(epoch_floor)
     }
 
+    /// Returns all checkpoint entries.
+    pub fn encode_all_entries(&self) -> impl Iterator<Item = (Bytes, Option<Bytes>)> + use<> {
+        let checkpointed_groups = self.groups.keys().map(|key| (key.clone(), Arc::default()));
+        let mut store = Self {
+            checkpointed_groups: checkpointed_groups.collect(),
+            is_restored_uid_changed: self.restored_uid.is_some(),
+            checkpointed_epoch_floor: EpochFloor::default(),
+            ..self.clone()
+        };
+        store.take_changes()
+    }
+
     /// Loads one checkpoint entry. Entries may arrive in any order.
     pub fn restore_entry(
         &mut self,

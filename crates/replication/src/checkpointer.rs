@@ -34,6 +34,8 @@ pub(crate) struct CheckpointWrite<M: StateMachine> {
     pub configuration: Configuration,
     pub term_starts: VecDeque<LogPosition>,
     pub changes: LazyChanges,
+    /// `changes` are the whole state, and replace a damaged file.
+    pub is_complete: bool,
     pub files: M::Files,
     pub blobs: Vec<Blob>,
 }
@@ -88,8 +90,10 @@ pub(crate) struct Checkpointer<M: StateMachine> {
     pub file: CheckpointFile,
     /// The index of the checkpoint in `file`.
     pub durable_index: u64,
-    /// The file no longer reads back, so deltas are useless until a snapshot replaces it.
+    /// The file no longer reads back, so deltas are useless until a whole state replaces it.
     pub is_damaged: bool,
+    /// The checkpoints whose files are written, and whose deltas were discarded for that reason.
+    pub skipped_positions: Vec<LogPosition>,
 }
 
 fn update_replica<M: StateMachine>(
@@ -203,7 +207,11 @@ impl<M: StateMachine> Checkpointer<M> {
             forklog_core::encode(&(last.position, &last.configuration, &last.term_starts));
         let (host, mut permit) = (self.host.clone(), None);
         let mut changes = Vec::new();
+        let mut is_complete = false;
         for write in writes {
+            if write.is_complete {
+                (is_complete, changes) = (true, Vec::new());
+            }
             for change in write.changes {
                 changes.push(change);
                 if changes.len() % CHANGES_PER_YIELD == 0 {
@@ -215,10 +223,19 @@ impl<M: StateMachine> Checkpointer<M> {
             }
         }
         let mut failure_count = 0;
-        while !self.is_damaged {
-            match self.file.append(metadata.clone(), &changes).await {
+        self.skipped_positions.extend(positions);
+        while is_complete || !self.is_damaged {
+            let result = match is_complete {
+                true => {
+                    self.file.replace(&Checkpoint::from_changes(metadata.clone(), &changes)).await
+                }
+                false => self.file.append(metadata.clone(), &changes).await,
+            };
+            match result {
                 Ok(()) => {
+                    let positions = std::mem::take(&mut self.skipped_positions);
                     self.durable_index = positions[positions.len() - 1].index;
+                    self.is_damaged = false;
                     let environment = self.environment.clone();
                     return self.update_replica(move |replica| {
                         replica.set_write_failure(false);
@@ -252,6 +269,7 @@ impl<M: StateMachine> Checkpointer<M> {
                     "installed a snapshot"
                 );
                 (self.durable_index, self.is_damaged) = (restored.position.index, false);
+                self.skipped_positions.clear();
                 Some(restored)
             }
             Err(error) => {

@@ -64,6 +64,9 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
     /// Returns what changed since the last call. All replicas call it at the same `index`.
     fn take_checkpoint(&mut self, index: u64) -> (LazyChanges, Self::Files);
 
+    /// Returns all entries of the checkpoint that was just taken.
+    fn encode_all_entries(&mut self) -> LazyChanges;
+
     /// The checkpoint at `index` and its files are durable.
     fn handle_durable_checkpoint(&mut self, _index: u64) {}
 

@@ -133,6 +133,10 @@ impl StateMachine for ShardMachine {
         (changes, (self.seal_index, chunks))
     }
 
+    fn encode_all_entries(&mut self) -> LazyChanges {
+        Box::new(self.shard.encode_all_entries().into_iter())
+    }
+
     fn handle_durable_checkpoint(&mut self, index: u64) {
         self.durable_index = index + self.shard.get_seal_offset();
     }

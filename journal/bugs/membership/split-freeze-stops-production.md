@@ -28,4 +28,13 @@ where it also stays pending, and keep it through later maps until one has it.
 
 **Cause.** Only records are copied ahead. The whole checkpoint is read, sent, filtered and imported after the freeze, and the last page rebuilds the shard in one `apply`.
 
-**Design.** Import a first export before the freeze, and only the changed keys after it. Restore the state off the replication thread. Both change what `Import` does, and need a gate.
+**Design,** reasoned about and not built. Each part needs a gate.
+
+- The child stages whole logs page by page before the freeze, apart from its visible state, so that no snapshot or reclamation sees chunks whose segments it lacks.
+- The parent's leader keeps the changes of its checkpoints since that export, since reading and sending the whole file alone takes seconds.
+- After the freeze, the child replaces only the changed logs and the state outside logs, and makes the staged logs visible.
+
+Abandoning a split above some number of tails was rejected: a cluster with many written forks could then never spread them.
+
+**Expected failure.** The script took 6 GB, and now has 120 forks instead of 500, on nodes of 1 GiB. In one run with 228,840 tails, moved partitions waited 4.4 s and commits 5.1 s, against 0.2 and 0.4 s in its control.
+A scenario with a few thousand tails and slow simulated links did not show the delay, for an unknown reason.

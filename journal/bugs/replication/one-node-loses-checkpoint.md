@@ -6,10 +6,18 @@
 
 **Fix.** A node that starts without peers keeps its checkpoints open. If the name is gone at the next write, it compacts the open file into a new one.
 
-Writing the whole state from memory would also repair corruption. It needs a second encoder for each state machine, and was not built.
-
 **Test.** `scenarios::only_node_writes_its_deleted_checkpoint_again`.
 
 **Cost.** One descriptor for each of the first 256 shards. A restart before the next checkpoint still finds the file missing.
 
-**Still open:** `one_node_corrupt_checkpoint`. The compaction of a checkpoint reads the corrupt file. The fix to try is to write all keys from memory.
+## A corrupt file
+
+**Found by** the audit of 0.4.0: `one_node_corrupt_checkpoint`. The compaction of a checkpoint reads the file, so that fix did not help, and neither did it above shard 255.
+
+**Fix.** A group's only member that finds its file damaged proposes a checkpoint, and writes its whole state from memory at that entry. The checkpoints whose changes were discarded meanwhile become durable with it.
+A shard has a second encoder for that, which lists every field, so a new one does not compile without it. The catalog remembers its stored keys, and marks them all as changed.
+
+**Tests.** `only_node_writes_its_corrupt_checkpoints_again`. The core's test replicas also compare the second encoder with their accumulated changes.
+
+**Cost.** The encoding holds the replication thread, by calculation for about a microsecond for each key. The catalog keeps a set of its keys. Neither was measured.
+A node that stops before a compaction or the scrub has found the damage still has no other copy.

@@ -15,6 +15,8 @@ where summaries took 60 MiB after 4.5 million records. Each 512 new tails still 
 - No number of logs with over 8 chunks makes a checkpoint due. Nor do the deletions of their chunks: those would have caused more chunks than they removed.
 - A new log counts as 1 KiB towards the checkpoint's interval. So tails seal production's partitions only as often as appends of their size in memory would, or at 16,384 of them.
 
+In one run each on a busy host, the first script now ends at 201 MiB, with 22 MiB of summaries after 5 million records, and the second with 260 segments.
+
 **What remains.** Local chunks are never merged, so their summaries still grow until retention deletes them, at about a quarter of the former rate.
 
 **Tests.** `a_small_chunk_takes_at_most_16_bytes`, `any_number_of_logs_with_many_chunks_makes_no_checkpoint_due`, `only_new_logs_hasten_a_checkpoint_and_only_by_their_memory`.

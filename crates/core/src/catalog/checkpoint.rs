@@ -62,6 +62,13 @@ fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
 }
 
 impl Catalog {
+    /// Returns all entries of the checkpoint that was just taken.
+    pub fn encode_all_entries(&mut self) -> Vec<Change> {
+        self.retired_names.mark_all_changed();
+        self.dirty_keys.append(&mut self.stored_keys);
+        self.take_checkpoint()
+    }
+
     pub fn take_checkpoint(&mut self) -> Vec<Change> {
         self.dirty_keys.insert(Key::Counters);
         self.dirty_keys.extend(self.branch_points.take_dirty_keys().map(Key::BranchPoint));
@@ -112,6 +119,10 @@ impl Catalog {
                     self.forks.get(fork_id).map(|fork| encode_fork(&fork.descriptor))
                 }
             };
+            match value {
+                Some(_) => self.stored_keys.insert(key),
+                None => self.stored_keys.remove(&key),
+            };
             changes.set_encoded(&key, value);
         }
         changes.take()
@@ -121,7 +132,9 @@ impl Catalog {
         // A key starts with its variant number, so leases, baselines and branches come before forks.
         let (mut catalog, mut leases) = (Self::default(), BTreeMap::new());
         for (key, value) in entries {
-            match decode(&key)? {
+            let key = decode(&key)?;
+            catalog.stored_keys.insert(key);
+            match key {
                 Key::Counters => catalog.counters = decode(&value)?,
                 Key::ReservedNames => catalog.reserved_names = decode(&value)?,
                 Key::AppliedRequest(index) => {

@@ -143,6 +143,8 @@ pub struct Catalog {
     request_history: request_history::RequestHistory,
     promotions: promotions::StartedPromotions,
     dirty_keys: BTreeSet<Key>,
+    /// Those of the last checkpoint. See [`Self::encode_all_entries`].
+    stored_keys: BTreeSet<Key>,
     baselines: Baselines,
     /// The index of the last command that dropped or changed a fork, or set the length of its lease.
     last_change_index: u64,

@@ -169,6 +169,17 @@ impl<const MAX_COST: usize> RetiredNames<MAX_COST> {
         }
     }
 
+    /// Makes [`Self::take_changes`] return all pages. The index has the names that they have released.
+    pub fn mark_all_changed(&mut self) {
+        let released = self.pages.iter().filter(|(_, page)| page.names.is_empty());
+        let released_ids = BTreeSet::from_iter(released.map(|(page_id, _)| *page_id));
+        let entries = self.buckets.values().flatten();
+        for (name, page_id) in entries.filter(|(_, page_id)| released_ids.contains(page_id)) {
+            self.pages.get_mut(page_id).expect("the page was just listed").names.push(*name);
+        }
+        self.dirty_page_ids.extend(self.pages.keys());
+    }
+
     /// Encodes the pages that have changed since the last call. A removed one has `None`.
     pub fn take_changes(&mut self) -> BTreeMap<PageId, Option<Bytes>> {
         let page_ids = std::mem::take(&mut self.dirty_page_ids);
@@ -191,6 +202,19 @@ mod tests {
 
     fn retire_number(names: &mut SmallSet, number: u64, owner: u8, clock_ms: u64) {
         names.retire_name(compute_digest(&number), [owner; 8], clock_ms);
+    }
+
+    #[test]
+    fn complete_checkpoint_has_the_names_that_pages_have_released() {
+        let (mut names, mut restored) = (SmallSet::default(), SmallSet::default());
+        let numbers = 0..3 * NAMES_PER_PAGE as u64;
+        numbers.clone().for_each(|number| retire_number(&mut names, number, 1, 0));
+        names.take_changes();
+        names.mark_all_changed();
+        for (page_id, value) in names.take_changes() {
+            restored.insert_page(page_id, decode(&value.unwrap()).unwrap());
+        }
+        assert!(numbers.into_iter().all(|number| is_retired(&restored, number, 0)));
     }
 
     fn is_retired(names: &SmallSet, number: u64, clock_ms: u64) -> bool {

@@ -159,6 +159,12 @@ impl KeyTable {
 pub(super) struct IdempotencyKeys([KeyTable; 2]);
 
 impl IdempotencyKeys {
+    pub fn write_all(&self, changes: &mut ChangeList) {
+        for (table, is_fork_work) in self.0.iter().zip([false, true]) {
+            changes.set_all(&table.entries, |&digest| Key::Idempotency(is_fork_work, digest));
+        }
+    }
+
     /// Returns the original offset of a retry, or `None` if the attempt may append and the table
     /// has capacity for its key.
     pub fn check_key(

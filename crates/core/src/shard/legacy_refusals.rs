@@ -61,6 +61,12 @@ struct RefusalTable {
 pub(super) struct Refusals([RefusalTable; 2]);
 
 impl Refusals {
+    pub fn write_all(&self, changes: &mut ChangeList) {
+        for (table, is_fork_work) in self.0.iter().zip([false, true]) {
+            changes.set_all(&table.refusals, |&digest| Key::Refusal(is_fork_work, digest));
+        }
+    }
+
     /// Fails if the attempt can have been sent before another one that was refused.
     pub fn check_attempt(
         &self,

@@ -215,6 +215,14 @@ impl MergeLists {
         }
     }
 
+    pub fn write_all(&self, changes: &mut ChangeList) {
+        for (&log_id, list) in &self.lists {
+            for (page_index, page) in list.runs.chunks(RUNS_PER_PAGE).enumerate() {
+                changes.set(&Key::MergePage(log_id, page_index), &page);
+            }
+        }
+    }
+
     /// `pages` is keyed by log and page index.
     pub fn restore(pages: BTreeMap<(LogId, usize), Vec<Run>>) -> Self {
         let mut lists = BTreeMap::<LogId, MergeList>::new();

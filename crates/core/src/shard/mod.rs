@@ -9,6 +9,7 @@ mod checkpoint;
 mod chunks;
 mod command;
 mod compaction;
+mod complete_checkpoint;
 mod deletion;
 mod edits;
 mod idempotency;

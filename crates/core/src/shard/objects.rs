@@ -131,6 +131,14 @@ impl ObjectTable {
         self.manifest_count
     }
 
+    pub(super) fn write_all(&self, changes: &mut ChangeList) {
+        let Self { fence, first_epoch, shared_epoch, states, garbage: _, manifest_count: _ } = self;
+        changes.set(&Key::UploadFence, fence);
+        changes.set(&Key::FirstEpoch, first_epoch);
+        changes.set(&Key::SharedEpoch, shared_epoch);
+        changes.set_all(states, |&object_id| Key::Object(object_id));
+    }
+
     pub(super) fn restore_state(&mut self, object_id: ObjectId, state: Option<ObjectState>) {
         let previous = match state {
             Some(state) => self.states.insert(object_id, state),

@@ -69,11 +69,26 @@ impl Replica {
         self.seal_index += 1;
         let (changes, chunks) = self.shard.take_checkpoint(self.seal_index);
         apply_changes(&mut self.entries, changes.collect());
+        if self.seal_index.is_power_of_two() {
+            self.check_complete_checkpoint();
+        }
         for (ordinal, batches) in (0..).zip(chunks.iter()) {
             let batches = batches.iter().map(|cached| cached.batch.clone()).collect();
             self.chunks.insert((self.seal_index, ordinal), batches);
         }
         self.entries_since_checkpoint.clear();
+    }
+
+    fn check_complete_checkpoint(&self) {
+        let mut complete = BTreeMap::new();
+        apply_changes(&mut complete, self.shard.encode_all_entries());
+        // It also has the entries that a new shard lacks.
+        for (key, value) in Shard::default().encode_all_entries() {
+            if !self.entries.contains_key(&key) {
+                assert_eq!(complete.remove(&key), value);
+            }
+        }
+        assert_eq!(complete, self.entries);
     }
 
     pub fn evict_batches(&mut self, kept_seal_count: u64) {

@@ -120,6 +120,7 @@ impl<M: StateMachine> Host<M> {
             file,
             durable_index: restored.position.index,
             is_damaged: false,
+            skipped_positions: Vec::new(),
         };
         let handle = CheckpointerHandle::spawn(&environment, checkpointer.run(receiver));
         Ok(move |replicas: &mut Replicas<M>| {

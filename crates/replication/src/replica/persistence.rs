@@ -25,6 +25,10 @@ pub(super) struct CheckpointProgress {
     /// The bytes of each checkpoint that is being written, oldest first.
     bytes_in_progress: VecDeque<u64>,
     applied_bytes_since: u64,
+    /// The next checkpoint has the whole state, since the file is damaged and no peer has a copy.
+    is_rewrite_due: bool,
+    /// Such a checkpoint is being written.
+    rewrite_index: Option<u64>,
     last_time: Instant,
 }
 
@@ -37,6 +41,8 @@ impl CheckpointProgress {
             evictable,
             bytes_in_progress,
             applied_bytes_since: 0,
+            is_rewrite_due: false,
+            rewrite_index: None,
             last_time: now,
         }
     }
@@ -186,12 +192,18 @@ impl<M: StateMachine> Replica<M> {
                 context.has_status_changed = true;
             } else if kind == EntryKind::Checkpoint {
                 let configuration = self.membership.committed.clone();
-                let (changes, files) = self.machine.take_checkpoint(entry.index);
+                let (mut changes, files) = self.machine.take_checkpoint(entry.index);
+                let is_complete = std::mem::take(&mut self.checkpoints.is_rewrite_due);
+                if is_complete {
+                    changes = self.machine.encode_all_entries();
+                    self.checkpoints.rewrite_index = Some(entry.index);
+                }
                 let _ = self.jobs.send(Job::Write(CheckpointWrite {
                     position,
                     configuration,
                     term_starts: self.divergence.term_starts.clone(),
                     changes,
+                    is_complete,
                     files,
                     blobs: self.live_blobs.get_blobs_through(entry.index),
                 }));
@@ -258,7 +270,7 @@ impl<M: StateMachine> Replica<M> {
             .as_ref()
             .is_some_and(|l| l.checkpoint_proposal_index <= self.applied_index)
             && self.raft.raft.lead_transferee.is_none()
-            && self.checkpoints.applied_bytes_since > 0
+            && (self.checkpoints.applied_bytes_since > 0 || self.checkpoints.is_rewrite_due)
             && self.staged_proposals.iter().all(|(_, reply)| reply.is_some())
         {
             self.staged_proposals.push((create_checkpoint_entry(), None));
@@ -274,6 +286,9 @@ impl<M: StateMachine> Replica<M> {
 
     pub(crate) fn handle_durable_checkpoint(&mut self, position: LogPosition) {
         self.checkpoints.durable = position;
+        if self.checkpoints.rewrite_index.take_if(|index| *index <= position.index).is_some() {
+            self.is_checkpoint_damaged = false;
+        }
         self.checkpoints.erasure.request_time = None;
         let byte_count =
             self.checkpoints.bytes_in_progress.pop_front().expect("checkpoints finish in order");
@@ -376,8 +391,16 @@ impl<M: StateMachine> Replica<M> {
         self.is_checkpoint_damaged = true;
     }
 
-    /// Replaces a damaged checkpoint with a peer's, from which this log can be applied again.
+    /// Replaces a damaged checkpoint with a peer's, from which this log can be applied again. A group's
+    /// only member writes its state instead.
     pub(super) fn repair_checkpoint(&mut self, context: &mut Context) {
+        if self.is_checkpoint_damaged
+            && self.checkpoints.rewrite_index.is_none()
+            && self.membership.get_latest().iter_members().eq([self.options.node_id])
+        {
+            self.checkpoints.is_rewrite_due = true;
+            self.propose_checkpoint();
+        }
         let leader = self.raft.raft.leader_id as NodeId;
         if self.is_checkpoint_damaged
             && !self.is_installing_snapshot()

@@ -31,6 +31,10 @@ impl StateMachine for EchoMachine {
         command.clone()
     }
 
+    fn encode_all_entries(&mut self) -> forklog_core::LazyChanges {
+        Box::new(std::iter::empty())
+    }
+
     fn merge_commands<'a>(
         commands: impl Iterator<Item = &'a Bytes>,
     ) -> Option<(Bytes, Vec<usize>)> {

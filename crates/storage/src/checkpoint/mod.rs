@@ -31,6 +31,12 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    pub fn from_changes(metadata: Bytes, changes: &[Change]) -> Self {
+        let mut checkpoint = Self::default();
+        checkpoint.apply_frame((Some(metadata), changes.to_vec()));
+        checkpoint
+    }
+
     /// Returns a versioned and checksummed encoding, to send to a peer.
     pub fn encode(&self) -> Bytes {
         let changes: Vec<_> = self.entries.iter().map(|(key, value)| (key, Some(value))).collect();

@@ -176,6 +176,10 @@ impl ProducerArchive {
         self.0.is_empty()
     }
 
+    pub(super) fn write_all(&self, log_id: LogId, changes: &mut ChangeList) {
+        changes.set_all(&self.0, |&number| Key::ProducerPage(log_id, number));
+    }
+
     pub fn restore_page(&mut self, number: u64, page: ProducerPage) {
         self.0.insert(number, page);
     }

@@ -55,6 +55,18 @@ fn find_min_append_time_ms(producers: &[Producer]) -> i64 {
 }
 
 impl Producer {
+    fn write_entry(&self, log_id: LogId, changes: &mut ChangeList) {
+        match self.to_sequence_only() {
+            Some(value) => changes.set(&Key::SequenceOnlyProducer(log_id, self.id), &value),
+            None => {
+                // Without its last field, the value has the encoding of release 0.2.
+                let mut value = changes.serialize(self);
+                value.truncate(value.len() - usize::from(self.displaced_batches.is_none()));
+                changes.set_encoded(&Key::Producer(log_id, self.id), Some(value));
+            }
+        }
+    }
+
     fn mark_dirty(&mut self, dirty_ids: &mut SmallVec<[i64; 2]>) {
         if !std::mem::replace(&mut self.is_dirty, true) {
             dirty_ids.push(self.id);
@@ -261,16 +273,13 @@ impl ProducerTable {
             if std::mem::take(&mut producer.is_converted) {
                 changes.remove(&Key::SequenceOnlyProducer(log_id, id));
             }
-            match producer.to_sequence_only() {
-                Some(value) => changes.set(&Key::SequenceOnlyProducer(log_id, id), &value),
-                None => {
-                    // Without its last field, the value has the encoding of release 0.2.
-                    let mut value = changes.serialize(&*producer);
-                    value.truncate(value.len() - usize::from(producer.displaced_batches.is_none()));
-                    changes.set_encoded(&Key::Producer(log_id, id), Some(value));
-                }
-            }
+            producer.write_entry(log_id, changes);
         }
+    }
+
+    pub fn write_all(&self, log_id: LogId, changes: &mut ChangeList) {
+        self.producers.iter().for_each(|producer| producer.write_entry(log_id, changes));
+        self.archive.write_all(log_id, changes);
     }
 
     /// Takes up to `max_count` producers out of the table, by ascending ID.

@@ -67,6 +67,10 @@ impl AbortTable {
         self.aborts.count_changes()
     }
 
+    pub fn write_all(&self, changes: &mut ChangeList) {
+        changes.set_all(&self.aborts, |&(log_id, id)| Key::LastAbort(log_id, id));
+    }
+
     pub fn write_changes(&mut self, changes: &mut ChangeList) {
         self.aborts.write_changes(changes, |&(log_id, id)| Key::LastAbort(log_id, id));
     }

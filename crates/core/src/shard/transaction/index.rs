@@ -177,6 +177,14 @@ impl TransactionIndex {
         sections.drain(..count.min(sections.len() - 1));
     }
 
+    pub fn write_all(&self, changes: &mut ChangeList) {
+        for (&log_id, sections) in &self.logs {
+            for section in sections {
+                changes.set(&Key::TransactionSection(log_id, section.offsets.start), section);
+            }
+        }
+    }
+
     pub fn write_changes(&mut self, changes: &mut ChangeList) {
         for (log_id, offset) in std::mem::take(&mut self.dirty_offsets) {
             for section in self.get_sections_after(log_id, offset) {

@@ -167,6 +167,15 @@ pub(super) struct Transactions {
 }
 
 impl Transactions {
+    pub fn write_all(&self, changes: &mut ChangeList) {
+        let Self { open, aborts, index, staged, coordinated, history: _ } = self;
+        changes.set_all(open, |&(log_id, id)| Key::OpenTransaction(log_id, id));
+        aborts.write_all(changes);
+        index.write_all(changes);
+        changes.set_all(staged, |(key, id)| Key::StagedOffsets(key.clone(), *id));
+        changes.set_all(coordinated, |key| Key::Coordinator(key.clone()));
+    }
+
     pub fn write_changes(&mut self, changes: &mut ChangeList) {
         self.open.write_changes(changes, |&(log_id, id)| Key::OpenTransaction(log_id, id));
         self.aborts.write_changes(changes);

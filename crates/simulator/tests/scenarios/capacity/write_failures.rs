@@ -97,6 +97,38 @@ fn only_node_writes_its_deleted_checkpoint_again() {
 }
 
 #[test]
+fn only_node_writes_its_corrupt_checkpoints_again() {
+    let mut settings = create_settings(1);
+    (settings.node_count, settings.node_config.scrub_interval_ms) = (1, 5000);
+    run_scenario_with(&settings, async |scenario| {
+        let node = scenario.cluster.get_node(1);
+        let offsets = std::collections::BTreeMap::from([(get_partition(TOPIC), 7)]);
+        append_paced_records(scenario, 0..3000).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        scenario.append_records(FORK, 3000..3100).await?;
+        scenario.client.commit_group_offsets("group", &offsets).await?;
+        // Each group takes a checkpoint by then.
+        sleep(Duration::from_secs(700)).await;
+        // The second corruption is of an idle node.
+        for record_ids in [3000..12_000, 12_000..12_000] {
+            for path in ["shards/checkpoints/0", "controller/checkpoints/0"] {
+                let (disk, path) = (node.host.get_disk(), node.get_data_path(path));
+                for position in (0..disk.read_file(&path)?.len() as u64).step_by(64) {
+                    disk.flip_bit(&path, position, 0)?;
+                }
+            }
+            append_paced_records(scenario, record_ids.clone()).await?;
+            sleep(Duration::from_secs(20)).await;
+            scenario.restart_cluster().await?;
+            scenario.check_records(TOPIC, 0..record_ids.end).await?;
+            scenario.check_records(FORK, 0..3100).await?;
+            assert_eq!(scenario.client.fetch_group_offsets("group", None).await?, offsets);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn replica_that_cannot_write_hands_over_and_blocks_no_other_shard() {
     run_scenario_with(&create_settings(6), async |scenario| {
         scenario.client.create_topic("wide", 6, &[]).await?;
