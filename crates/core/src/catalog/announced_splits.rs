@@ -33,7 +33,8 @@ impl ClusterMap {
     /// its `term_offset`.
     pub fn with_announced_split(&self, parent_id: ShardId, split: ShardSplit) -> Option<Self> {
         let announced = self.find_announced_split(parent_id);
-        if self.topology.find_pending_parent(split.child_id) != Some(parent_id)
+        let pending = self.topology.pending_splits.get(&parent_id);
+        if pending.is_none_or(|pending| pending.child_id != split.child_id)
             || announced.is_some_and(|announced| announced.term_offset >= split.term_offset)
         {
             return None;
