@@ -99,41 +99,45 @@ fn a_restore_from_before_the_store_changes_no_object_until_it_claims_the_prefix(
 #[test]
 fn old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix() {
     const INTACT_URL: &str = "s3://intact-bucket/prefix";
-    run_unsupervised(&create_settings(|_| ()), async |scenario| {
-        let (store, nodes) = (scenario.get_store(), &scenario.cluster.nodes);
-        scenario.append_evicted_records(0..300).await?;
-        let backup = scenario.back_up_cluster().await?;
-        let (resume_original, objects) = (scenario.take_volume_snapshots(), store.list_objects());
-        scenario.restore_cluster(&backup).await?;
-        scenario.run_drill().await?;
-        scenario.claim_after_drill().await?;
-        let owner_url = format!("{OBJECT_STORE_URL}/owner");
-        let claim = store.list_objects().remove(&owner_url);
-        resume_original();
-        for (url, content) in objects {
-            store.replace_object(&url, Some(content));
-        }
-        scenario.cluster.start_servers()?;
-        sleep(Duration::from_secs(30)).await;
-        scenario.cluster.wait_until_healthy().await?;
+    // The claim appears at different times between two reads.
+    for delay_s in [30, 34, 38, 42] {
+        run_unsupervised(&create_settings(|_| ()), async |scenario| {
+            let (store, nodes) = (scenario.get_store(), &scenario.cluster.nodes);
+            scenario.append_evicted_records(0..300).await?;
+            let backup = scenario.back_up_cluster().await?;
+            let (resume_original, objects) =
+                (scenario.take_volume_snapshots(), store.list_objects());
+            scenario.restore_cluster(&backup).await?;
+            scenario.run_drill().await?;
+            scenario.claim_after_drill().await?;
+            let owner_url = format!("{OBJECT_STORE_URL}/owner");
+            let claim = store.list_objects().remove(&owner_url);
+            resume_original();
+            for (url, content) in objects {
+                store.replace_object(&url, Some(content));
+            }
+            scenario.cluster.start_servers()?;
+            sleep(Duration::from_secs(delay_s)).await;
+            scenario.cluster.wait_until_healthy().await?;
 
-        for (url, content) in store.list_objects() {
-            store.replace_object(&url.replace(OBJECT_STORE_URL, INTACT_URL), Some(content));
-        }
-        scenario.cluster.isolate_node(&nodes[0]);
-        store.replace_object(&owner_url, claim);
-        sleep(CLAIM_TAKEOVER_DURATION).await;
-        for node in nodes {
-            ensure!(node.host.get_stop_reason().is_some(), "node {} runs", node.get_id());
-            expect_superseded(node).await?;
-            node.start_server()?;
-            expect_superseded(node).await?;
-        }
+            for (url, content) in store.list_objects() {
+                store.replace_object(&url.replace(OBJECT_STORE_URL, INTACT_URL), Some(content));
+            }
+            scenario.cluster.isolate_node(&nodes[0]);
+            store.replace_object(&owner_url, claim);
+            sleep(CLAIM_TAKEOVER_DURATION).await;
+            for node in nodes {
+                ensure!(node.host.get_stop_reason().is_some(), "node {} runs", node.get_id());
+                expect_superseded(node).await?;
+                node.start_server()?;
+                expect_superseded(node).await?;
+            }
 
-        scenario.cluster.get_network().heal_links(1.0);
-        nodes.iter().try_for_each(|node| restart_with_url(node, Some(INTACT_URL)))?;
-        scenario.restart_client().append_evicted_records(300..600).await
-    });
+            scenario.cluster.get_network().heal_links(1.0);
+            nodes.iter().try_for_each(|node| restart_with_url(node, Some(INTACT_URL)))?;
+            scenario.restart_client().append_evicted_records(300..600).await
+        });
+    }
 }
 
 #[test]
