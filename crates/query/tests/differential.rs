@@ -83,7 +83,7 @@ const FORMS: [&str; 31] = [
 ];
 /// `{r}` is an expression of one record, `{a}` and `{b}` one of that table, `{g}` one of a group,
 /// `{w}` one with a window, and `{s}` one of the columns `x` and `y`. Each result is determined.
-const STATEMENTS: [&str; 29] = [
+const STATEMENTS: [&str; 33] = [
     "SELECT {r}, {r} FROM a WHERE {r}",
     "SELECT offset, partition FROM a WHERE key = {c} AND {r}",
     "SELECT offset, partition FROM a WHERE offset > {c} AND partition IN ({c}, {c})",
@@ -112,6 +112,10 @@ const STATEMENTS: [&str; 29] = [
     "SELECT count(*) FROM (SELECT {r} FROM a UNION SELECT {r} FROM b)",
     "SELECT timestamp AS t, offset FROM a UNION SELECT offset, timestamp FROM b ORDER BY timestamp, 2 LIMIT 5",
     "SELECT json_array((SELECT value -> 'x' FROM b WHERE b.offset = a.offset AND partition)) FROM a",
+    "SELECT {s} FROM (SELECT {r} AS x, json_type(value, '$.x') || {r} AS y, offset, partition FROM a) WHERE offset < 5 AND NOT partition",
+    "SELECT {s} FROM (SELECT DISTINCT {r} || '' AS x, iif(json_valid(value), json_array_length(value, '$.x'), 0) AS y FROM a) WHERE {s}",
+    "SELECT x, y FROM (SELECT CAST({r} AS NUMERIC) AS x FROM a) JOIN (SELECT CAST({r} AS NUMERIC) AS y FROM b) ON x = y",
+    "SELECT {s} FROM (SELECT CAST({r} AS NUMERIC) AS x, {r} AS y, key FROM a) WHERE key = x OR key = y OR {s}",
     "SELECT sum(json_array_length(value, '$.x')) FILTER (WHERE json_valid(value) AND ({r})) FROM a",
 ];
 

@@ -232,3 +232,28 @@ fn invalid_json_is_null_and_counted() {
     assert!(read_count > 0);
     assert_eq!((&*table.rows[0][0], table.invalid_json_count), ("Integer(0)", read_count as u64));
 }
+
+#[test]
+fn subquery_with_json_type_keeps_no_valid_document() {
+    let sql =
+        "SELECT count(*) FROM (SELECT json_type(value, '$.lane') AS t FROM a) WHERE t = 'text'";
+    let (table, _) = run_query(sql, 30_000).unwrap();
+    assert_eq!(table.rows, run_query("SELECT 90000", 1).unwrap().0.rows);
+    let error = run_query(&sql.replace("value", "key"), 10).map(drop).unwrap_err();
+    assert!(error.to_string().contains("malformed JSON"), "{error}");
+}
+
+#[test]
+fn oid_is_an_alias_and_no_row_id() {
+    for sql in [
+        "SELECT CAST(timestamp AS INT) AS oid FROM a WHERE oid > 15 ORDER BY -oid",
+        "SELECT timestamp AS oid FROM a WHERE oid > (SELECT 15) ORDER BY -oid",
+    ] {
+        let expected = run_query(&sql.replace("oid", "id"), 3).unwrap().0.rows;
+        assert_eq!(run_query(sql, 3).unwrap().0.rows, expected, "{sql}");
+    }
+    for sql in ["SELECT oid FROM a", "SELECT a.offset FROM a, b WHERE a.oid = 1"] {
+        let error = run_query(sql, 3).map(drop).unwrap_err();
+        assert!(error.to_string().contains("no such column"), "{error}");
+    }
+}

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArguments, Ident, InTarget, Visit, visit_expressions,
-    visit_expressions_mut,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+    InTarget, Visit, visit_expressions, visit_expressions_mut,
 };
 use sqlparser::parser::Parser;
 
@@ -124,6 +124,29 @@ pub(super) fn can_fail(expression: &Expr) -> bool {
     let others = ["array", "extract", "group_array", "group_object", "object", "quote", "valid"];
     matches!(expression, Expr::Like { escape_char: Some(e), .. } if !matches!(**e, Expr::Value(_)))
         || get_json_operation(expression).is_some_and(|name| !others.contains(&name.as_str()))
+}
+
+/// The document of a call that returns no JSON, and fails for a record only if its column is no JSON.
+pub(super) fn find_inspected_column<'a>(log: &LogReference, call: &'a Expr) -> Option<&'a Expr> {
+    get_json_operation(call).filter(|name| matches!(name.as_str(), "type" | "array_length"))?;
+    let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = call else {
+        return None;
+    };
+    let mut arguments = list.args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expression)) => Some(expression),
+        _ => None,
+    });
+    let document = arguments.next()?.filter(|document| log.find_column(document).is_some());
+    document.filter(|_| arguments.all(|path| matches!(path, Some(Expr::Value(_)))))
+}
+
+/// Returns a copy of `call` with another first argument.
+pub(super) fn replace_document(call: &Expr, document: Expr) -> Expr {
+    let mut call = call.clone();
+    if let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = &mut call {
+        list.args[0] = FunctionArg::Unnamed(FunctionArgExpr::Expr(document));
+    }
+    call
 }
 
 /// Whether its value can differ for each record although it has no column.

@@ -15,8 +15,9 @@ use sqlparser::ast::{
 };
 
 use super::expressions::{
-    LogReference, can_fail, get_function_name, has_expression, is_aggregate, is_random,
-    is_scalar_form, join_conjuncts, parse_template, reads_subtype, sets_subtype, split_conjuncts,
+    LogReference, can_fail, find_inspected_column, get_function_name, has_expression, is_aggregate,
+    is_random, is_scalar_form, join_conjuncts, parse_template, reads_subtype, replace_document,
+    sets_subtype, split_conjuncts,
 };
 use super::{COLUMNS, Fragment, GENERATED_PREFIX, generate_name};
 
@@ -34,6 +35,8 @@ struct Column {
     sql: String,
     /// Empty unless it is a column of the log or a cast. No type converts a value then.
     type_name: &'static str,
+    /// The table's column then has no type, since `NUMERIC` would store 5.0 as 5.
+    is_numeric_cast: bool,
     /// The aggregate that combines its values, if it is a partial aggregate.
     merge_function: Option<&'static str>,
 }
@@ -43,6 +46,8 @@ struct Lowering<'a> {
     is_grouped: bool,
     /// Without `GROUP BY`, an aggregation of no record evaluates the other expressions for nulls.
     moves_only_columns: bool,
+    /// SQLite evaluates a result column only for the rows that pass the later filters.
+    has_later_filter: bool,
     columns: Vec<Column>,
     /// What a grouped fragment computes from each record. SQLite would otherwise sort whole values,
     /// and parse each one again after the sort.
@@ -68,17 +73,10 @@ fn format_input_name(index: usize) -> String {
     format!("input{index}")
 }
 
-/// The fragment's column, if `expression` is a result of [`Lowering::add_scalar`].
+/// The fragment's column, if `expression` is a result of [`Lowering::add_column`].
 fn find_generated_name(expression: &Expr) -> Option<Expr> {
-    match expression {
-        Expr::Identifier(name) if name.value.starts_with(GENERATED_PREFIX) => {
-            Some(expression.clone())
-        }
-        Expr::Cast { expr, .. } => {
-            matches!(**expr, Expr::Identifier(_)).then(|| find_generated_name(expr))?
-        }
-        _ => None,
-    }
+    matches!(expression, Expr::Identifier(name) if name.value.starts_with(GENERATED_PREFIX))
+        .then(|| expression.clone())
 }
 
 fn remove_parentheses(expression: &Expr) -> &Expr {
@@ -108,16 +106,15 @@ fn is_distinct(function: &Function) -> bool {
 }
 
 impl Lowering<'_> {
-    /// Returns a reference to the new column, which has the affinity of `expression`.
-    fn add_scalar(&mut self, expression: &Expr) -> Expr {
-        let column = self.add_column(expression, None);
-        match remove_parentheses(expression).clone() {
-            // A second cast changes no value.
-            Expr::Cast { kind, data_type, format, .. } if find_cast_type(expression).is_none() => {
-                Expr::Cast { kind, expr: column.into(), data_type, format }
-            }
-            _ => column,
-        }
+    /// The fragment evaluates `call` for valid documents, and returns the others, for which the final
+    /// statement does. So it fails only for a row that passes the later filters.
+    fn defer_failure(&mut self, call: &Expr, document: &Expr) -> Expr {
+        let select_document = |choices| {
+            parse_template(&format!("iif(json_valid(x, 10), {choices})"), &[("x", document)])
+        };
+        let result = self.add_column(&replace_document(call, select_document("x, NULL")), None);
+        let failure = replace_document(call, self.add_column(&select_document("NULL, x"), None));
+        parse_template("coalesce(x, y)", &[("x", &result), ("y", &failure)])
     }
 
     fn add_input(&mut self, expression: &Expr) -> Expr {
@@ -131,6 +128,7 @@ impl Lowering<'_> {
         Expr::Identifier(Ident::new(format_input_name(index)))
     }
 
+    /// Returns a reference to the new column, which has the affinity of `expression`.
     fn add_column(&mut self, expression: &Expr, merge_function: Option<&'static str>) -> Expr {
         let sql = match self.is_grouped && merge_function.is_none() {
             true => self.add_input(expression).to_string(),
@@ -140,7 +138,9 @@ impl Lowering<'_> {
         let type_name = type_name.or_else(|| find_cast_type(expression)).unwrap_or("");
         let index = self.columns.iter().position(|column| column.sql == sql);
         let index = index.filter(|_| !is_random(expression)).unwrap_or_else(|| {
-            self.columns.push(Column { sql, type_name, merge_function });
+            let is_cast = matches!(remove_parentheses(expression), Expr::Cast { .. });
+            let is_numeric_cast = is_cast && type_name.is_empty();
+            self.columns.push(Column { sql, type_name, is_numeric_cast, merge_function });
             self.columns.len() - 1
         });
         Expr::Identifier(generate_name(index))
@@ -234,13 +234,20 @@ impl VisitorMut for Lowering<'_> {
     fn pre_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<()> {
         match &*expression {
             Expr::Tuple(_) => {}
-            _ if self.log.can_evaluate(expression) => {
+            _ if self.has_later_filter
+                && let Some(document) = find_inspected_column(self.log, expression) =>
+            {
+                *expression = self.defer_failure(expression, document);
+            }
+            _ if self.log.can_evaluate(expression)
+                && !(self.has_later_filter && has_expression(expression, can_fail)) =>
+            {
                 let is_moved = match self.moves_only_columns {
                     true => self.log.find_column(expression).is_some(),
                     false => self.log.has_column(expression) || is_random(expression),
                 };
                 if is_moved {
-                    *expression = self.add_scalar(expression);
+                    *expression = self.add_column(expression, None);
                 }
             }
             Expr::Function(function)
@@ -353,6 +360,26 @@ fn preserves_names(log: &LogReference, projection: &[SelectItem], order: &[Order
     !projection.iter().any(is_shadowed) && order.iter().all(is_name)
 }
 
+/// Returns a subquery whose columns have the affinities that those of `table_name` cannot have.
+/// SQLite builds no automatic index on an expression, but does on such a column, since the limit keeps
+/// the subquery from being flattened.
+fn format_subquery(columns: &[Column], table_name: &Ident) -> Option<String> {
+    let lacks_type = |c: &Column| c.type_name.is_empty() && c.merge_function.is_none();
+    let format_item = |(name, column): (Ident, &Column)| match column {
+        // A second cast changes no value.
+        Column { is_numeric_cast: true, .. } => format!("CAST({name} AS NUMERIC) AS {name}"),
+        _ if lacks_type(column) => format!("+{name} AS {name}"),
+        _ => name.to_string(),
+    };
+    let items = Vec::from_iter((0..).map(generate_name).zip(columns).map(format_item));
+    let mut sql = format!("SELECT {} FROM {table_name}", items.join(", "));
+    if columns.iter().any(|column| column.is_numeric_cast) {
+        // Only in a compound does SQLite give a cast an affinity that stores 5.0 as it is.
+        sql += &format!(" UNION ALL SELECT {} WHERE 0", vec!["NULL"; items.len()].join(", "));
+    }
+    columns.iter().any(lacks_type).then(|| format!("({sql} LIMIT -1)"))
+}
+
 /// With `None`, nothing is changed.
 pub(super) fn lower_select(
     log: &LogReference,
@@ -381,6 +408,7 @@ pub(super) fn lower_select(
         log,
         is_grouped: false,
         moves_only_columns: false,
+        has_later_filter: false,
         columns: Vec::new(),
         inputs: Vec::new(),
     };
@@ -396,10 +424,10 @@ pub(super) fn lower_select(
         (has_function(&|f| f.over.is_some()), has_function(&is_distinct));
     let (is_aggregation, has_filter) =
         (has_groups || has_function(&is_aggregate), has_function(&|f| f.filter.is_some()));
-    // SQLite evaluates a result column only for the rows that pass the later filters.
-    let has_later_filter = select.selection.is_some() || (is_nested && !is_aggregation);
+    lowering.has_later_filter = select.selection.is_some() || (is_nested && !is_aggregation);
+    let can_defer = |part: &Expr| !is_aggregation && find_inspected_column(log, part).is_some();
     if has_part(&|part| !is_scalar_form(part))
-        || (has_later_filter && has_part(&can_fail))
+        || (lowering.has_later_filter && has_part(&|part| can_fail(part) && !can_defer(part)))
         || (is_nested && reads_subtypes && has_part(&sets_subtype))
     {
         return None;
@@ -432,16 +460,7 @@ pub(super) fn lower_select(
         let sql = format!("SELECT {} FROM ({} LIMIT -1)", expressions.join(", "), fragment.sql);
         Fragment { sql, ..fragment }
     };
-    // A table's column always has an affinity, and SQLite builds no automatic index on `+name`. It does
-    // on a subquery's column, and the limit keeps that subquery from being flattened.
-    let lacks_affinity = |c: &Column| c.type_name.is_empty() && c.merge_function.is_none();
-    if lowering.columns.iter().any(lacks_affinity) {
-        let items = Vec::from_iter(columns.clone().map(|(name, c)| {
-            format!("{}{name} AS {name}", if lacks_affinity(c) { "+" } else { "" })
-        }));
-        fragment.subquery_sql =
-            Some(format!("(SELECT {} FROM {} LIMIT -1)", items.join(", "), fragment.table_name));
-    }
+    fragment.subquery_sql = format_subquery(&lowering.columns, &fragment.table_name);
     fragment.columns = columns.map(|(name, c)| format!("{name} {}", c.type_name)).collect();
 
     if lowering.is_grouped {

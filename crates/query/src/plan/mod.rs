@@ -112,6 +112,17 @@ struct Planner {
     /// It compares names, and lowering changes that of an expression without an alias.
     has_natural_join: bool,
     reads_subtypes: bool,
+    /// SQLite takes that name for the row ID of a fragment's table, even if it is an alias.
+    has_oid: bool,
+}
+
+fn is_oid(expression: &Expr) -> bool {
+    let name = match expression {
+        Expr::Identifier(name) => Some(name),
+        Expr::CompoundIdentifier(parts) => parts.last(),
+        _ => None,
+    };
+    name.is_some_and(|name| name.value.eq_ignore_ascii_case("oid"))
 }
 
 fn has_unnamed_expression(log: &LogReference, select: &Select) -> bool {
@@ -136,9 +147,10 @@ impl Planner {
         *name = vec![fragment.table_name.clone()].into();
         *alias =
             Some(TableAlias { explicit: true, name: log.qualifier, columns: Vec::new(), at: None });
-        if let Some(Expr::Subquery(subquery)) =
-            fragment.subquery_sql.as_ref().map(|sql| parse_template(sql, &[]))
-        {
+        // A subquery has no row ID.
+        let plain_sql = self.has_oid.then(|| format!("(SELECT * FROM {})", fragment.table_name));
+        let subquery_sql = fragment.subquery_sql.clone().or(plain_sql);
+        if let Some(Expr::Subquery(subquery)) = subquery_sql.map(|sql| parse_template(&sql, &[])) {
             let alias = alias.take();
             *table = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
         }
@@ -249,6 +261,7 @@ pub(crate) fn create_plan(connection: &Connection, sql: &str) -> Result<Plan> {
         allows_lowering: !has_collation,
         has_natural_join,
         reads_subtypes: has_expression(&query, reads_subtype),
+        has_oid: has_expression(&query, is_oid),
     };
     let _ = query.visit(&mut planner);
     Ok(Plan { columns, fragments: planner.fragments, final_sql: query.to_string() })
@@ -265,8 +278,8 @@ mod tests {
             "SELECT 1 FROM (SELECT ID AS id FROM a) JOIN (SELECT ID AS id FROM b) USING (id)";
         let lookup = "SELECT (SELECT offset FROM b WHERE ID = id) FROM (SELECT ID AS id FROM a)";
         let extraction = "value ->> 'id'";
-        for (sql, id) in [(join, extraction), (join, "CAST(key AS INTEGER)"), (lookup, extraction)]
-        {
+        let casts = [(join, "CAST(key AS INTEGER)"), (join, "CAST(key AS NUMERIC)")];
+        for (sql, id) in [(join, extraction), (lookup, extraction)].into_iter().chain(casts) {
             let sql = sql.replace("ID", id);
             let connection = Connection::open_in_memory().unwrap();
             let plan = create_plan(&connection, &sql).unwrap();
