@@ -171,7 +171,9 @@ def _flush_at_exit() -> bool:
     try:
         raise_unreported_failures(None)
     except DeliveryError:
-        traceback.print_exc()
+        # The program can have closed its standard error.
+        with contextlib.suppress(OSError, ValueError):
+            traceback.print_exc()
     return is_lost
 
 

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import functools
+import sys
 import threading
 from concurrent.futures import Future
 from typing import Any
@@ -17,6 +18,8 @@ from forklog.models import AppendReceipt
 POLL_TIMEOUT_S = 0.01
 # A flush does not notice the reports that the polling thread serves until its timeout.
 _FLUSH_TIMEOUT_S = 0.001
+# These read a future's error without returning it to the program.
+_FORWARDING_MODULES = ("asyncio.futures", "concurrent.futures._base")
 
 
 class Delivery(Future[AppendReceipt]):
@@ -34,7 +37,10 @@ class Delivery(Future[AppendReceipt]):
     def exception(self, timeout: float | None = None) -> BaseException | None:
         if error := super().exception(timeout):
             with contextlib.suppress(IndexError):
-                self._uninformed_handles.pop().record_observation()
+                if sys._getframe(1).f_globals.get("__name__") in _FORWARDING_MODULES:
+                    self._uninformed_handles[0].record_forwarding(error)
+                else:
+                    self._uninformed_handles.pop().record_observation(error)
         return error
 
     def result(self, timeout: float | None = None) -> AppendReceipt:

@@ -30,6 +30,8 @@ class HandleFailures:
         self._record_count = self._own_record_count = 0
         # The own records whose futures have returned their errors.
         self._observed_count = 0
+        # The other errors that the standard library has read. An `await` can still raise them.
+        self._forwarded_errors: set[BaseException] = set()
         self._first_error: ForklogError | None = None
         self._first_own_error: ForklogError | None = None
         with _lock:
@@ -50,10 +52,19 @@ class HandleFailures:
                     handle._record_count += 1
                     handle._first_error = handle._first_error or error
 
-    def record_observation(self) -> None:
+    def record_observation(self, error: BaseException) -> None:
         """Call it once for a record whose future has returned its error."""
         with _lock:
             self._observed_count += 1
+            self._forwarded_errors.discard(error)
+
+    def record_forwarding(self, error: BaseException) -> None:
+        with _lock:
+            self._forwarded_errors.add(error)
+
+    def _count_observed_errors(self) -> int:
+        raised_count = sum(error.__traceback__ is not None for error in self._forwarded_errors)
+        return self._observed_count + raised_count
 
     def raise_failures(self, *, includes_other_handles: bool) -> None:
         with _lock:
@@ -84,7 +95,9 @@ class HandleFailures:
 def has_unobserved_failures() -> bool:
     """Whether a record has a failure that no handle, future or client has returned."""
     with _lock:
-        return any(item._observed_count < item._own_record_count for item in _unreported_handles)
+        return any(
+            item._count_observed_errors() < item._own_record_count for item in _unreported_handles
+        )
 
 
 def raise_unreported_failures(api: HttpApi | None) -> None:

@@ -41,6 +41,10 @@ def test_query_leaves_a_failure_to_flush_and_close(cluster: Cluster, topic: str)
         ("with contextlib.suppress(forklog.DeliveryError): append().result()", 0),
         ("with contextlib.suppress(forklog.DeliveryError): append(); topic.flush()", 0),
         ("append().exception(); append()", 120),
+        ("append(); sys.stderr.close()", 120),
+        ("asyncio.run(wait_for_record())", 120),
+        ("with contextlib.suppress(forklog.DeliveryError): asyncio.run(await_record())", 0),
+        ("futures.wait([f := append()]); futures.wait([f], None, futures.FIRST_EXCEPTION)", 120),
         (
             "child = multiprocessing.get_context('fork').Process(target=append); "
             "child.start(); child.join(); sys.exit(child.exitcode)",
@@ -53,12 +57,15 @@ def test_unseen_failure_sets_the_exit_status(
 ) -> None:
     path = tmp_path / "output"
     script = f"""
-import atexit, contextlib, functools, multiprocessing, sys
+import asyncio, atexit, contextlib, functools, multiprocessing, sys
+from concurrent import futures
 output = open({str(path)!r}, "w")
 atexit.register(output.write, "cleaned up")
 import forklog
 topic = forklog.Client({cluster.bootstrap_servers!r}, client_id="service").get_topic({topic!r})
 append = functools.partial(topic.append_record, "refused", timestamp_ms={REFUSED_TIMESTAMP_MS})
+async def wait_for_record(): await asyncio.wait([asyncio.wrap_future(append())])
+async def await_record(): await asyncio.wrap_future(append())
 {statement}
 """
     command, directory = [sys.executable, "-c", script], Path(forklog.__file__).parents[1]
@@ -66,7 +73,8 @@ append = functools.partial(topic.append_record, "refused", timestamp_ms={REFUSED
         command, cwd=directory, capture_output=True, text=True, timeout=TIMEOUT_S
     )
     assert result.returncode == expected_status, result.stderr
-    assert not expected_status or "records were not acknowledged" in result.stderr
+    is_reported = expected_status and "close" not in statement
+    assert not is_reported or "records were not acknowledged" in result.stderr
     assert path.read_text() == "cleaned up"
 
 
