@@ -107,7 +107,7 @@ function createTiles(status, samples) {
       "fork",
       "Held by forks",
       sumNodes("fork_held_bytes"),
-      `of ${sumNodes("disk_used_bytes")} on disk; the last minutes are not counted yet`,
+      `of ${sumNodes("disk_used_bytes")} on disk`,
     ],
   ];
   return tiles.map(([color, label, value, note]) =>

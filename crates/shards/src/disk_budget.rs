@@ -50,6 +50,8 @@ struct ShardSample {
     unsealed_bytes: u64,
     /// The part that no topic retains.
     held_bytes: u64,
+    /// The other batches that no segment has yet.
+    unsealed_tail_bytes: u64,
     catalog_index: u64,
     topics: Vec<TopicSample>,
 }
@@ -77,7 +79,15 @@ fn sample_shard(shard: &Shard, map: &ClusterMap) -> ShardSample {
         }
     }
     let catalog_index = shard.get_min_catalog_index();
-    ShardSample { segment_bytes, unsealed_bytes, held_bytes, catalog_index, topics }
+    let unsealed_tail_bytes = shard.count_unsealed_bytes().saturating_sub(unsealed_bytes);
+    ShardSample {
+        segment_bytes,
+        unsealed_bytes,
+        held_bytes,
+        unsealed_tail_bytes,
+        catalog_index,
+        topics,
+    }
 }
 
 #[derive(Default)]
@@ -87,6 +97,8 @@ struct DiskMeter {
     appended_bytes: BTreeMap<(ShardId, TopicId), u64>,
     /// What the forked topics have appended since the pin budget was exhausted.
     excess_bytes: u64,
+    /// The forecast's `held_bytes` omit these.
+    unsealed_tail_bytes: u64,
 }
 
 impl DiskMeter {
@@ -96,6 +108,7 @@ impl DiskMeter {
         directory: &DirectorySize,
         forked_ids: &[TopicId],
     ) {
+        self.unsealed_tail_bytes = samples.iter().map(|(_, s)| s.unsealed_tail_bytes).sum();
         let previous_counts = std::mem::take(&mut self.appended_bytes);
         self.topics.values_mut().for_each(|usage| (usage.retained_bytes, usage.log_count) = (0, 0));
         for (shard_id, sample) in samples {
@@ -181,11 +194,12 @@ impl DiskMeter {
 fn publish_report(
     service: &ShardService,
     forecast: &DiskForecast,
-    used_bytes: u64,
+    (used_bytes, unsealed_tail_bytes): (u64, u64),
     trend: &FreeSpaceTrend,
     forked_ids: &[TopicId],
 ) {
-    let DiskForecast { limit_bytes, held_bytes: fork_held_bytes, .. } = *forecast;
+    let (limit_bytes, fork_held_bytes) =
+        (forecast.limit_bytes, forecast.held_bytes + unsealed_tail_bytes);
     let is_over_fork_budget =
         !service.router.get_status().is_empty() && !forecast.can_pin(forked_ids.iter());
     let (is_full, is_low) = (trend.is_full(limit_bytes), trend.is_low(limit_bytes));
@@ -321,7 +335,8 @@ pub(crate) async fn measure_disk(service: Arc<ShardService>) {
                     let margin_bytes = forecast.limit_bytes / 100 * HYSTERESIS_PERCENT;
                     forecast.free_bytes = forecast.free_bytes.saturating_sub(margin_bytes);
                 }
-                publish_report(&service, &forecast, used_bytes, &trend, &forked_ids.load());
+                let byte_counts = (used_bytes, meter.unsealed_tail_bytes);
+                publish_report(&service, &forecast, byte_counts, &trend, &forked_ids.load());
                 if !service.disk_report.load().is_over_fork_budget
                     || is_exhausted_by_splits(&service, &forecast, &forked_ids.load_full()).await
                 {

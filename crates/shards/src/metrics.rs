@@ -73,7 +73,7 @@ fn register_gauges(registry: &mut Registry, service: &ShardService) {
             "The files in data_dir, also those that wait to be freed",
             disk.used_bytes,
         ),
-        ("fork_held_bytes", "Chunks that only pins and tails hold", disk.fork_held_bytes),
+        ("fork_held_bytes", "Batches that only pins and tails hold", disk.fork_held_bytes),
         (
             "pin_budget_exhausted",
             "1 while forks are refused for disk space",

@@ -216,6 +216,12 @@ impl Shard {
         self.log_count * LOG_BYTES + self.chunk_count * CHUNK_BYTES + upload_bytes as u64
     }
 
+    /// The batch bytes of all logs that no segment has yet.
+    pub fn count_unsealed_bytes(&self) -> u64 {
+        let logs = self.dirty_logs.iter().filter_map(|&log_id| self.get_log(log_id));
+        logs.map(Log::count_unsealed_bytes).sum()
+    }
+
     /// A counter of the bytes appended to a topic. It starts again when the replica is restored.
     pub fn count_appended_bytes(&self, topic_id: TopicId) -> u64 {
         let logs = self.get_logs(topic_id).iter();
