@@ -155,6 +155,8 @@ define_features! {
     AbandonedSplits since 7,
     /// A child's leader announces its split to the nodes while the controller does not record it.
     AnnouncedSplits since 7,
+    /// The object command `ReplaceManifest`.
+    RepackedManifests since 7,
     /// A node's report has its saturated links and its replicas that cannot write.
     BottleneckReports since 7,
 }

@@ -35,6 +35,9 @@ pub enum ObjectCommand {
     ForgetObjects { object_ids: Vec<ObjectId> } = 4,
     /// Like `FenceUploads`, and records the epoch if it is the shard's first. Since protocol version 5.
     StartUploads { time_ms: i64 } = 5,
+    /// Replaces `manifest`, if the log still has it, with the one at `range`. That lists the same chunks,
+    /// all in objects of its own epoch, since a sweep takes the old one's objects for unused.
+    ReplaceManifest { log_id: LogId, manifest: Chunk, range: ObjectRange } = 6,
 }
 
 /// For each log that may have a chunk to upload, the offset below which it has none. It is derived
@@ -75,6 +78,9 @@ impl Shard {
             ObjectCommand::CommitUpload { chunks } => self.commit_upload(chunks),
             ObjectCommand::FoldChunks { log_id, chunks, range } => {
                 self.fold_chunks(log_id, &chunks, range)
+            }
+            ObjectCommand::ReplaceManifest { log_id, manifest, range } => {
+                self.replace_manifest(log_id, manifest, range)
             }
             ObjectCommand::QueueObjects { time_ms, object_ids } => {
                 object_ids.into_iter().for_each(|id| objects.queue_object(id, time_ms, changes))
@@ -288,6 +294,17 @@ impl Shard {
             }
         }
         None
+    }
+
+    fn replace_manifest(&mut self, log_id: LogId, manifest: Chunk, range: ObjectRange) {
+        if let Some(previous) = manifest.object.filter(|_| manifest.is_manifest())
+            && self.objects.can_commit(range.object_id)
+            && self.find_chunk(log_id, manifest.base_offset) == Some(manifest)
+        {
+            self.replace_chunks(log_id, Chunk { object: Some(range), ..manifest });
+            self.objects.release_object(previous.object_id, false, &mut self.changes);
+            self.objects.set_state(range.object_id, Some(ObjectState::Manifest), &mut self.changes);
+        }
     }
 
     fn fold_chunks(&mut self, log_id: LogId, chunks: &[Chunk], range: ObjectRange) {

@@ -46,6 +46,12 @@ fn is_throttled<T>(result: &Result<T>) -> bool {
     result.as_ref().is_err_and(|error| error.is(THROTTLED))
 }
 
+impl Tiering {
+    pub(super) fn get_max_object_bytes(&self) -> u64 {
+        TARGET_OBJECT_BYTES.min(self.upload_memory_bytes * 3 / 8)
+    }
+}
+
 /// What one round of uploads passes to the next.
 struct UploadState {
     next_log_id: LogId,
@@ -154,7 +160,7 @@ impl ShardLeader {
         let results: Vec<_> = uploads.collect().await;
         let has_progress = results.iter().any(Result::is_ok);
         if has_progress {
-            *target_bytes = self.get_max_target_bytes().min(*target_bytes * 4);
+            *target_bytes = self.tiering.get_max_object_bytes().min(*target_bytes * 4);
             *throttling_delay = PASS_INTERVAL;
         } else if was_throttled.into_inner() {
             *throttling_delay = MAX_THROTTLING_DELAY.min(*throttling_delay * 2);
@@ -163,10 +169,6 @@ impl ShardLeader {
         }
         results.into_iter().collect::<Result<()>>()?;
         Ok(pending.next_log_id.map_or(first_log_id != FIRST_LOG_ID, |_| has_progress))
-    }
-
-    fn get_max_target_bytes(&self) -> u64 {
-        TARGET_OBJECT_BYTES.min(self.tiering.upload_memory_bytes * 3 / 8)
     }
 
     async fn wait_until_owner(&self, min_duration: Duration) {
@@ -179,7 +181,7 @@ impl ShardLeader {
     async fn repeat_uploads(&self) {
         let mut state = UploadState {
             next_log_id: FIRST_LOG_ID,
-            target_bytes: self.get_max_target_bytes(),
+            target_bytes: self.tiering.get_max_object_bytes(),
             throttling_delay: PASS_INTERVAL,
         };
         let mut delay = Duration::ZERO;

@@ -5,7 +5,7 @@ use forklog_core::shard::Chunk;
 use forklog_core::{LogId, TopicId};
 
 /// From this size on, a log's chunks share no object with those of other logs.
-const MIN_UNPACKED_BYTES: u64 = 2 << 20;
+pub(super) const MIN_UNPACKED_BYTES: u64 = 2 << 20;
 
 pub(super) type PlannedObject = Vec<(LogId, Chunk)>;
 
@@ -14,7 +14,7 @@ pub(super) fn count_bytes(chunks: &[(LogId, Chunk)]) -> u64 {
 }
 
 /// Splits `chunks` into parts that have at least `target_bytes`, except for the last.
-fn split_chunks(
+pub(super) fn split_chunks(
     chunks: &[(LogId, Chunk)],
     target_bytes: u64,
 ) -> impl Iterator<Item = &[(LogId, Chunk)]> {

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use forklog_cluster::protocol::{CommitUpload, UploadChunks};
 use forklog_cluster::{Result, TrafficClass};
-use forklog_core::shard::{Chunk, ObjectId, Shard};
+use forklog_core::shard::{Chunk, ObjectId, ObjectRange, Shard};
 use forklog_core::{LogId, ShardId};
 use forklog_objects::get_extent;
 
 use super::object_lengths::is_chunk_stored;
+use super::state::Tiering;
 use super::upload::write_chunks;
 use crate::service::ShardService;
 
@@ -41,15 +42,24 @@ pub(super) fn plan_replacement(
     (!chunks.is_empty()).then_some(UploadChunks { shard_id, epoch, chunks })
 }
 
+/// Fails unless another node finds the whole object that holds `chunks`.
+pub(super) async fn confirm_upload(
+    tiering: &Tiering,
+    shard_id: ShardId,
+    chunks: &[(LogId, Chunk, ObjectRange)],
+) -> Result<()> {
+    let extents = chunks.iter().filter_map(|&(_, chunk, range)| {
+        get_extent(&Chunk { object: Some(range), ..chunk }).map(|(id, range)| (id, range.end))
+    });
+    tiering.confirm_lengths(shard_id, extents.max()).await
+}
+
 /// The commit releases the old object, so another node must find the new one.
 pub(super) async fn commit_replacement(
     service: &ShardService,
     request: CommitUpload,
 ) -> Result<()> {
-    let extents = request.chunks.iter().filter_map(|&(_, chunk, range)| {
-        get_extent(&Chunk { object: Some(range), ..chunk }).map(|(id, range)| (id, range.end))
-    });
-    service.get_tiering()?.confirm_lengths(request.shard_id, extents.max()).await?;
+    confirm_upload(service.get_tiering()?, request.shard_id, &request.chunks).await?;
     service.cluster.call_shard_leader(TrafficClass::Production, request.shard_id, request).await
 }
 

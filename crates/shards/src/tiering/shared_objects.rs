@@ -59,11 +59,11 @@ pub(super) async fn list_inherited_objects(
     Ok(lengths)
 }
 
-async fn read_listed_objects(
+pub(super) async fn read_listed_chunks(
     tiering: &Tiering,
     shard_id: ShardId,
     (log_id, manifest): (LogId, Chunk),
-) -> Result<Vec<ObjectId>> {
+) -> Result<Vec<Chunk>> {
     let (client, range) =
         (&tiering.objects.client, manifest.object.expect("a manifest has an object"));
     let (listed_id, chunks) = client.read_manifest(shard_id, range.object_id).await?;
@@ -71,7 +71,7 @@ async fn read_listed_objects(
         let key = client.get_key(shard_id, range.object_id);
         return Err(SegmentError::Corrupt(format!("the manifest {key} lists other chunks")).into());
     }
-    Ok(chunks.iter().filter_map(|chunk| Some(chunk.object?.object_id)).collect())
+    Ok(chunks)
 }
 
 /// Removes from `unused_ids` each object that a descendant of `shard_id` refers to. References move only
@@ -98,10 +98,10 @@ pub(super) async fn keep_objects_of_descendants(
         uses.object_ids.iter().for_each(|id| _ = unused_ids.remove(id));
         // As in the shard's own sweep, one wrong response of the store must not delete an object.
         for manifest in uses.manifests.repeat(2) {
-            read_listed_objects(tiering, shard_id, manifest)
-                .await?
-                .iter()
-                .for_each(|id| _ = unused_ids.remove(id));
+            let chunks = read_listed_chunks(tiering, shard_id, manifest).await?;
+            for range in chunks.iter().filter_map(|chunk| chunk.object) {
+                unused_ids.remove(&range.object_id);
+            }
         }
         pending_ids.extend(uses.child_ids.into_iter().chain(list_known_children(shard_id)));
     }

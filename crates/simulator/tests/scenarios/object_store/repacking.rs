@@ -1,8 +1,11 @@
-//! Objects that the tails of several forks share.
+//! Objects that several logs share.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use forklog_client::OffsetQuery;
+use forklog_client::{BatchBuilder, Compression, ForkOptions, OffsetQuery, TopicPartition};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
 use super::stalls::{read_record, start_replay_node};
@@ -60,5 +63,57 @@ fn a_replay_node_reads_a_chunk_that_was_repacked_after_it_was_listed() {
         read_record(node, "kept", 0).await?;
         assert_eq!(node.get_metric("object_damaged_reads_total")?, 0);
         Ok(())
+    });
+}
+
+#[test]
+fn a_dropped_partition_leaves_the_objects_of_a_pinned_manifest() {
+    let mut settings = create_settings(|config| config.object_manifest_chunks = 2);
+    settings.spare_replay_node_count = 1;
+    run_scenario_with(&settings, async |scenario| {
+        scenario.client.create_topic("wide", 2, &[]).await?;
+        let producer = scenario.client.init_producer_id().await?;
+        // No compression changes these bytes.
+        let values: Vec<[u8; 128]> = StdRng::seed_from_u64(1).random_iter().take(200).collect();
+        for (index, value) in (0..).zip(&values) {
+            let batch =
+                create_batch(producer, index * 5, i64::from(index * 5)..i64::from(index * 5 + 5));
+            scenario.append_batch(&get_partition("wide"), &batch).await?;
+            let mut builder = BatchBuilder::new();
+            builder.append_record(0, None, Some(&value[..]), &[]);
+            let batch = builder.finish(Compression::None, producer.create_stamp(index));
+            scenario.append_batch(&TopicPartition::new("wide", 1), &batch).await?;
+        }
+        let count_stored_values = || {
+            let objects = scenario.get_store().list_objects();
+            let parts =
+                BTreeSet::from_iter(objects.values().flat_map(|content| content.windows(16)));
+            values.iter().filter(|value| parts.contains(&value[32..48])).count()
+        };
+        sleep(TIMEOUT).await;
+        let objects = scenario.get_store().list_objects();
+        ensure!(objects.values().any(|content| content.starts_with(b"FLOGMNFT")));
+        ensure!(count_stored_values() > values.len() / 2);
+        let options = ForkOptions { partitions: Some(vec![0]), ..ForkOptions::new("wide") };
+        scenario.client.create_fork(FORK, &options).await?;
+        let node = start_replay_node(scenario).await?;
+        let connection = scenario.connect(node).await?;
+        read_record(node, FORK, 999).await?;
+        scenario.client.delete_topic("wide").await?;
+        for _ in 0..2 * TIMEOUT.as_secs() {
+            // It keeps the replaced manifests in the replay node's shard cache.
+            connection.list_offset(&get_partition(FORK), OffsetQuery::Latest).await?;
+            sleep(Duration::from_secs(1)).await;
+        }
+        let objects = scenario.get_store().list_objects();
+        assert_eq!(count_stored_values(), 0);
+        read_record(node, FORK, 0).await?;
+        assert_eq!(node.get_metric("object_damaged_reads_total")?, 0);
+        scenario.restart_cluster().await?;
+        scenario.check_records(FORK, 0..1000).await?;
+        sleep(TIMEOUT).await;
+        ensure!(scenario.get_store().list_objects() == objects, "a manifest was repacked again");
+        scenario.client.delete_topic(FORK).await?;
+        scenario.cluster.wait_until_objects_are_deleted().await
     });
 }

@@ -1,0 +1,20 @@
+# A manifest kept a dropped topic's other partitions in the store
+
+**Found by** a model-written tester, in release 0.4.0 and after [the fix for tails](dropped-tail-stays-in-shared-object.md): `manifest_keeps_dropped_partitions.py`.
+
+**Symptom.** A topic with small partitions was dropped while a fork had one of them. The records of the others stayed in the store for as long as that fork lived.
+
+**Cause.** Small logs of a topic share objects, and a sweep repacked no object that a manifest lists.
+
+**Fix.** A sweep also counts the chunks in the manifests of dropped topics. If one of them shares an object that is longer than its live chunks, the leader copies
+all chunks of that manifest, writes a new manifest, and commits `ReplaceManifest` (protocol version 7). The next sweep queues the old objects.
+
+**Rejected,** by reasoning. A new manifest that keeps some old objects is unsafe: a former leader's sweep finds the old manifest deleted, and takes all its objects for unused.
+Unfolding the manifest would need memory in proportion to the history.
+
+**Open.** A fork that inherits a part of a manifest still keeps all of its chunks. A manifest would have to be split at the ends of the pins.
+
+**Test.** `a_dropped_partition_leaves_the_objects_of_a_pinned_manifest`.
+
+**Cost.** The pinned history of a dropped topic's small partitions is copied, and each sweep reads its manifests once more. A copy that outlasts the interval
+of sweeps is repeated. Not measured.
