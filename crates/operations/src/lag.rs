@@ -80,12 +80,11 @@ pub(crate) async fn get_group_lag(
     Ok(lags)
 }
 
-/// Leaves out a topic whose end offsets are unavailable.
-async fn measure_groups(
-    access: &LogAccess,
-    groups: Vec<(String, CommittedOffsets)>,
-) -> Vec<TopicLag> {
-    let mut offsets_by_topic = BTreeMap::<TopicId, BTreeMap<String, Vec<(u32, i64)>>>::new();
+/// By topic and group: the partitions' indexes and offsets.
+type TopicOffsets = BTreeMap<TopicId, BTreeMap<String, Vec<(u32, i64)>>>;
+
+fn group_offsets_by_topic(groups: Vec<(String, CommittedOffsets)>) -> TopicOffsets {
+    let mut offsets_by_topic = TopicOffsets::new();
     // A split's parent and child both have a group for a while. The child is listed later, and is current.
     for (group_id, offsets) in BTreeMap::from_iter(groups) {
         for (partition, offset) in offsets {
@@ -93,8 +92,16 @@ async fn measure_groups(
             groups.entry(group_id.clone()).or_default().push((partition.index, offset));
         }
     }
+    offsets_by_topic
+}
+
+/// Leaves out a topic whose end offsets are unavailable.
+async fn measure_groups(
+    access: &LogAccess,
+    groups: Vec<(String, CommittedOffsets)>,
+) -> Vec<TopicLag> {
     let (principal, mut lags) = (Principal::create_local_admin(), Vec::new());
-    for (topic_id, groups) in offsets_by_topic {
+    for (topic_id, groups) in group_offsets_by_topic(groups) {
         let Some(topic) = access.cluster.map.load().get_topic_by_id(topic_id).cloned() else {
             continue;
         };
@@ -128,5 +135,19 @@ impl Operations {
         let mut lags = measure_groups(&self.access, groups).await;
         lags.sort_by_key(|lag| std::cmp::Reverse(lag.record_count));
         self.consumer_lags.store(Arc::new(lags));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use forklog_groups::PartitionId;
+
+    use super::*;
+
+    #[test]
+    fn group_in_both_shards_of_a_split_has_only_the_offsets_of_the_child() {
+        let partition = PartitionId { topic_id: 1, index: 0 };
+        let groups = [5, 7].map(|offset| ("billing".to_owned(), vec![(partition, offset)]));
+        assert_eq!(group_offsets_by_topic(groups.into())[&1]["billing"], [(0, 7)]);
     }
 }

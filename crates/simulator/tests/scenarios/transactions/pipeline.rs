@@ -164,3 +164,41 @@ fn fork_at_the_end_has_the_same_transactions_in_each_partition() {
         Ok(())
     });
 }
+
+/// A transaction can be decided before its group's shard has applied the offset.
+#[test]
+fn branch_during_commits_has_the_offset_of_its_last_transaction() {
+    const BRANCH_COUNT: usize = 40;
+    run_scenario_with(&create_settings(3, 0, 4), async |scenario| {
+        let (producer, is_running) = (start_producer(scenario, "writer").await?, Cell::new(true));
+        let partition = &get_partition(TOPIC);
+        scenario.client.create_topic("output", 1, &[]).await?;
+        scenario.append_records(TOPIC, 0..1000).await?;
+        let commit_transactions = async {
+            for record_id in (0..).take_while(|_| is_running.get()) {
+                producer.write_records(&get_partition("output"), record_id..record_id + 1).await?;
+                producer.write_offset(record_id + 1).await?;
+                producer.end_transaction(true).await?;
+            }
+            anyhow::Ok(())
+        };
+        let create_branches = async {
+            let mut branches = Vec::new();
+            for index in 0..BRANCH_COUNT {
+                let (name, topics) = (format!("b{index}"), [TOPIC, "output"]);
+                let options = json!({"name": name, "topics": topics, "copy_groups": [GROUP]});
+                branches.push(create_branch(scenario, options).await?);
+            }
+            is_running.set(false);
+            Ok(branches)
+        };
+        let mut offset = 0;
+        for branch in try_join(create_branches, commit_transactions).await?.0 {
+            let fetch = async || Ok(branch.client.fetch_group_offsets(GROUP, None).await?);
+            offset = wait_until(TIMEOUT, fetch).await?.get(partition).copied().unwrap_or(0);
+            branch.check_committed("output", 0..offset).await?;
+        }
+        assert!(offset > 5, "the branches were created among only {offset} commits");
+        Ok(())
+    });
+}
