@@ -72,6 +72,23 @@ def find_unrecovered_partitions(
     return deadlines
 
 
+def find_reordered_records(history: History, records: list[StoredRecord]) -> list[str]:
+    """A record that has failed need only precede the later ones of its producer ID and epoch."""
+    send_indexes = {key: index for index, key in enumerate(history.sends)}
+    acknowledged_keys = {acknowledgement.key for acknowledgement in history.acknowledgements}
+    latest_records: dict[tuple[int, ...], StoredRecord] = {}
+    descriptions = []
+    for record in sorted(record for record in records if record.key in send_indexes):
+        scopes = [(record.partition, record.producer_id, record.epoch)]
+        for scope in scopes + [(record.partition,)] * (record.key in acknowledged_keys):
+            latest = latest_records.setdefault(scope, record)
+            if send_indexes[record.key] < send_indexes[latest.key]:
+                descriptions.append(f"{record} follows {latest}")
+                break
+            latest_records[scope] = record
+    return descriptions
+
+
 def find_anomalies(
     history: History, stored_records: Iterable[StoredRecord], fault_ends: Iterable[FaultEnd]
 ) -> dict[str, list[str]]:
@@ -89,6 +106,10 @@ def find_anomalies(
             sequences = {(c.producer_id, c.epoch, c.sequence) for c in copies if c.producer_id >= 0}
             kind = "resequenced" if len(sequences) == len(copies) else "duplicated"
             anomalies[kind].append(f"{copies}")
+
+    first_copies = [min(copies) for copies in copies_by_key.values()]
+    if descriptions := find_reordered_records(history, first_copies):
+        anomalies["reordered"] = descriptions
 
     for acknowledgement in history.acknowledgements:
         _, key, partition, offset = acknowledgement

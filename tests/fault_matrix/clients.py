@@ -20,7 +20,8 @@ class Client:
     gzip_arguments: list[str]
     timeout_arguments: list[str]
     size_arguments: list[str]
-    # Whether it can store a record again under a new sequence: see docs/guide/kafka-clients.md.
+    # Whether its sends overlap. They then have no order, and can store a record again under a new
+    # sequence: see docs/guide/kafka-clients.md.
     can_resequence: bool = False
 
 

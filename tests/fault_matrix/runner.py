@@ -74,7 +74,7 @@ def run_scenario(
         violations = [
             f"{producer.topic}: {len(items)} {kind}, first: {items[0]}"
             for kind, items in anomalies.items()
-            if not (kind == "resequenced" and clients[name].can_resequence)
+            if not (kind in ("resequenced", "reordered") and clients[name].can_resequence)
         ]
         results.append(Result(name, producer.topic, producer.history, anomalies, violations))
         if anomalies or producer.history.fatal_errors:

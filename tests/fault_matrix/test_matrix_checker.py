@@ -89,3 +89,15 @@ def test_delivery_of_the_backlog_restarts_the_timeout(
     history.sends |= {"b": Send(99, 1, "B"), "c": Send(101, 1, "B")}
     history.acknowledgements.append(Acknowledgement(time, "c", 1, 1))
     assert find_kinds(history, SECOND, COPY._replace(key="c", sequence=1)) == expected
+
+
+@pytest.mark.parametrize(
+    ("is_acknowledged", "epoch", "expected"),
+    [(True, 0, ["reordered"]), (True, 1, ["reordered"]), (False, 0, ["reordered"]), (False, 1, [])],
+)
+def test_record_follows_one_that_was_sent_later(
+    history: History, is_acknowledged: bool, epoch: int, expected: list[str]
+) -> None:
+    history.sends = {"c": Send(100, 1, "B")} | history.sends
+    history.acknowledgements += [Acknowledgement(103, "c", 1, 1)] * is_acknowledged
+    assert find_kinds(history, SECOND, COPY._replace(key="c", epoch=epoch, sequence=1)) == expected
