@@ -6,10 +6,10 @@ import signal
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
-from independent import lifecycle_workload, lineage_workload
+from independent import lifecycle_workload, lineage_workload, split_workload
 from independent.checker import check_history, count_operations
 from independent.cluster import LocalCluster
 from independent.derived_checker import check_derived_history, count_derived_operations
@@ -20,12 +20,19 @@ from independent.lifecycle_checker import check_lifecycle_history, count_lifecyc
 from independent.lineage_checker import check_lineage_history, count_lineage_operations
 from independent.mutations import check_mutations
 from independent.processes import SPAWNER
+from independent.split_checker import check_split_history, count_split_operations
 from independent.target import Target, retry_query
 from independent.transaction_checker import check_transaction_history, count_transactions
 from independent.transaction_workload import run_transaction_workload
 from independent.workload import run_workload
 
 DEFAULT_BINARY = Path(__file__).parents[2] / "target/release/forklog"
+# By subdirectory: the functions that run the clients, check their history, and count its events.
+SEPARATE_WORKLOADS = {
+    "derived": (run_derived_workload, check_derived_history, count_derived_operations),
+    "transactions": (run_transaction_workload, check_transaction_history, count_transactions),
+    "splits": (split_workload.run_split_workload, check_split_history, count_split_operations),
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -39,9 +46,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--output-directory", type=Path, required=True)
     for command in (run, record):
         command.add_argument("--duration", type=float, default=240, help="seconds of load")
-        workloads = command.add_mutually_exclusive_group()
-        for flag in ("--transactions", "--derived"):
-            workloads.add_argument(flag, action="store_true", help="run only that workload")
+        command.add_argument(
+            "--workloads", nargs="+", choices=["default", *SEPARATE_WORKLOADS], default=["default"]
+        )
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--records-per-second", type=int, default=2000)
         command.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
@@ -75,13 +82,9 @@ def parse_arguments() -> argparse.Namespace:
 
 
 @contextmanager
-def run_workloads(target: Target, arguments: argparse.Namespace, directory: Path) -> Iterator[None]:
-    """Runs all clients during the `with` block, which must leave the cluster healthy."""
-    if arguments.transactions or arguments.derived:
-        run_clients = run_derived_workload if arguments.derived else run_transaction_workload
-        with run_clients(target, directory, arguments.seed):
-            yield
-        return
+def run_default_workloads(
+    target: Target, arguments: argparse.Namespace, directory: Path
+) -> Iterator[None]:
     stop_load = SPAWNER.Event()
     parameters = (target, directory, arguments.seed, stop_load)
     Recorder(directory, "clock").write_event("clock", unix_time=time.time())
@@ -92,6 +95,19 @@ def run_workloads(target: Target, arguments: argparse.Namespace, directory: Path
     ):
         yield
         stop_load.set()
+
+
+@contextmanager
+def run_workloads(target: Target, arguments: argparse.Namespace, directory: Path) -> Iterator[None]:
+    """Runs all clients during the `with` block, which must leave the cluster healthy."""
+    with ExitStack() as stack:
+        for name, (run_clients, _, _) in SEPARATE_WORKLOADS.items():
+            if name in arguments.workloads:
+                (directory / name).mkdir()
+                stack.enter_context(run_clients(target, directory / name, arguments.seed))
+        if "default" in arguments.workloads:
+            stack.enter_context(run_default_workloads(target, arguments, directory))
+        yield
 
 
 def record_cluster(arguments: argparse.Namespace, directory: Path) -> None:
@@ -110,7 +126,7 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCl
         arguments.binary,
         directory,
         arguments.base_port,
-        arguments.set,
+        split_workload.SETTINGS * ("splits" in arguments.workloads) + arguments.set,
         recorder,
         arguments.replay_nodes,
     )
@@ -146,26 +162,26 @@ def find_violations(
 ) -> dict[str, list[str]]:
     """Also prints the counts."""
     events = load_history(directory)
-    if any(event["kind"] == "transaction" for event in events):
-        print(json.dumps(count_transactions(events)))
-        return check_transaction_history(events)
-    if any(event["kind"] == "write" for event in events):
-        print(json.dumps(count_derived_operations(events)))
-        return check_derived_history(events)
     for start, end in no_quorum_intervals:
         [shift_s] = [e["end"] - e["unix_time"] for e in events if e["kind"] == "clock"]
         events.append({"kind": "no_quorum", "start": start + shift_s, "end": end + shift_s})
-    violations = check_history(events)
-    print(json.dumps(count_operations(events)))
     faults = [event for event in events if event["kind"] in ("no_quorum", "full_disk")]
+    if (directory / lineage_workload.SUBDIRECTORY).exists():
+        violations = check_history(events)
+        print(json.dumps(count_operations(events)))
+    else:
+        failures = [str(event) for event in events if event["kind"] == "failure"]
+        violations = {"progress": failures} if failures else {}
     for name, check_events, count_events in [
         (lineage_workload.SUBDIRECTORY, check_lineage_history, count_lineage_operations),
         (lifecycle_workload.SUBDIRECTORY, check_lifecycle_history, count_lifecycle_operations),
+        *((name, *functions) for name, (_, *functions) in SEPARATE_WORKLOADS.items()),
     ]:
-        events = load_history(directory / name)
-        print(name, json.dumps(count_events(events)))
-        for promise, messages in check_events(events + faults).items():
-            violations[f"{name}/{promise}"] = messages
+        if (directory / name).exists():
+            events = load_history(directory / name)
+            print(name, json.dumps(count_events(events)))
+            for promise, messages in check_events(events + faults).items():
+                violations[f"{name}/{promise}"] = messages
     return violations
 
 

@@ -378,6 +378,9 @@ def check_model_reads(model: Model) -> Violations:
             yield "promotion_conflict", str(event)
         if event["status"] != 200 and (event["check"], event["status"]) != ("keys", 409):
             yield "progress", str(event)
+    for event in model.events["key_check"]:
+        if not set(event["required_keys"]) <= set(event["keys"]) <= set(event["allowed_keys"]):
+            yield "promotion_conflict", str(event)
     for event in model.events["model_read"]:
         [rows], expected = event["rows"], event["expected"]
         if event["is_compacted"]:
@@ -414,6 +417,9 @@ def is_refusal_justified(model: Model, event: Event) -> bool:
     body, message = event["body"], event["message"]
     if "pin budget" in message:
         return bool(model.list_disk_faults(event["start"], event["end"]))
+    if "the end of a linked topic" in message:
+        has_point = any(key in body for key in ("mode", "offsets", "timestamp"))
+        return body.get("parent") == "remote" and not has_point
     if "no branch point" in message:
         return "topics" in body and "timestamp" in body
     if "an open transaction hides" in message:

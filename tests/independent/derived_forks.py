@@ -140,7 +140,9 @@ class ForkReader:
             body["offsets"] = {index: items[-1][0] + 1 for index, items in enumerate(rows)}
         elif point == "timestamp":
             body["timestamp"] = max(row[4] for items in rows for row in items) + 1
-        edits = generate_edits(generator, rows) if generator.random() < 0.5 else []
+        # SQL reads beyond an open transaction, at which a continuous fork's other readers stop.
+        can_read_edits = (point, log["interface"]) != ("live", "sql")
+        edits = generate_edits(generator, rows) if generator.random() < 0.5 * can_read_edits else []
         start = time.monotonic()
         if not create_log(session, "/v1/forks", body | {"edits": edits}, log["is_compacted"]):
             return None
@@ -254,6 +256,11 @@ def create_forks(stop: ProcessEvent, session: Session, generator: random.Random)
             drop_log(session, f"/v1/forks/{fork.name}")
 
 
+def build_branch_config(session: Session, reply: dict[str, Any]) -> dict[str, Any]:
+    credential = {k: v for k, v in reply["kafka_config"].items() if k.startswith(("sasl", "sec"))}
+    return session.confluent_config | credential
+
+
 def create_branches(stop: ProcessEvent, session: Session, generator: random.Random) -> None:
     while not stop.wait(generator.uniform(0, 0.5)):
         name, point = f"branch-{uuid.uuid4().hex[:8]}", generator.choice(["end", "past", "rerun"])
@@ -275,10 +282,7 @@ def create_branches(stop: ProcessEvent, session: Session, generator: random.Rand
         if point != "end":
             point_time = reply["point_time_ms"] / 1000 - time.time() + time.monotonic()
             fields |= {"point": "past", "start": point_time}
-        credential = {
-            k: v for k, v in reply["kafka_config"].items() if k.startswith(("sasl", "sec"))
-        }
-        config = session.confluent_config | credential
+        config = build_branch_config(session, reply)
         offsets = {group: fetch_offsets(config, group) for group in SERVICES}
         logs = []
         for topic in topics:

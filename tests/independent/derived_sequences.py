@@ -7,6 +7,7 @@ import contextlib
 import random
 import time
 import uuid
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from multiprocessing.synchronize import Event as ProcessEvent
 from typing import Any
@@ -127,11 +128,13 @@ class Log:
 
 
 class Sequence:
+    compaction_probability = 0.4
+
     def __init__(
         self, session: Session, generator: random.Random, producers: list[Producer]
     ) -> None:
         self.session, self.generator, self.producers = session, generator, producers
-        self.is_compacted = generator.random() < 0.4
+        self.is_compacted = generator.random() < self.compaction_probability
         self.logs = [Log(f"tree-{uuid.uuid4().hex[:8]}")]
         self.transactions: list[Transaction] = []
         self.steps: list[str] = []
@@ -303,11 +306,14 @@ class Sequence:
         )
         self.steps = []
 
-    def run_operations(self, stop: ProcessEvent) -> None:
+    def build_weights(self) -> dict[Callable[[Log], object], float]:
         weights = {self.append_records: 4, self.write_transaction: 6, self.end_transaction: 3}
         weights |= {self.create_fork: 3, self.promote_fork: 2, self.delete_records: 1}
         weights[self.change_policy] = 0.5
-        weights |= {self.drop_ancestor: 1, self.wait_for_pass: 1, self.compare_log: 4}
+        return weights | {self.drop_ancestor: 1, self.wait_for_pass: 1, self.compare_log: 4}
+
+    def run_operations(self, stop: ProcessEvent) -> None:
+        weights = self.build_weights()
         for operation in self.generator.choices(
             list(weights), list(weights.values()), k=OPERATION_COUNT
         ):
@@ -323,12 +329,14 @@ class Sequence:
             self.compare_log(log)
 
 
-def run_sequences(stop: ProcessEvent, session: Session, generator: random.Random) -> None:
+def run_sequences(
+    sequence_type: type[Sequence], stop: ProcessEvent, session: Session, generator: random.Random
+) -> None:
     """A transaction's error ends its sequence, since the model does not know the outcome."""
     while not stop.is_set():
         producers = [open_producer(session, f"{session.recorder.process}-{i}") for i in range(2)]
         session.recorder = session.recorder.add_fields(sequence_start=time.monotonic())
-        sequence = Sequence(session, generator, producers)
+        sequence = sequence_type(session, generator, producers)
         try:
             sequence.run_operations(stop)
         except KafkaException as error:

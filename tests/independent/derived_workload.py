@@ -16,10 +16,12 @@ from pathlib import Path
 
 from independent.clients import Session
 from independent.derived_forks import ROOTS, create_branches, create_forks, read_log
+from independent.derived_lagging import create_lagging_branches
+from independent.derived_promotions import PromotionSequence
 from independent.derived_readers import PARTITION_COUNT
 from independent.derived_retries import TOPIC as RETRIED_TOPIC
 from independent.derived_retries import repeat_batches
-from independent.derived_sequences import COMPACTION_CONFIGS, run_sequences
+from independent.derived_sequences import COMPACTION_CONFIGS, Sequence, run_sequences
 from independent.derived_writers import SERVICES, fetch_offsets, run_service, run_writer
 from independent.processes import SPAWNER, ProcessGroup
 from independent.target import Target
@@ -153,7 +155,10 @@ def run_derived_workload(target: Target, directory: Path, seed: int) -> Iterator
             group.start_worker(f"forks-{index}", reader_target, partial(create_forks, stop))
         for index, reader_target in enumerate([target, replay_target]):
             group.start_worker(f"branches-{index}", reader_target, partial(create_branches, stop))
-            group.start_worker(f"sequences-{index}", reader_target, partial(run_sequences, stop))
+            for name, sequence_type in ("sequences", Sequence), ("promotions", PromotionSequence):
+                worker = partial(run_sequences, sequence_type, stop)
+                group.start_worker(f"{name}-{index}", reader_target, worker)
+        group.start_worker("lagging", target, partial(create_lagging_branches, stop))
         group.start_worker("retries", target, partial(repeat_batches, stop))
         group.start_worker("copies", second, partial(read_copies, stop))
         yield

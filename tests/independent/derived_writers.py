@@ -97,9 +97,9 @@ def run_writer(
             session.recorder.write_event("write", **event)
 
 
-def fetch_offsets(config: dict[str, Any], group: str) -> list[int]:
-    """Returns the group's offsets in `plain`, with 0 for a missing one."""
-    partitions = [TopicPartition("plain", index) for index in range(PARTITION_COUNT)]
+def fetch_offsets(config: dict[str, Any], group: str, topic: str = "plain") -> list[int]:
+    """Returns the group's offsets in `topic`, with 0 for a missing one."""
+    partitions = [TopicPartition(topic, index) for index in range(PARTITION_COUNT)]
 
     def attempt_fetch() -> list[int] | None:
         with contextlib.suppress(KafkaException):

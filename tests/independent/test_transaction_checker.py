@@ -12,7 +12,7 @@ ABORTED_RECORD = ["ledger", 0, 2, "writer|2|0|"]
 
 
 def build_history() -> list[Event]:
-    partitions = [["ledger", 0], ["journal", 0], ["state", 0]]
+    partitions = [["ledger", 0], ["journal", 0], ["balances", 0]]
     records = [[*item, 0, f"writer|1|{index}|"] for index, item in enumerate(partitions)]
     transaction: Event = {"kind": "transaction", "writer": "writer", "partitions": partitions}
     transaction |= {"error": None, "is_fenced": False}

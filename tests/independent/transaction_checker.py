@@ -78,7 +78,7 @@ def check_tail(model: Model) -> Violations:
         for topic, partition, *rest in event["records"]:
             actual[topic, partition].append(rest)
     for (name, partition), records in actual.items():
-        topic = "ledger" if name == "follower" else name
+        topic = "ledger" if name == "ledger-follower" else name
         is_prefix = records == expected[topic, partition][: len(records)]
         if model.final and topic in COMPLETE_TOPICS and not is_prefix:
             yield "no_loss", f"the reader of {name}/{partition} has no prefix of the final log"
@@ -96,7 +96,7 @@ def check_view(model: Model, view: Event) -> Violations:
         is_due = is_due and model.transactions[key]["outcome"] == "committed"
         if is_due or key in actual or view.get("offsets", {}).get(key[0], 0) >= key[1]:
             expected = [r for r in records if r[2] >= starts.get(r[:2], float("inf"))]
-            found = [record for record in actual.get(key, []) if record[0] != "state"]
+            found = [record for record in actual.get(key, []) if record[0] != "balances"]
             if sorted(map(get_identity, found)) != sorted(map(get_identity, expected)):
                 yield "whole_transactions", f"{found} of {expected} in {describe_event(view)}"
 
@@ -108,7 +108,9 @@ def check_views(model: Model) -> Violations:
         for writer, offset in view.get("offsets", {}).items():
             keys = [(get_transaction_id(record), record[0]) for record in view["records"]]
             numbers = [(number, topic) for (name, number), topic in keys if name == writer]
-            state_number = max((number for number, topic in numbers if topic == "state"), default=0)
+            state_number = max(
+                (number for number, topic in numbers if topic == "balances"), default=0
+            )
             due_numbers = [
                 number
                 for (name, number), event in model.transactions.items()

@@ -33,9 +33,9 @@ from independent.transaction_clients import (
     read_partitions,
 )
 
-PARTITION_COUNTS = {"ledger": 4, "journal": 2, "state": 1, "expiring": 1, "promoted": 2}
+PARTITION_COUNTS = {"ledger": 4, "journal": 2, "balances": 1, "expiring": 1, "promoted": 2}
 TOPIC_CONFIGS = {
-    "state": ["cleanup.policy=compact", "max.compaction.lag.ms=2000", "min.compaction.lag.ms=0"],
+    "balances": ["cleanup.policy=compact", "max.compaction.lag.ms=2000", "min.compaction.lag.ms=0"],
     "expiring": ["retention.ms=3000", "segment.ms=1000"],
     "promoted": ["fork.promote.enable=true"],
 }
@@ -68,7 +68,7 @@ class Writer:
         self.recorder, self.generator, self.name = session.recorder, generator, name
         self.numbers = itertools.count(1)
         self.partitions = list_partitions("ledger", "journal", "expiring")
-        self.fixed_partitions = list_partitions("state")
+        self.fixed_partitions = list_partitions("balances")
         self.fork = ""
 
     def initialize_producer(self, driver: Driver) -> None:
@@ -175,7 +175,7 @@ def record_view(
         starts = {}
         for name, root in topics.items():
             for index in range(PARTITION_COUNTS[root]):
-                size = window_size if root != "state" else None
+                size = window_size if root != "balances" else None
                 start = list_offsets(consumer, name, index)[1] - size if size else 0
                 starts[name, index] = start if start > 0 else OFFSET_BEGINNING
         records = read_partitions(consumer, starts)
@@ -190,9 +190,9 @@ def record_view(
 def follow_topics(stop: ProcessEvent, session: Session, _: random.Random) -> None:
     """Reads production's tail, and a continuous fork."""
     config = build_config(session) | {"auto.offset.reset": "earliest"}
-    with contextlib.closing(open_consumer(config, "follower")) as consumer:
+    with contextlib.closing(open_consumer(config, "ledger-follower")) as consumer:
         partitions = list_partitions(*PARTITION_COUNTS)
-        partitions += [("follower", index) for _, index in list_partitions("ledger")]
+        partitions += [("ledger-follower", index) for _, index in list_partitions("ledger")]
         consumer.assign([TopicPartition(*item, OFFSET_BEGINNING) for item in partitions])
         while not stop.is_set():
             records = [
@@ -207,14 +207,14 @@ def follow_topics(stop: ProcessEvent, session: Session, _: random.Random) -> Non
 def read_shortened_topics(stop: ProcessEvent, session: Session, _: random.Random) -> None:
     config = build_config(session) | {"auto.offset.reset": "earliest"}
     while not stop.wait(1):
-        topics = {"state": "state", "expiring": "expiring"}
+        topics = {"balances": "balances", "expiring": "expiring"}
         record_view(session.recorder, config, topics, None, source="shortened")
 
 
 def create_forks(stop: ProcessEvent, session: Session, generator: random.Random) -> None:
     while not stop.wait(generator.uniform(0, 0.3)):
         name, start = f"fork-{uuid.uuid4().hex[:8]}", time.monotonic()
-        parent = generator.choice(["ledger", "ledger", "follower"])
+        parent = generator.choice(["ledger", "ledger", "ledger-follower"])
         if send_request(session, "/v1/forks", {"name": name, "parent": parent}):
             fields = {"source": "fork", "name": name, "start": start, "created": time.monotonic()}
             config = build_config(session)
@@ -224,7 +224,7 @@ def create_forks(stop: ProcessEvent, session: Session, generator: random.Random)
 
 def create_branches(stop: ProcessEvent, session: Session, generator: random.Random) -> None:
     """Each branch then runs a producer with one of production's transactional IDs."""
-    topics = {name: name for name in ["ledger", "journal", "state"]}
+    topics = {name: name for name in ["ledger", "journal", "balances"]}
     while not stop.wait(generator.uniform(0, 0.3)):
         name, start = f"branch-{uuid.uuid4().hex[:8]}", time.monotonic()
         body = {"name": name, "topics": list(topics), "password": uuid.uuid4().hex}
@@ -278,7 +278,7 @@ def record_final_state(session: Session, _: random.Random) -> None:
         retry_query(partial(is_stable, *item))
     topics, offsets = {name: name for name in PARTITION_COUNTS}, fetch_offsets(config, WRITERS)
     record_view(session.recorder, config, topics, None, source="final", offsets=offsets)
-    for name, root in [("follower", "ledger"), ("draft", "promoted")]:
+    for name, root in [("ledger-follower", "ledger"), ("draft", "promoted")]:
         fields = {"source": name, "start": time.monotonic(), "created": time.monotonic()}
         record_view(session.recorder, config, {name: root}, None, **fields)
 
@@ -290,7 +290,7 @@ def run_transaction_workload(target: Target, directory: Path, seed: int) -> Iter
         options = [f"--config={item}" for item in TOPIC_CONFIGS.get(name, [])]
         target.run_command("topic", "create", name, f"--partitions={count}", *options)
     session = Session(target, "setup", Recorder(directory, "setup"))
-    for name, parent in [("follower", "ledger"), ("draft", "promoted")]:
+    for name, parent in [("ledger-follower", "ledger"), ("draft", "promoted")]:
         body = {"name": name, "parent": parent, "mode": "continuous"}
         assert send_request(session, "/v1/forks", body), f"cannot create the fork {name}"
     extend_ledger(session)
