@@ -74,8 +74,11 @@ impl ChunkLocator for ObjectOrigin {
     /// A chunk that has moved to another object is deleted from the one in its address.
     async fn is_deleted(&self, ChunkAddress { shard_id, log_id, chunk }: ChunkAddress) -> bool {
         let chunks = self.fetch_locations(shard_id, log_id, chunk.base_offset).await;
-        let is_repacked = |next: &Chunk| {
-            next.get_identity() == chunk.get_identity() && next.object != chunk.object
+        let get_epoch = |chunk: &Chunk| chunk.object.map(|range| range.object_id.epoch);
+        let is_repacked = |next: &Chunk| match chunk.is_manifest() {
+            // Its replacement lists only objects that are newer than it.
+            true => get_epoch(next) >= get_epoch(&chunk),
+            false => next.get_identity() == chunk.get_identity() && next.object != chunk.object,
         };
         chunks.is_ok_and(|chunks| {
             chunks.iter().all(|(_, next)| next.base_offset > chunk.base_offset || is_repacked(next))

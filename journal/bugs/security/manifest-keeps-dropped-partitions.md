@@ -7,7 +7,7 @@
 **Cause.** Small logs of a topic share objects, and a sweep repacked no object that a manifest lists.
 
 **Fix.** A sweep also counts the chunks in the manifests of dropped topics. If one of them shares an object that is longer than its live chunks, the leader copies
-all chunks of that manifest, writes a new manifest, and commits `ReplaceManifest` (protocol version 7). The next sweep queues the old objects.
+all chunks of that manifest, writes a new manifest, and commits `ReplaceManifest` (protocol version 7). The next sweep queues the old objects. A replay node that still has the old manifest asks a storage node, and counts no damage.
 
 **Rejected,** by reasoning. A new manifest that keeps some old objects is unsafe: a former leader's sweep finds the old manifest deleted, and takes all its objects for unused.
 Unfolding the manifest would need memory in proportion to the history.

@@ -105,14 +105,14 @@ fn a_dropped_partition_leaves_the_objects_of_a_pinned_manifest() {
             connection.list_offset(&get_partition(FORK), OffsetQuery::Latest).await?;
             sleep(Duration::from_secs(1)).await;
         }
-        let objects = scenario.get_store().list_objects();
+        let expected = scenario.cluster.list_objects();
         assert_eq!(count_stored_values(), 0);
         read_record(node, FORK, 0).await?;
         assert_eq!(node.get_metric("object_damaged_reads_total")?, 0);
         scenario.restart_cluster().await?;
         scenario.check_records(FORK, 0..1000).await?;
         sleep(TIMEOUT).await;
-        ensure!(scenario.get_store().list_objects() == objects, "a manifest was repacked again");
+        ensure!(scenario.cluster.list_objects() == expected, "a manifest was repacked again");
         scenario.client.delete_topic(FORK).await?;
         scenario.cluster.wait_until_objects_are_deleted().await
     });
