@@ -47,7 +47,7 @@ scenarios. Without a bug, the same seeds pass.
 | A fork at an offset gets no cuts | 4 of 4 | |
 | The coordinator ignores epochs | 4 of 4 | |
 | A fork at the end takes each partition alone | 5 of 20 | None failed, so `fork_at_the_end_has_the_same_transactions_in_each_partition` was added. |
-| A branch's offsets are not corrected | 2 of 20 | None fails. |
+| A branch's offsets are not corrected | 2 of 20 | None failed, so `branch_during_commits_has_the_offset_of_its_last_transaction` was added. |
 | A creation ignores decisions that have no marker yet | 0 of 20 | 3 fail. |
 | A partition ignores epochs | 0 of 20 | 2 fail. |
 

@@ -72,7 +72,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--object-store", action="store_true", help="evict to a file:// store at once")
     run.add_argument("--follower-reads", action="store_true", help="give nodes and clients racks")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
-    run.add_argument("--faults", nargs="+", default=[], help="default: all in faults.py")
+    run.add_argument("--faults", nargs="*", help="default: all in faults.py")
     volumes = run.add_mutually_exclusive_group()
     volumes.add_argument("--tmpfs", action="store_true", help="adds ENOSPC faults; requires root")
     volumes.add_argument("--power-loss", action="store_true", help="adds faults; requires root")

@@ -103,7 +103,10 @@ class FaultInjector:
 
         self.faults |= {name: partial(inject_fault, name) for name in faults}
 
-    def run_faults(self, names: list[str], duration_s: float) -> None:
+    def run_faults(self, names: list[str] | None, duration_s: float) -> None:
+        if names == []:
+            time.sleep(duration_s)
+            return
         names = names or list(self.faults)
         if unknown_names := set(names) - set(self.faults):
             raise ValueError(f"unknown faults {unknown_names}; expected {list(self.faults)}")

@@ -26,12 +26,16 @@ from independent.derived_readers import list_end_offsets, request_body
 from independent.derived_writers import CALL_TIMEOUT_S, open_producer
 from independent.processes import SPAWNER, ProcessGroup
 from independent.target import Target, get_records_path, retry_query
+from support.raw import LATEST_TIMESTAMP, Connection
 
 SETTINGS = ["initial_shard_count=1", "memory_limit_mb=1024"]
 KEYED_PARTITION_COUNT, FORKED_PARTITION_COUNT = 3000, 20_000
 # No split moves the first, and each one moves the second.
 TRANSACTION_PARTITIONS = [0, FORKED_PARTITION_COUNT - 1]
-APPENDS_PER_SPLIT, MAX_APPEND_DELAY_S = 12, 0.3
+# Each one lengthens the lookup of a partition's shard.
+IDLE_SPLIT_COUNT = 40
+APPENDS_PER_SPLIT = 12
+LAST_STEP_TIMEOUT_S = 3
 FORKER_COUNT = 4
 FORKS_PER_TRANSACTION = 20
 
@@ -60,19 +64,30 @@ def start_split(session: Session) -> None:
         session.recorder.write_error("split", result.stderr)
 
 
-def append_during_splits(stop: ProcessEvent, session: Session, generator: random.Random) -> None:
+def wait_for_last_step(connections: list[Connection]) -> None:
+    """From that step on, no node serves a moving partition. A poll can miss a short one."""
+    deadline, query = time.monotonic() + LAST_STEP_TIMEOUT_S, ("keyed", LATEST_TIMESTAMP)
+    while time.monotonic() < deadline and not all(
+        item.list_offset(*query, KEYED_PARTITION_COUNT - 1).error_code for item in connections
+    ):
+        pass
+
+
+def append_during_splits(stop: ProcessEvent, session: Session, _: random.Random) -> None:
     body = build_wide_request()
 
-    def append_records(delay_s: float) -> None:
-        time.sleep(delay_s)
-        request_body(session, "/v1/topics/keyed/records", body, uuid.uuid4().hex)
+    def append_records(idempotency_key: str) -> None:
+        request_body(session, "/v1/topics/keyed/records", body, idempotency_key)
         session.recorder.write_event("wide_append")
 
+    for _index in range(IDLE_SPLIT_COUNT):
+        start_split(session)
+    connections = [Connection(address) for address in session.target.bootstrap_servers.split(",")]
     with ThreadPoolExecutor(APPENDS_PER_SPLIT) as executor:
         while not stop.is_set():
             start_split(session)
-            delays_s = [generator.uniform(0, MAX_APPEND_DELAY_S) for _ in range(APPENDS_PER_SPLIT)]
-            list(executor.map(append_records, delays_s))
+            wait_for_last_step(connections)
+            list(executor.map(append_records, [uuid.uuid4().hex for _ in range(APPENDS_PER_SPLIT)]))
 
 
 def fork_transactions(stop: ProcessEvent, session: Session, _: random.Random) -> None:

@@ -4,13 +4,12 @@
 
 | Gap | Fix to try |
 | --- | --- |
-| CI's only independent run takes 40 s, without TLS, replay nodes, a store, transactions or compaction | Run all three workloads |
+| CI runs neither the transaction workload nor [all workloads together](missing-combinations.md) | Work around librdkafka's stalls in the clients |
 | The test of name reuse on new connections accepts 3 refusals after 250 ms (`cebefc80`, `adb51fef`) | Date the backlog without a timer |
 | No test on real processes shows old nodes that acknowledge records after a restore (`c9a8deef`) | Add a script |
 | Three disk scripts became simulator scenarios, so no real volume fills in those cases (`aed4e095`) | Restore them |
 | The tests of promotion jobs and of DeleteRecords on older connections went with their mechanisms (`a78d5822`, `ee510d40`) | Restore them with the fixes |
 | A `race` script passes whether or not its bug shows | Make the triggers deterministic |
-| The fault matrix checks no producer's order, excuses kafkajs's duplicates, and always names partitions | Add those cases |
+| The fault matrix excuses the duplicates of kafkajs's concurrent sends, and always names partitions | Add those cases |
 | 2,214 of 5,000 seeds are recorded, without the slowest. Random seeds move no `ctime` | Run them to the end |
-| One planted bug, the uncorrected offsets of a branch, fails no scenario. The overflow of `cde27f55` has no test | Add tests |
 | Production first, quotas, Amazon S3 and links from Kafka were never checked independently | Check them |
