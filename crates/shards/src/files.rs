@@ -159,22 +159,23 @@ impl ShardFiles {
         }
     }
 
-    /// `new_count` is the number of segments that the leader has written since the snapshot.
+    /// `segments` has each one's seal index and live bytes. `new_count` is the number of segments that
+    /// the leader has written since the snapshot.
     async fn copy_segments(
         &self,
         leader: NodeId,
         shard_id: GroupId,
-        seal_indexes: Vec<u64>,
+        segments: Vec<(u64, u64)>,
         new_count: &AtomicUsize,
     ) -> io::Result<()> {
         let sources = Mutex::new(self.moves.list_sources(shard_id, leader));
         let (share, mut copies) = (self.moves.copy_share.clone(), FuturesUnordered::new());
-        for (turn, seal_index) in seal_indexes.into_iter().enumerate() {
+        for (turn, (seal_index, byte_count)) in segments.into_iter().enumerate() {
             let class = match self.moves.is_awaited_by_quorum(shard_id) {
                 true => TransferClass::Urgent,
                 false => choose_transfer_class(turn, new_count.load(Relaxed)),
             };
-            while copies.len() >= share.get_concurrency(class) {
+            while copies.len() >= share.get_concurrency(class, byte_count) {
                 copies.try_next().await?;
             }
             let segment_id = SegmentId { shard_id, seal_index };
@@ -249,10 +250,10 @@ impl GroupFiles<ShardMachine> for ShardFiles {
             if present.binary_search(&seal_index).is_err()
                 || seal_index > durable_index && !is_committed.await
             {
-                missing.push(seal_index);
+                missing.push((seal_index, machine.shard.count_live_bytes(&[seal_index])));
             }
         }
-        let missing_bytes = machine.shard.count_live_bytes(&missing);
+        let missing_bytes = missing.iter().map(|(_, byte_count)| byte_count).sum();
         let sizes = (missing_bytes, compute_growth(host, shard_id, machine).await);
         let _admission = self.disk_account.admit_snapshot(&self.cluster, shard_id, sizes).await?;
         let end_index = machine.shard.iter_segments(0).last().map_or(0, |index| index + 1);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use forklog_admission::RateLimiter;
 use forklog_cluster::Cluster;
 use forklog_core::{NodeId, ShardId};
-use forklog_storage::TransferClass;
+use forklog_storage::{MAX_TRANSFER_LENGTH, TransferClass};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -15,8 +15,12 @@ use crate::rebuild_rate::RebuildRate;
 
 /// The segments that one replica copies at a time.
 const MIN_CONCURRENT_COPIES: usize = 3;
-/// Urgent copies share this many. Syncs and round trips limit the rate of small segments.
+/// Urgent copies and those of small segments share this many.
 const MAX_CONCURRENT_COPIES: usize = 48;
+/// Up to this size, syncs and round trips limit the rate of copies. All of them together take no
+/// more memory and network than the [`MIN_CONCURRENT_COPIES`] of large segments.
+pub(crate) const MAX_SMALL_SEGMENT_BYTES: u64 =
+    (MAX_TRANSFER_LENGTH as usize * MIN_CONCURRENT_COPIES / MAX_CONCURRENT_COPIES) as u64;
 /// A copy is urgent while it is not this many times as fast as its shard grows.
 const MIN_SPEED_RATIO: usize = 3;
 
@@ -35,14 +39,13 @@ pub(crate) fn choose_transfer_class(started_count: usize, new_count: usize) -> T
 pub(crate) struct CopyShare(Arc<()>);
 
 impl CopyShare {
-    pub fn get_concurrency(&self, class: TransferClass) -> usize {
-        let replica_count = Arc::strong_count(&self.0) - 1;
-        match class {
-            TransferClass::Repair => MIN_CONCURRENT_COPIES,
-            TransferClass::Urgent => {
-                (MAX_CONCURRENT_COPIES / replica_count).max(MIN_CONCURRENT_COPIES)
-            }
+    /// The copy of a segment of `byte_count` bytes starts once fewer than this many are running.
+    pub fn get_concurrency(&self, class: TransferClass, byte_count: u64) -> usize {
+        if class == TransferClass::Repair && byte_count > MAX_SMALL_SEGMENT_BYTES {
+            return MIN_CONCURRENT_COPIES;
         }
+        let replica_count = Arc::strong_count(&self.0) - 1;
+        (MAX_CONCURRENT_COPIES / replica_count).max(MIN_CONCURRENT_COPIES)
     }
 }
 

@@ -10,6 +10,7 @@ use forklog_core::catalog::ClusterMap;
 use forklog_core::shard::LiveChunks;
 use forklog_replication::Priority;
 use forklog_storage::{SegmentError, SegmentId};
+use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use crate::machine::ShardMachine;
@@ -26,6 +27,9 @@ const DEFERRED_DELAY_PERCENT: u64 = 20;
 const DEFERRED_SEGMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// Indexes and summaries, relative to the batches.
 const MAX_OVERHEAD_PERCENT: u64 = 5;
+/// Syncs limit the rate at which files up to this size are freed, so several are freed at a time.
+const MAX_SMALL_FILE_BYTES: u64 = 256 << 10;
+const CONCURRENT_SMALL_FILES: usize = 8;
 
 pub(crate) async fn list_live_segments(
     service: &ShardService,
@@ -86,6 +90,20 @@ pub(crate) async fn shrink_segment(service: &ShardService, segment_id: SegmentId
     if let Err(error) = result {
         service.report_segment_error(segment_id, error);
     }
+}
+
+/// Large files take turns, since each is freed at the highest rate that delays no WAL sync.
+async fn shrink_segments(service: &ShardService, shard_id: ShardId, seal_indexes: Vec<u64>) {
+    let large_file_lock = &tokio::sync::Mutex::new(());
+    let shrink = |seal_index| async move {
+        let segment_id = SegmentId { shard_id, seal_index };
+        let _guard = match service.segments.measure_segment(segment_id).await {
+            Ok(..=MAX_SMALL_FILE_BYTES) => None,
+            _ => Some(large_file_lock.lock().await),
+        };
+        shrink_segment(service, segment_id).await;
+    };
+    stream::iter(seal_indexes).for_each_concurrent(CONCURRENT_SMALL_FILES, shrink).await;
 }
 
 /// Lists the shard's segment files, and forgets the local copies in all other written segments.
@@ -176,9 +194,7 @@ pub(crate) async fn free_dead_chunks(service: Arc<ShardService>) {
                     reconcile_shard(service.clone(), shard_id),
                 );
             }
-            for seal_index in seal_indexes {
-                shrink_segment(&service, SegmentId { shard_id, seal_index }).await;
-            }
+            shrink_segments(&service, shard_id, seal_indexes).await;
         }
     }
 }

@@ -14,14 +14,8 @@ for one window, all count at once, as before.
 **Rejected.** Always ignoring young topics: a new cluster would be balanced ten minutes late. A margin for cancellations: a node that returns with its data would lose the shards that were being rebuilt.
 
 **Result,** on release 0.4.0 with this change alone: 910095 and 712798 pass. **713466 still fails,** with 17 plans instead of 73. The simulator's window is 4 s, which some temporary topics outlive,
-and a last move of shard 0 needs 25 s for its snapshot, as in the seed below.
+and a last move of shard 0 needs 25 s for its snapshot, which [has since been fixed](small-segments-wait-for-syncs.md).
 
 **Tests.** `short_lived_topics_move_no_replica`, `young_topics_count_unless_one_has_lately_been_dropped`.
 
 **Cost.** Beside short-lived topics, a new large one is balanced and split up to `load_window_ms` later.
-
-## Seed 700022 (open)
-
-It still fails on release 0.4.0, where a drain takes over 120 s. In its last 78 s the planner changes nothing, and copies do progress: shard 0 installs two snapshots, and takes 56 s in all.
-The seed has segments of 2 KiB, over 12,000 entries in a shard, and a disk that delays each operation by up to 10 ms, and each segment is copied with syncs of its own.
-Copying several small segments with one sync would be the fix. It was not built.

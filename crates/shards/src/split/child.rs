@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{POLL_INTERVAL, RETRY_DELAY, wait_while_live};
 use crate::machine::ShardMachine;
+use crate::moves::MAX_SMALL_SEGMENT_BYTES;
 use crate::service::ShardService;
 
 /// By [`TransferClass`]: the segments that one replica copies at a time.
@@ -302,9 +303,11 @@ impl<'a> SplitDriver<'a> {
             }
             Ok(byte_count)
         };
+        let are_small = job_bytes <= export.segments.len() as u64 * MAX_SMALL_SEGMENT_BYTES;
+        let concurrency_class = if are_small { TransferClass::Urgent } else { class };
         let copies = stream::iter(missing)
             .map(copy_segment)
-            .buffer_unordered(CONCURRENT_COPIES[class as usize]);
+            .buffer_unordered(CONCURRENT_COPIES[concurrency_class as usize]);
         copies.collect::<Vec<Result<u64>>>().await.into_iter().sum()
     }
 

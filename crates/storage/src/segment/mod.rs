@@ -158,6 +158,12 @@ impl SegmentStore {
         self.directory.environment.disk.measure_directory(&path).await
     }
 
+    /// The length of the segment's file, without its blobs.
+    pub async fn measure_segment(&self, id: SegmentId) -> io::Result<u64> {
+        let path = self.directory.get_segment_path(id);
+        self.directory.environment.disk.open_read_only(&path).await?.get_length().await
+    }
+
     /// Returns the shards that have a directory, which can be empty.
     pub async fn list_shards(&self) -> io::Result<Vec<u32>> {
         let names = self.directory.environment.disk.list_directory(&self.directory.path).await?;

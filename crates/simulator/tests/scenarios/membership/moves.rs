@@ -206,3 +206,29 @@ fn check_move_under_load(settings: &ClusterSettings, batch_length: usize, pause:
         }
     });
 }
+
+#[test]
+fn small_segments_are_copied_and_deleted_concurrently_on_slow_disks() {
+    let mut settings = create_settings(4, 0, 1);
+    settings.node_config.segment_size_kb = Some(2);
+    run_scenario_with(&settings, async |scenario| {
+        scenario.append_records(TOPIC, 0..6000).await?;
+        let latency = Latency { delay_probability: 1.0, max_delay_ms: 10, ..Latency::default() };
+        scenario.cluster.nodes.iter().for_each(|node| node.host.get_disk().set_latency(latency));
+        let (node, start_time) = (scenario.cluster.get_node(1), Instant::now());
+        scenario.execute_until_accepted(node, AdminRequest::DrainNode { node_id: 1 }).await?;
+        scenario.wait_until_vacant(node, 1).await?;
+        let duration = start_time.elapsed();
+        ensure!(duration < Duration::from_secs(20), "the drain took {duration:?}");
+        scenario.check_records(TOPIC, 0..6000).await?;
+
+        let start_time = Instant::now();
+        scenario.client.delete_records(&get_partition(TOPIC), 6000).await?;
+        while scenario.cluster.nodes[1..].iter().any(|node| node.get_segment_bytes() > 0) {
+            let duration = start_time.elapsed();
+            ensure!(duration < Duration::from_secs(30), "segments remain after {duration:?}");
+            sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    });
+}
