@@ -817,7 +817,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Written forks of 2,000 partitions exceed a small node's limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_forks_exceed_memory`](../../tests/known_bugs/wide_forks_exceed_memory.py) |  |
 | A corrupt checkpoint stops a one-node cluster | Open | [one-node-loses-checkpoint](replication/one-node-loses-checkpoint.md) |  |  |
 | A follower whose reserve is taken stays full | Open | [pins-block-production](resources/pins-block-production.md) | [`disk_account.rs`](../../crates/simulator/tests/scenarios/capacity/disk_account.rs) |  |
-| With two live nodes, a clock that was ahead pauses retention | Open | [open-disk-and-clock-faults](replication/open-disk-and-clock-faults.md) | [`clock_ahead_pauses_retention`](../../tests/known_bugs/clock_ahead_pauses_retention.py) |  |
+| With two live nodes, a clock that was ahead pauses retention | Open | [open-disk-and-clock-faults](replication/open-disk-and-clock-faults.md) | `clock_ahead_pauses_retention` |  |
 | A promotion without limits never ends while new keys arrive | Partly fixed: the report has the limits to send | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | [`new_keys_restart_promotion_check`](../../tests/known_bugs/new_keys_restart_promotion_check.py) | Not measured |
 | A static member that has moved to another fork is fenced | Fixed | [moved-member-keeps-fork-scope](groups/moved-member-keeps-fork-scope.md) | `member_leaves_the_scope_with_which_it_shares_no_fork` | The member gives up its partitions once |
 | A large batch on a slow link delays other requests | Open | [large-batch-deposes-leaders](replication/large-batch-deposes-leaders.md) | [`large_batch_delays_other_shards`](../../tests/known_bugs/large_batch_delays_other_shards.py) |  |

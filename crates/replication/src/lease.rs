@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 /// A holder's clock can be this much slower than its grantor's.
-const MAX_CLOCK_DRIFT_PERCENT: u128 = 10;
+pub const MAX_CLOCK_DRIFT_PERCENT: u128 = 10;
 
 /// A lease's length on each side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -22,7 +22,7 @@ pub use disk_summary::DiskSummary;
 pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replicas, StatusTable};
 pub use identity::mark_as_restored;
 pub use known_leaders::{KnownLeaders, LeaderTable};
-pub use lease::{GrantedLease, HeldLease, LeaseDuration};
+pub use lease::{GrantedLease, HeldLease, LeaseDuration, MAX_CLOCK_DRIFT_PERCENT};
 pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
 pub use replica::{DiskCredit, Impairment, Lease, Replica, ReplicaSummary, SuffixReplacement};
 pub use transport::{

@@ -22,6 +22,7 @@ mod metrics;
 mod moves;
 mod paging;
 mod points;
+mod postdated_appends;
 mod producer_archival;
 mod promotion;
 mod promotion_resources;

@@ -18,6 +18,7 @@ use forklog_storage::{AppendMark, ChunkId, ReadClass, SegmentId};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 
+use crate::postdated_appends::ObservedEnd;
 use crate::segment_identity::CommittedChunk;
 use crate::service::ShardService;
 
@@ -34,10 +35,18 @@ struct Candidate {
     start: i64,
     /// A chunk, with its log, whose older batches may have expired, and the time before which they have.
     boundary: Option<((LogId, Chunk), i64)>,
+    /// The log's end and `retention.ms`, if an append time in the future holds its start back.
+    postdated_end: Option<(i64, i64)>,
 }
 
 /// Returns where each log should start, and the topics that have expired producers.
-fn inspect_shard(shard: &Shard, map: &ClusterMap, now_ms: i64) -> (Vec<Candidate>, Vec<TopicId>) {
+/// No right clock has dated an append after `max_append_time_ms`.
+fn inspect_shard(
+    shard: &Shard,
+    map: &ClusterMap,
+    now_ms: i64,
+    max_append_time_ms: i64,
+) -> (Vec<Candidate>, Vec<TopicId>) {
     let (mut candidates, mut topic_ids) = (Vec::new(), Vec::new());
     for topic in map.iter_topics() {
         let (owner_id, config) = (topic.placement.root_id, &topic.config);
@@ -49,14 +58,23 @@ fn inspect_shard(shard: &Shard, map: &ClusterMap, now_ms: i64) -> (Vec<Candidate
         for (partition, log) in shard.iter_unmoved_logs(owner_id) {
             let (log_id, current_start) =
                 (LogId { owner_id, partition: *partition }, log.get_start_offset());
-            let mut candidate =
-                Candidate { log_id, current_start, start: current_start, boundary: None };
-            if let Some(cutoff_ms) =
-                config.get_retention_ms().map(|retention_ms| now_ms - retention_ms)
-            {
+            let mut candidate = Candidate {
+                log_id,
+                current_start,
+                start: current_start,
+                boundary: None,
+                postdated_end: None,
+            };
+            if let Some(retention_ms) = config.get_retention_ms() {
+                let cutoff_ms = now_ms - retention_ms;
                 let point = shard.find_start_by_time(log_id, log, cutoff_ms);
                 candidate.start = point.start_offset;
                 candidate.boundary = point.boundary_chunk.map(|chunk| (chunk, cutoff_ms));
+                let kept_time_ms =
+                    (point.boundary_chunk.map(|(_, chunk)| chunk.max_append_time_ms))
+                        .or_else(|| log.find_append_time_ms(point.start_offset));
+                candidate.postdated_end = (kept_time_ms > Some(max_append_time_ms))
+                    .then(|| (log.get_end_offset(), retention_ms));
             }
             if let Some(byte_count) = config.get_retention_bytes() {
                 candidate.start =
@@ -160,11 +178,13 @@ async fn refine_start(
 
 pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
     let (mut boundary_times, mut mark_reads) = (BoundaryTimes::new(), MarkReads::new());
+    // A log leaves it with its leadership, after which a recovery could reuse its offsets.
+    let mut observed_ends = BTreeMap::<LogId, ObservedEnd>::new();
     loop {
         service.wait_for_deletion_pass(PASS_INTERVAL).await;
-        let Some(now_ms) = service.cluster.gossip.get_view().clock.get_expiry_time_ms() else {
-            continue;
-        };
+        let clock = service.cluster.gossip.get_view().clock;
+        let Some(now_ms) = clock.get_expiry_time_ms() else { continue };
+        let previous_ends = std::mem::take(&mut observed_ends);
         let (now_ms, known_times) = (now_ms - CLOCK_SLACK_MS, std::mem::take(&mut boundary_times));
         let (map, mut previous_reads) =
             (service.cluster.map.load_full(), std::mem::take(&mut mark_reads));
@@ -172,7 +192,8 @@ pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
         for shard_id in service.list_led_complete_shards() {
             let map = map.clone();
             let inspection = service.access_shard(Priority::Low, shard_id, move |machine| {
-                inspect_shard(&machine.shard, &map, now_ms)
+                let max_append_time_ms = clock.get_append_time_ms() + clock.get_max_lead_ms();
+                inspect_shard(&machine.shard, &map, now_ms, max_append_time_ms)
             });
             let Ok((candidates, topic_ids)) = inspection.await else { continue };
             for mut candidate in candidates {
@@ -181,6 +202,18 @@ pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
                     refine_start(&service, shard_id, &mut candidate, &known_times, reads).await;
                 let boundary_log_id = candidate.boundary.map(|((log_id, _), _)| log_id);
                 boundary_times.extend(boundary_log_id.zip(boundary_time));
+                if let Some((end_offset, retention_ms)) = candidate.postdated_end {
+                    let time_since_boot = service.cluster.environment.get_time_since_boot();
+                    let end = (previous_ends.get(&candidate.log_id).copied())
+                        .filter(|end| {
+                            (candidate.current_start + 1..=end_offset).contains(&end.end_offset)
+                        })
+                        .unwrap_or(ObservedEnd { end_offset, time_since_boot });
+                    observed_ends.insert(candidate.log_id, end);
+                    if end.has_expired(retention_ms, time_since_boot) {
+                        candidate.start = candidate.start.max(end.end_offset);
+                    }
+                }
                 if candidate.start > candidate.current_start {
                     starts.entry(shard_id).or_default().push((candidate.log_id, candidate.start));
                 }

@@ -89,6 +89,17 @@ impl Log {
         self.get_state().producers.has_history_before(time_ms)
     }
 
+    /// The append time of the unsealed batch at `offset`, or the latest one of its chunk.
+    pub fn find_append_time_ms(&self, offset: i64) -> Option<i64> {
+        let state = self.get_state();
+        match state.chunks.find_chunk(offset) {
+            Some(chunk) => Some(chunk.max_append_time_ms),
+            None => {
+                Some(get_batches_from(&state.open_chunk.batches, offset).first()?.append_time_ms)
+            }
+        }
+    }
+
     /// Without the archived ones.
     pub fn count_producers(&self) -> usize {
         self.get_state().producers.as_slice().len()

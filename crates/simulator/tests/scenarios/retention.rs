@@ -97,3 +97,35 @@ fn changed_retention_applies_to_the_existing_records_of_a_live_topic() {
         scenario.check_records(TOPIC, 1000..1300).await
     });
 }
+
+#[test]
+fn records_that_a_fast_clock_has_dated_expire_and_never_early() {
+    const RETENTION: Duration = Duration::from_secs(60);
+    // The larger count seals the chunk.
+    for record_count in [1, 300] {
+        run_scenario(async |scenario| {
+            scenario.set_topic_config(RETENTION_MS, RETENTION.as_millis() as i64).await?;
+            let (_, [fast, killed]) = scenario.get_roles().await?;
+            killed.host.kill_process();
+            fast.host.set_clock_offset_ms(86_400_000);
+            sleep(Duration::from_secs(10)).await;
+            let first_time = Instant::now();
+            scenario.append_records(TOPIC, 0..record_count).await?;
+            fast.host.set_clock_offset_ms(0);
+            killed.start_server()?;
+            sleep(RETENTION / 2).await;
+            let second_time = Instant::now();
+            scenario.append_records(TOPIC, record_count..record_count + 1).await?;
+            loop {
+                let start_offset = get_start_offset(scenario).await?;
+                ensure!(start_offset == 0 || first_time.elapsed() >= RETENTION);
+                if start_offset > record_count {
+                    ensure!(second_time.elapsed() >= RETENTION);
+                    return Ok(());
+                }
+                ensure!(first_time.elapsed() < 3 * RETENTION, "the start is {start_offset}");
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+}
