@@ -25,8 +25,7 @@ takes up to 4 MB more. Pausing followers in raft-rs: one response releases a who
 **Failed.** One probe after each refill of the window. The link then stood idle until the echo, and a model with a round trip of 300 ms used 35% of it.
 A connection with 64 MiB queued at first dropped a frame together with its probe. A review found that the window then stayed closed until heartbeats had added up to the next probe, so probes are now always sent.
 
-**Not fixed.** In two runs of the first script, on a debug build and a busy host, the last shard was seen with a leader after 10 and 13 s, by a status every 3 s. The goal is 5 s.
-That was not traced; a new leader probably must first send its follower the missing batches of up to 1 MB, at its share of the link.
+**Not fixed.** A failover on the slowest links [still misses 5 s](follower-lags-on-saturated-links.md#measurements).
 A shard whose producers offer more than the link carries still queues their appends, up to its share of the write cache, and they can time out.
 At 0.8 Mbit/s the smallest window alone takes 0.6 s, and a simulated failover took 7.6 s. For up to 2 s, until a node has reported its links, the status can still blame the disks.
 If a fast link slows down abruptly, what is already in the window must drain first. The run on 60 machines was not repeated.
@@ -37,4 +36,4 @@ If a fast link slows down abruptly, what is already in the window must drain fir
 **Cost.** Protocol version 7; a connection to an older node has no window. Under steady load, about 27 probes a second go to each peer, and each echo wakes the
 replication thread. A burst above the window waits for a round trip for each doubling. A node that steps down leaves its pending appends with an unknown outcome. Throughput was not measured.
 
-**Check.** A model-written tester slowed a second link within 30 s of another node's demotion. Appends then waited 19 s in 2 of 2 runs, against about 6 s in one run before this fix. That is open, and not traced.
+**Check.** Model-written testers found that [two kinds of slow node](slow-node-keeps-leading.md) still kept their shards.

@@ -305,6 +305,10 @@ fn replace_ineligible_leader(layout: &mut Layout, group: Group) {
     let leader = layout.iter_running_voters(group).next();
     if leader.is_some_and(|leader| !layout.nodes[&leader].can_lead()) {
         choose_leader(layout, group);
+        // If the third voter wins the election, it hands over to the first one above it that is in sync.
+        let mut voters = layout.targets[&group].clone();
+        voters.sort_by_key(|id| layout.nodes[id].observation.is_slow);
+        layout.set_target(group, voters);
     }
 }
 

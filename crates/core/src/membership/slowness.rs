@@ -83,6 +83,7 @@ struct History {
     excess: Duration,
     penalty_rounds: u64,
     penalty_end_round: u64,
+    last_demoted_round: Option<u64>,
 }
 
 impl History {
@@ -204,13 +205,24 @@ impl SlownessDetector {
         let mut selected_ids = select_in_order(&ordered_ids);
         let is_excluded = |id: &NodeId| best_ids.contains(id) && !selected_ids.contains(id);
         if let Some(displacing_id) = candidate_ids.into_iter().find(is_excluded)
-            && self.round >= self.turn_end_round
+            && (self.round >= self.turn_end_round || self.has_only_slow_link(displacing_id))
         {
             ordered_ids.sort_by_key(|node_id| *node_id != displacing_id);
             selected_ids = select_in_order(&ordered_ids);
             self.turn_end_round = self.round + MIN_TURN_ROUNDS;
         }
+        for node_id in &selected_ids {
+            self.histories.entry(*node_id).or_default().last_demoted_round = Some(self.round);
+        }
         self.demoted_ids = selected_ids;
         &self.demoted_ids
+    }
+
+    /// Whether the network of `node_id` is the only slow resource, and that node has not just had its
+    /// turn. Such a link can stop its shards' appends, so the node does not wait for a turn.
+    fn has_only_slow_link(&self, node_id: NodeId) -> bool {
+        let last_round = self.histories[&node_id].last_demoted_round;
+        self.list_slow_nodes() == [(node_id, SlowResource::Network)].into()
+            && last_round.is_none_or(|round| self.round >= round + MIN_TURN_ROUNDS)
     }
 }

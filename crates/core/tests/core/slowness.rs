@@ -90,6 +90,30 @@ fn nodes_that_their_leaderships_make_slow_rarely_take_turns() {
 }
 
 #[test]
+fn only_slow_link_displaces_a_recovered_node_at_once_unless_it_has_just_had_its_turn() {
+    let detector = &mut SlownessDetector::new(&[(3, SlowResource::Network)].into());
+    let mut add_link_rounds = |count, slow_id: NodeId| {
+        let create_report = |leader: NodeId| {
+            let measure = |id| {
+                (id, Duration::from_millis(if [leader, id].contains(&slow_id) { 200 } else { 1 }))
+            };
+            let round_trips = (1..=3).filter(|&id| id != leader).map(measure).collect();
+            (leader, LatencyReport { round_trips, ..LatencyReport::default() })
+        };
+        let (reports, mut demoted_ids) = ((1..=3).map(create_report).collect(), BTreeSet::new());
+        for _ in 0..count {
+            detector.add_round(&reports);
+            demoted_ids = detector.select_demoted_nodes(&(1..=3).collect(), 3, &[]).clone();
+        }
+        Vec::from_iter(demoted_ids)
+    };
+    assert_eq!(add_link_rounds(1, 3), [3]);
+    assert_eq!(add_link_rounds(6, 1), [1]);
+    assert_eq!(add_link_rounds(50, 3), [1], "nodes must not take turns");
+    assert_eq!(add_link_rounds(10, 3), [3]);
+}
+
+#[test]
 fn two_voters_of_each_shard_stay_able_to_lead() {
     let (detector, mut latencies_ms) = (&mut SlownessDetector::default(), [1; 15]);
     let voter_sets: &[&[NodeId]] = &[&[1, 2, 3], &[4, 5, 6]];

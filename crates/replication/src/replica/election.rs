@@ -85,6 +85,7 @@ impl<M: StateMachine> Replica<M> {
         if self.leadership.is_some() {
             self.update_in_sync_followers(context);
             self.update_windows(context);
+            self.pace_followers(context);
             self.advance_configuration(context);
             self.hand_over_if_required(context);
             self.propose_checkpoint_if_older(context, MAX_CHECKPOINT_AGE);
@@ -174,6 +175,9 @@ impl<M: StateMachine> Replica<M> {
         if self.raft.raft.lead_transferee.is_some() {
             return;
         }
+        if let Some(successor) = self.find_successor_of_slow_leader(context) {
+            return self.abdicate(context, successor);
+        }
         if leadership.is_lease_revoked {
             // The transfer timed out. Only a new term brings the lease back.
             self.step_down(context);
@@ -183,9 +187,6 @@ impl<M: StateMachine> Replica<M> {
                 let _ = self.raft.step(Message { msg_type, term, ..Message::default() });
             }
             return;
-        }
-        if let Some(successor) = self.find_successor_of_slow_leader(context) {
-            return self.abdicate(context, successor);
         }
         let successor = if is_fit {
             let delay = self.options.election_timeout * PREFERRED_LEADER_DELAY;
@@ -219,17 +220,22 @@ impl<M: StateMachine> Replica<M> {
         self.transfer_leadership(successor);
     }
 
-    /// Returns a successor if the controller has demoted this node for its network, and the links
-    /// to each quorum are saturated. No follower could then catch up for a transfer.
+    /// Returns a successor if the controller has demoted this node for its network, and a transfer has
+    /// timed out or would: each quorum has a follower behind a saturated link, or out of sync.
     fn find_successor_of_slow_leader(&self, context: &Context) -> Option<NodeId> {
         let (node_id, configuration) = (self.options.node_id, self.membership.get_latest());
+        let leadership = self.leadership.as_ref()?;
+        let followers = &leadership.followers;
+        let can_catch_up = |id| {
+            !context.outbox.is_saturated(id, context.now)
+                && followers.get(&id).is_none_or(|follower| follower.in_sync_since.is_some())
+        };
         if !context.has_slow_network
             || self.membership.get_preferred_leader().is_none_or(|id| id == node_id)
-            || configuration.has_quorum(|id| !context.outbox.is_saturated(id, context.now))
+            || !leadership.is_lease_revoked && configuration.has_quorum(can_catch_up)
         {
             return None;
         }
-        let followers = &self.leadership.as_ref()?.followers;
         let is_healthy = |id| {
             followers.get(&id).is_some_and(|follower| follower.is_healthy)
                 && self.is_follower_as_healthy(context, id)

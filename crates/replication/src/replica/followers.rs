@@ -5,7 +5,13 @@ use raft::eraftpb::Message;
 
 use super::catch_up::{MAX_CATCH_UP_WINDOW, Rank};
 use super::{Context, MAX_INFLIGHT_MESSAGES, Replica};
+use crate::transport::BULK_COPY_MARK;
 use crate::{NodeId, StateMachine};
+
+/// Election timeouts without a response or a delivery, after which no append waits for a follower.
+const MAX_SILENT_TIMEOUTS: u32 = 2;
+/// Election timeouts within which a follower must catch up, for appends to keep waiting for it.
+const MAX_LAG_TIMEOUTS: u32 = 16;
 
 impl<M: StateMachine> Replica<M> {
     /// A follower is in sync if it has what was committed one election timeout ago.
@@ -27,7 +33,16 @@ impl<M: StateMachine> Replica<M> {
             let is_in_sync = follower.is_healthy
                 && matched_index >= required_index
                 && leadership.is_stamp_younger_than(follower.echoed_stamp, timeout);
+            let max_silence = timeout * MAX_SILENT_TIMEOUTS;
+            let is_reachable = leadership.is_stamp_younger_than(follower.echoed_stamp, max_silence)
+                || (context.outbox.get_window(node_id))
+                    .is_some_and(|window| window.has_delivered_within(max_silence, now));
             let follower = leadership.followers.entry(node_id).or_default();
+            follower.caught_up_time = (matched_index >= required_index)
+                .then_some(now)
+                .or(follower.caught_up_time)
+                .filter(|&time| now < time + timeout * MAX_LAG_TIMEOUTS)
+                .filter(|_| follower.is_healthy && is_reachable);
             if is_in_sync != follower.in_sync_since.is_some() {
                 follower.in_sync_since = is_in_sync.then_some(now);
                 context.has_status_changed = true;
@@ -40,9 +55,11 @@ impl<M: StateMachine> Replica<M> {
         let (configuration, followers) = (self.membership.get_latest(), &leadership.followers);
         let is_in_sync =
             |node_id| followers.get(&node_id).is_none_or(|f| f.in_sync_since.is_some());
-        for &node_id in followers.keys() {
+        for (&node_id, follower) in followers {
+            let is_delayed =
+                follower.caught_up_time.is_some() && self.is_delayed_by_link(context, node_id);
             let Some(progress) = self.raft.raft.mut_prs().get_mut(node_id.into()) else { continue };
-            if is_in_sync(node_id) {
+            if is_in_sync(node_id) || is_delayed {
                 progress.ins.set_cap(MAX_INFLIGHT_MESSAGES);
                 continue;
             }
@@ -80,15 +97,23 @@ impl<M: StateMachine> Replica<M> {
         let stamp = std::mem::take(&mut message.context)[..].try_into().map(u64::from_le_bytes);
         let (Some(leadership), Ok(stamp)) = (leadership, stamp) else { return true };
         let node_id = message.from as NodeId;
-        leadership.record_echo(node_id, stamp, !message.reject);
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(message.from) {
+            progress.recent_active = true;
+        }
+        // A response can arrive on both lanes, and only the main one shows the delay of appends.
+        let round_trip = leadership.get_stamp_age(stamp);
+        if message.commit_term != BULK_COPY_MARK {
+            context.catch_up_limits.record_round_trip(node_id, round_trip);
+            context.round_trips.add_sample(node_id, round_trip);
+        }
+        if !leadership.record_echo(node_id, stamp, !message.reject) {
+            return false;
+        }
         if let Some(follower) = leadership.followers.get_mut(&node_id) {
             follower.impairment_mask = message.log_term;
         }
-        let round_trip = leadership.get_stamp_age(stamp);
-        context.catch_up_limits.record_round_trip(node_id, round_trip);
-        context.round_trips.add_sample(node_id, round_trip);
-        if let Some(progress) = self.raft.raft.mut_prs().get_mut(message.from) {
-            progress.recent_active = true;
+        if let Some((window, _)) = context.outbox.get_window_mut(node_id) {
+            window.record_round_trip(round_trip, context.now);
         }
         let is_admitted =
             leadership.followers.get(&node_id).is_none_or(|f| stamp > f.stamp_before_entries);

@@ -32,6 +32,9 @@ pub(super) struct Follower {
     pub impairment_mask: u64,
     /// Since when it has been healthy, responsive and caught up.
     pub in_sync_since: Option<Instant>,
+    /// When it last had what was committed an election timeout before, unless it has since been
+    /// silent or unhealthy.
+    pub caught_up_time: Option<Instant>,
     pub recovery_nonce: Option<u64>,
     /// An entry that was appended after the first query of that recovery arrived.
     pub recovery_barrier: Option<LogPosition>,
@@ -139,7 +142,7 @@ impl<M: StateMachine> Leadership<M> {
         self.configuration.has_quorum(|voter| voter == self.node_id)
     }
 
-    fn get_time_since_election(&self) -> Duration {
+    pub fn get_time_since_election(&self) -> Duration {
         self.environment.get_time_since_boot() - self.lease.start_time
     }
 
@@ -168,10 +171,11 @@ impl<M: StateMachine> Leadership<M> {
         }
     }
 
-    pub fn record_echo(&mut self, node_id: NodeId, stamp: u64, is_healthy: bool) {
-        let Some(follower) = self.followers.get_mut(&node_id) else { return };
+    /// Returns whether `stamp` is the follower's latest, and no duplicate.
+    pub fn record_echo(&mut self, node_id: NodeId, stamp: u64, is_healthy: bool) -> bool {
+        let Some(follower) = self.followers.get_mut(&node_id) else { return false };
         if stamp <= follower.echoed_stamp || stamp > self.last_stamp {
-            return;
+            return false;
         }
         follower.echoed_stamp = stamp;
         follower.is_healthy = is_healthy;
@@ -184,6 +188,7 @@ impl<M: StateMachine> Leadership<M> {
         let stamps = self.followers.values().map(|follower| follower.echoed_stamp);
         self.quorum_stamp = stamps.filter(has_quorum).fold(self.quorum_stamp, u64::max);
         self.extend_lease();
+        true
     }
 
     pub fn extend_lease(&self) {

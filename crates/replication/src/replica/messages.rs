@@ -181,6 +181,12 @@ impl<M: StateMachine> Replica<M> {
                     if let Some(leadership) = &mut self.leadership {
                         leadership.record_sent_entries(message.to as NodeId);
                     }
+                    // A new leader's empty entry finds the end of the follower's log.
+                    if message.entries.iter().all(|entry| entry.data.is_empty())
+                        && self.raft.raft.prs().get(message.to).is_some_and(|p| p.matched == 0)
+                    {
+                        context.outbox.bypass_full_window(self.group_id, &message);
+                    }
                 }
                 MessageType::MsgTimeoutNow => match self.defer_transfer(message) {
                     Some(due_message) => message = due_message,

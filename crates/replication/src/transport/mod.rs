@@ -22,10 +22,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use link::{Lane, LinkEvent, serve_inbound_link};
-pub(crate) use outbox::Outbox;
+pub(crate) use outbox::{BULK_COPY_MARK, Outbox};
 pub use process::{LocalProcess, ProcessIdentity};
 pub(crate) use raft_frame::{GroupMessage, RaftFrame};
 pub use rpc::{RequestPermit, RpcClient, RpcError, RpcHandler, serve_rpc};
+pub(crate) use send_window::MAX_QUEUEING_DELAY;
 pub use version::VersionRange;
 
 use crate::NodeId;

@@ -26,6 +26,8 @@ const MAX_RESERVED_BYTES: usize = 32 << 10;
 const BULK_LANE_VERSION: u32 = 6;
 /// The first protocol version whose nodes echo the probes of a [`SendWindow`].
 const SEND_WINDOW_VERSION: u32 = 7;
+/// In the unused `commit_term` of a heartbeat response that has bypassed the main lane.
+pub(crate) const BULK_COPY_MARK: u64 = 1;
 
 /// The host's end of a [`LinkSender`].
 struct OutboundLane {
@@ -135,7 +137,7 @@ pub(crate) struct Outbox {
     /// Each has a link while its address is known.
     peers: BTreeSet<NodeId>,
     links: BTreeMap<NodeId, OutboundLink>,
-    /// Those whose windows have opened since the last flush.
+    /// Those whose windows have opened, or have resumed a group, since the last flush.
     echoed_peers: BTreeSet<NodeId>,
 }
 
@@ -206,18 +208,30 @@ impl Outbox {
     }
 
     /// Returns the window of the main lane to `peer`, and the bytes of that lane's next frame.
-    fn get_window_mut(&mut self, peer: NodeId) -> Option<(&mut SendWindow, usize)> {
+    pub fn get_window_mut(&mut self, peer: NodeId) -> Option<(&mut SendWindow, usize)> {
         let link = self.links.get_mut(&peer)?;
         Some((link.window.as_mut()?, link.main_lane.messages.len()))
     }
 
-    fn get_window(&self, peer: NodeId) -> Option<&SendWindow> {
+    pub fn get_window(&self, peer: NodeId) -> Option<&SendWindow> {
         self.links.get(&peer)?.window.as_ref()
     }
 
     fn encode_message(&mut self, group_id: GroupId, message: &Message, lane: Lane) {
         if let Some(output) = self.get_output(message.to as NodeId, lane) {
             encode_raft_message(output, group_id, message);
+        }
+    }
+
+    /// Sends a copy of `message` on the bulk lane, if the main one is full. One append can occupy a slow
+    /// lane for longer than a lease or an election may take.
+    pub fn bypass_full_window(&mut self, group_id: GroupId, message: &Message) {
+        if self.get_window(message.to as NodeId).is_some_and(|window| window.is_full(0)) {
+            let mut copy = message.clone();
+            if copy.msg_type == MessageType::MsgHeartbeatResponse {
+                copy.commit_term = BULK_COPY_MARK;
+            }
+            self.encode_message(group_id, &copy, Lane::Bulk);
         }
     }
 
@@ -228,15 +242,16 @@ impl Outbox {
                 MsgAppend if window.must_queue(group_id, &message, lane, unsent_bytes) => {
                     return window.push_append(group_id, message, lane);
                 }
-                // One append can occupy a slow lane for longer than an election may take.
-                MsgRequestPreVote
+                MsgAppendResponse
+                | MsgHeartbeatResponse
+                | MsgRequestPreVote
                 | MsgRequestPreVoteResponse
                 | MsgRequestVote
                 | MsgRequestVoteResponse
                 | MsgTimeoutNow
-                    if lane == Lane::Main && window.is_full(0) =>
+                    if lane == Lane::Main =>
                 {
-                    self.encode_message(group_id, &message, Lane::Bulk)
+                    self.bypass_full_window(group_id, &message)
                 }
                 _ => {}
             }
@@ -248,6 +263,15 @@ impl Outbox {
         if let Some((window, _)) = self.get_window_mut(peer) {
             window.record_echo(probe, now);
             self.echoed_peers.insert(peer);
+        }
+    }
+
+    /// Call it before the replicas' ticks, which renew the pauses that are still required.
+    pub fn resume_groups(&mut self) {
+        for (&peer, link) in &mut self.links {
+            if link.window.as_mut().is_some_and(SendWindow::resume_groups) {
+                self.echoed_peers.insert(peer);
+            }
         }
     }
 

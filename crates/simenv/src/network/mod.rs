@@ -118,6 +118,8 @@ struct NetworkState {
     send_delays: BTreeMap<usize, Duration>,
     /// By host index. Each replaces [`NetworkProfile::bytes_per_second`].
     send_rates: BTreeMap<usize, u32>,
+    /// By the host indexes of the sender and the receiver. Each replaces the sender's rate.
+    link_rates: BTreeMap<(usize, usize), u32>,
     /// The backlog of connection IDs for each (host index, port).
     listeners: BTreeMap<(usize, u16), mpsc::UnboundedSender<u64>>,
     connections: BTreeMap<u64, Connection>,
@@ -193,6 +195,11 @@ impl SimulatedNetwork {
     /// Sets [`NetworkProfile::bytes_per_second`] for what `host` sends.
     pub fn set_send_rate(&self, host: &Host, bytes_per_second: u32) {
         self.state.lock().send_rates.insert(host.index, bytes_per_second);
+    }
+
+    /// Like [`Self::set_send_rate`], for what `sender` sends to `receiver`.
+    pub fn set_link_rate(&self, sender: &Host, receiver: &Host, bytes_per_second: u32) {
+        self.state.lock().link_rates.insert((sender.index, receiver.index), bytes_per_second);
     }
 
     pub fn set_frame_faults(&self, frame_faults: FrameFaults) {

@@ -203,8 +203,15 @@ impl AsyncWrite for SimulatedStream {
         task_context: &mut Context<'_>,
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let NetworkState { connections, topology, profile, send_delays, send_rates, .. } =
-            &mut *self.network.state.lock();
+        let NetworkState {
+            connections,
+            topology,
+            profile,
+            send_delays,
+            send_rates,
+            link_rates,
+            ..
+        } = &mut *self.network.state.lock();
         let (local, remote) = get_sockets(connections.get_mut(&self.connection_id), self.side)?;
         let is_remote_gone = remote.state != SocketState::Open
             && topology.allows_round_trip(local.host_index, remote.host_index);
@@ -224,7 +231,8 @@ impl AsyncWrite for SimulatedStream {
         if !data.is_empty() {
             self.network.context.record_event((self.connection_id, data));
             let delay = send_delays.get(&local.host_index).copied().unwrap_or_default();
-            let send_rate = send_rates.get(&local.host_index).copied();
+            let link_rate = link_rates.get(&(local.host_index, remote.host_index));
+            let send_rate = link_rate.or(send_rates.get(&local.host_index)).copied();
             let bytes_per_second = send_rate.or(profile.bytes_per_second);
             local.outgoing.send_bytes(
                 data,

@@ -31,15 +31,16 @@ async fn list_led_partitions(scenario: &Scenario, node: &Node) -> Result<Vec<i32
     Ok(indexes)
 }
 
-/// Returns a load that keeps 30 batches of 84 kB in flight to each partition of [`LOAD_TOPIC`] that
-/// one of `nodes` leads, until it no longer does.
+/// Returns a load that keeps `batch_count` batches of 84 kB in flight to each partition of
+/// [`LOAD_TOPIC`] that one of `nodes` leads, until it no longer does.
 async fn prepare_load(
     scenario: &Scenario,
     nodes: &[&Node],
+    batch_count: usize,
 ) -> Result<impl Future<Output = Infallible> + use<>> {
     let mut producers = Vec::new();
     for node in nodes {
-        for index in list_led_partitions(scenario, node).await?.repeat(30) {
+        for index in list_led_partitions(scenario, node).await?.repeat(batch_count) {
             let (connection, partition) =
                 (scenario.connect(node).await?, TopicPartition::new(LOAD_TOPIC, index));
             let (producer, mut sequence) = (scenario.client.init_producer_id().await?, 0);
@@ -76,7 +77,7 @@ fn shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated() {
         let (killed, survivors) = scenario.get_roles().await?;
         let indexes = list_led_partitions(scenario, killed).await?;
         let (load, batch) =
-            (prepare_load(scenario, &survivors).await?, scenario.prepare_batch(0..1).await?);
+            (prepare_load(scenario, &survivors, 30).await?, scenario.prepare_batch(0..1).await?);
         for node in &scenario.cluster.nodes {
             scenario.cluster.get_network().set_send_rate(&node.host, LINK_BYTES_PER_SECOND);
         }
@@ -109,7 +110,7 @@ fn node_whose_link_is_too_slow_for_its_load_stops_leading() {
         scenario.append_records(TOPIC, 0..100).await?;
         let (slow, others) = scenario.get_roles().await?;
         let (load, batch) =
-            (prepare_load(scenario, &[slow]).await?, scenario.prepare_batch(0..1).await?);
+            (prepare_load(scenario, &[slow], 30).await?, scenario.prepare_batch(0..1).await?);
         scenario.cluster.get_network().set_send_rate(&slow.host, LINK_BYTES_PER_SECOND);
         let check_handover = async {
             let mut problems = Vec::new();
@@ -133,6 +134,63 @@ fn node_whose_link_is_too_slow_for_its_load_stops_leading() {
             biased;
             never = load => match never {},
             result = check_handover => result,
+        }
+    });
+}
+
+#[test]
+fn node_whose_inbound_link_is_too_slow_stops_leading() {
+    run_scenario_with(&create_settings(), async |scenario| {
+        scenario.client.create_topic(LOAD_TOPIC, SHARD_COUNT, &[]).await?;
+        let (slow, others) = scenario.get_roles().await?;
+        let load = prepare_load(scenario, &others, 1).await?;
+        for node in others {
+            scenario.cluster.get_network().set_link_rate(&node.host, &slow.host, 50_000);
+            // The load is then about 1 MB/s for each partition.
+            for peer in others {
+                scenario.cluster.get_network().set_link_rate(&node.host, &peer.host, 2_000_000);
+            }
+        }
+        let check_handover = wait_until(Duration::from_secs(10), async || {
+            let shards = others[0].get_cluster_status().await?.shards;
+            let has_moved = |leader| leader != slow.get_id();
+            ensure!(shards.iter().all(|shard| shard.leader.is_some_and(has_moved)), "{shards:?}");
+            Ok(())
+        });
+        tokio::select! {
+            biased;
+            never = load => match never {},
+            result = check_handover => result,
+        }
+    });
+}
+
+#[test]
+fn follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover() {
+    let mut settings = create_settings();
+    settings.node_config.balancing_enabled = false;
+    run_scenario_with(&settings, async |scenario| {
+        scenario.client.create_topic(LOAD_TOPIC, SHARD_COUNT, &[]).await?;
+        let (leader, [fast, slow]) = scenario.get_roles().await?;
+        let (indexes, network) =
+            (list_led_partitions(scenario, leader).await?, scenario.cluster.get_network());
+        let (load, batch) =
+            (prepare_load(scenario, &[leader], 3).await?, scenario.prepare_batch(0..1).await?);
+        // The delay stands for the queue of a full link, which both followers share.
+        network.set_send_delay(&leader.host, Duration::from_millis(50));
+        network.set_link_rate(&leader.host, &fast.host, 2 * LINK_BYTES_PER_SECOND);
+        network.set_link_rate(&leader.host, &slow.host, LINK_BYTES_PER_SECOND);
+        let check_failover = async {
+            sleep(Duration::from_secs(12)).await;
+            fast.host.kill_process();
+            let duration = measure_appends(scenario, indexes, batch).await?;
+            ensure!(duration < Duration::from_secs(5), "the appends took {duration:?}");
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            never = load => match never {},
+            result = check_failover => result,
         }
     });
 }

@@ -1,0 +1,45 @@
+# On saturated links a follower fell ever further behind, and a failover waited for it
+
+**Found by** tracing what [the send window](saturated-links.md) had left of `saturated_link_blocks_elections`.
+
+**Symptom.** After a rack's loss, shards took no append for 12 s. After a longer overload it was 21 s.
+
+**Cause.** A commit needs one follower. Once the other was out of sync, it counted as catching up and yielded to production, so its lag grew for as long as the overload lasted.
+After a failure, the shard needed that follower. A new leader also waited behind a batch of 1 MB for each round trip, and shared its link equally with the node's working shards.
+
+**Fix.**
+
+- A voter that was caught up within 16 election timeouts, and waits for its link, keeps its full window. Appends to the followers that are ahead pause until it has caught up.
+- They pause only while every heartbeat to them has a queueing delay. So one slow follower delays no commit, and neither does a node that returns.
+- For up to 5 election timeouts, a node's congested shards pause while a new leader's first commit waits for the network.
+- Responses and a new leader's first entry also take the bulk lane while the window is full.
+
+**Rejected,** by reasoning. Holding proposals back instead: they would not count against the write cache. Waiting for every lagging voter: a node's return would stop production.
+
+## Measurements
+
+`benchmarks/measure_rack_loss.py`: 12 nodes in three racks, 24 shards, and four librdkafka producers on their defaults, which offer 1.5 times what the links carry. A rack loses its links and processes.
+Each figure is the longest time for which one of the 24 shards acknowledged nothing, with the number of shards above 5 s in parentheses. Each run lost another rack.
+
+The host had 32 cores and a **load average of 175 to 271,** and ran two or three of these clusters at once, with their data in tmpfs. The builds alternated, except for the last row, where they ran together.
+The earlier one is `11c0c551`, optimized. The later one has optimization level 1, and lacks only the order of a demoted voter.
+
+| Links | Overload before the loss | Before the fix, s | With the fix, s |
+| --- | --- | --- | --- |
+| 50 Mbit/s outbound | 20 s | 4.7, 1.4, 1.0 | 1.0, 1.7, 1.3 |
+| 50 Mbit/s in both directions | 20 s | 7.8 (3), 4.1, 4.8 | 4.0, 3.4, 1.1 |
+| 10 Mbit/s outbound | 20 s | 12.5 (10), 14.6 (9), 12.1 (8) | **7.7 (1), 8.5 (5), 6.4 (7)** |
+| 25 Mbit/s outbound | 80 s | 21.3 (14) | **7.0 (1)** |
+
+No acknowledged record was missing or repeated in any run. At 50 Mbit/s, every shard also acknowledged a record that was sent after the loss within 2.1 s. At 10 Mbit/s that took up to 10.2 s.
+
+**The goal of 5 s is met at 50 Mbit/s, and missed at 25 and 10.** There the producers' batches reach 1 MB, which is 0.8 s of a whole link of 10 Mbit/s, and shards had gaps of up to 4.8 s before the loss.
+A follower can still lack a batch or two, and a frame that has begun must end first. Replicating a batch in pieces would shorten both, and was not built.
+
+Without the pause for a first commit and the copy of the first entry, 5 of the 8 shards that lost their leader took over 5 s at 10 Mbit/s. With both, 1 did (one run each).
+An earlier version of the script ran its producers as threads. Their probes then started up to 4.6 s late, which gave gaps of up to 9.5 s at 50 Mbit/s.
+
+**Tests.** `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, `paused_group_delays_no_other_and_resumes_in_order`. The pause for a first commit has only the measurement.
+
+**Cost.** Under overload, a shard takes what its slower follower receives. At 50 Mbit/s outbound, the cluster acknowledged 28.9 to 32.8 MB/s instead of 31.6 to 33.3, and elsewhere within 3% on average.
+If a follower is slow while the other's path is congested too, commits can pause for up to 16 election timeouts.
