@@ -1,21 +1,21 @@
 #!/usr/bin/env python3
-"""Each connection between nodes carries 40 Mbit/s. While a batch of 15 MB is replicated, small
-appends to the other shards of its leader wait for it, if they follow one to its own shard on a
-Kafka connection.
+"""Each connection between nodes carries 40 Mbit/s. While a batch of 15 MB is replicated, a small
+append to another shard of its leader waits for it, if it follows on the same Kafka connection.
+The batch needs 3 s, and a slow host only adds to that.
 
---control: the same bytes are sent as 30 records of 500 kB, one at a time.
+--control: the small append has a connection of its own.
 """
 
+import itertools
 import os
 import time
 
-from confluent_kafka import KafkaError, Message, Producer
-
 from support.cluster import Cluster
+from support.raw import RawClient, build_batch, build_produce
 from support.scenario import Verdict, run_scenario
 from support.tcp_proxy import Hook, Link, Proxy
 
-LINK_BYTES_PER_SECOND, LATENCY_LIMIT_S, PARTITION_COUNT = 5_000_000, 2, 48
+LINK_BYTES_PER_SECOND, LATENCY_LIMIT_S, SHARD_COUNT = 5_000_000, 2, 6
 
 
 def create_pacer() -> Hook:
@@ -37,53 +37,41 @@ class PacedProxy(Proxy):
 
 
 def run_test(cluster: Cluster, is_control: bool) -> Verdict:
-    record_count, record_bytes = (30, 500_000) if is_control else (1, 15_000_000)
-    proxy = PacedProxy()
+    proxy, client = PacedProxy(), RawClient(cluster)
     cluster.set_initial_nodes(
         {key: proxy.add_listener(node.peer_address) for key, node in cluster.nodes.items()}
     )
     cluster.initialize()
+    # Each shard gets one partition.
+    cluster.create_topic("orders", SHARD_COUNT)
     cluster.wait_until_healthy()
-    cluster.create_topic("large", 1)
-    cluster.create_topic("other", PARTITION_COUNT)
-    time.sleep(8)
-    config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
-    large_producer = Producer(config | {"message.max.bytes": 16_000_000})
-    small_producer, latencies = Producer(config), {}
+    leader_ids = [client.find_leader("orders", index) for index in range(SHARD_COUNT)]
+    pairs = itertools.combinations(range(SHARD_COUNT), 2)
+    large_index, small_index = next((a, b) for a, b in pairs if leader_ids[a] == leader_ids[b])
+    large_connection = client.connect_node(leader_ids[large_index])
+    small_connection = large_connection
+    if is_control:
+        small_connection = client.connect_node(leader_ids[small_index])
+    large_batch = build_batch([os.urandom(15_000_000)], client.allocate_producer_id())
+    small_batch = build_batch([b"x"], client.allocate_producer_id())
 
-    def append_small_records() -> None:
-        def record_latency(error: KafkaError | None, message: Message) -> None:
-            assert error is None, error
-            partition = message.partition()
-            latencies[partition] = max(latencies.get(partition, 0), message.latency())
-
-        for partition in range(PARTITION_COUNT):
-            small_producer.produce("other", b"x", None, partition, record_latency)
-        assert small_producer.flush(30) == 0, "small records are undelivered"
-
-    small_producer.produce("large", b"x")
-    append_small_records()
-    latencies = dict.fromkeys(latencies, 0)
-    for _ in range(record_count):
-        large_producer.produce("large", os.urandom(record_bytes))
-        while large_producer.flush(0.05):
-            # The other requests follow once this one waits for the large batch.
-            small_producer.produce("large", b"x")
-            if small_producer.flush(0.3) or is_control:
-                append_small_records()
-    delayed_count = sum(latency > LATENCY_LIMIT_S for latency in latencies.values())
-    # The large batch's own shard has at most a sixth of the partitions.
-    return delayed_count > PARTITION_COUNT // 6, (
-        f"appends to {delayed_count} of {PARTITION_COUNT} partitions took over "
-        f"{LATENCY_LIMIT_S} s, and up to {max(latencies.values()):.1f} s"
+    start_time = time.monotonic()
+    large_connection.send_requests(
+        build_produce("orders", large_batch, large_index, timeout_ms=30_000)
     )
+    small_connection.send_requests(build_produce("orders", small_batch, small_index))
+    while small_connection.pending_headers:
+        result = small_connection.receive_response().responses[0].partition_responses[0]
+        latency_s = time.monotonic() - start_time
+        assert latency_s > LATENCY_LIMIT_S or not result.error_code, result
+    return latency_s > LATENCY_LIMIT_S, f"the small append was answered after {latency_s:.1f} s"
 
 
-# With aliases, the number of connections to a leader would vary between runs.
+# Without balancing, a busy host moves no leadership.
 run_scenario(
     run_test,
     is_started=False,
     memory_limit_mb=1024,
-    initial_shard_count=None,
-    max_broker_ids_per_node=1,
+    initial_shard_count=SHARD_COUNT,
+    balancing_enabled="false",
 )

@@ -13,4 +13,4 @@ followed and `ctime` is ignored. No tool sets a birth time, and a directory has 
 
 **Cost.** A directory and its sync at each stop and start. Not measured.
 
-**Fix to try.** The [marker directory](late-write-distrusts-disk.md) would cover a crash too.
+**Rejected.** A [marker directory for each second](late-write-distrusts-disk.md#marker-directories-reasoned-and-not-built) would cover a crash too, but would miss the restore of a copy from the last second.

@@ -14,4 +14,17 @@ election, for at most 60 s after its leader's last message, and a leader counts 
 
 **Cost.** Older releases ignore the keepalive's content. Other shards' appends and reads on that node still wait for the frame.
 
-**Still open:** `large_batch_delays_other_shards`. Kafka orders a connection's responses, so later requests wait for the large batch's. No fix is known.
+## Later requests still wait: `large_batch_delays_other_shards`
+
+A proof that no server can avoid it. Nobody but its author has checked it yet.
+
+1. A batch of B bytes has no quorum before B / R seconds on links of rate R, so its success cannot be reported earlier.
+2. Kafka's protocol requires a connection's responses in the order of its requests. So a later request's response cannot precede that one, even if its own records are stored.
+3. The only earlier response for the batch is therefore an error. A final one refuses a valid batch. After a retriable one the client sends the batch again, and some give up: kafkajs after five retries.
+4. A partition's offsets are dense, so a later append to it cannot commit first, on any connection.
+
+A client chooses which requests share a connection. Broker aliases give it more connections, and the bulk lane keeps other shards' replication free, which `a_large_batch_on_a_slow_link_delays_no_other_shard` checks.
+The proof does not cover the other partitions of the batch's shard. They wait because they share its Raft log, and would not if a batch were replicated in pieces.
+
+**The script** could pass by chance: it needed librdkafka to send within the first second of the transfer, and the leader to keep its other shards. It now writes both requests to one connection.
+The links' pace is then a lower bound of 3 s, against its limit of 2 s. Five runs on a busy host each took 3.1 s, and the control 0.1 s.

@@ -28,4 +28,18 @@ clock step fail without the fix. The one with a pause passes either way, since t
 
 **Cost.** 16 bytes and one clock read for each commit. Not measured.
 
-**Fix to try,** from the audit of 0.4.0. Create a marker directory every second, write its birth time to the WAL, and require that marker at a start instead of comparing `ctime`. A restore in place recreates it; a power loss, `chown` or link does not.
+## Marker directories: reasoned, and not built
+
+The audit of 0.4.0 proposed to create a marker directory every second, to write its birth time to the WAL, and to require that marker at a start instead of comparing `ctime`.
+**That would miss a restore which is detected today:**
+
+1. The marker M is created, and the WAL records it. The directory is copied.
+2. Within that second, the node acknowledges further entries, and crashes.
+3. An hour later, `rsync -a --inplace` restores the copy. It leaves M, which both sides have.
+
+The WAL then names a marker with the right birth time, and lacks acknowledged entries. Today the late `ctime` shows it. A marker proves something only if it changes before each acknowledgement.
+
+| Variant that keeps every detection | Why it was not built |
+| --- | --- |
+| Rename a marker directory to the WAL's sequence before each acknowledgement, and trust it within one boot of the kernel | A metadata operation in each commit. It covers a `chown` after a kill, but no power loss. |
+| Before a late commit, create and sync a marker; remove it and sync before the acknowledgement | Three syncs instead of one, on a disk that is already slow. The next commit is then late too, and a pause between the check and the write remains. |
