@@ -804,7 +804,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
 | After a zone's loss on saturated links, shards took no append for 88 s | Partly fixed: an election can still take over 10 s | [saturated-links](replication/saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated` | About 27 probes a second to each peer; a burst waits for its window |
-| Wide fetches and other work without a budget exceed the memory limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_fetches_exceed_memory`](../../tests/known_bugs/wide_fetches_exceed_memory.py) |  |
+| Wide fetches and other work without a budget exceed the memory limit | Open | [memory-without-budget](resources/memory-without-budget.md) | `wide_fetches_exceed_memory` |  |
 | A power loss in a late WAL write makes intact disks suspect | Open | [late-write-distrusts-disk](replication/late-write-distrusts-disk.md) | [`change_times.rs`](../../crates/simulator/tests/scenarios/change_times.rs) |  |
 | A `chown` after a crash makes an intact disk suspect | Open | [chown-distrusts-disk](replication/chown-distrusts-disk.md) | [`chown_distrusts_disk`](../../tests/known_bugs/chown_distrusts_disk.py) |  |
 | Forks' pins fill the disk, and production is refused | Open | [pins-block-production](resources/pins-block-production.md) |  |  |

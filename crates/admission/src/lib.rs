@@ -21,8 +21,9 @@ pub use self::capacity::{
 };
 pub use self::memory::{
     ByteBudget, BytePermit, CacheUsage, Component, ConnectionMemory, ElasticCaches,
-    MAX_UNRESERVED_BYTES, MIB, MIN_PROGRESS_BYTES, Memory, MemoryBudget, MemoryPermit, MemoryUse,
-    enforce_memory_limit, register_memory_metrics,
+    MAX_UNRESERVED_BYTES, MAX_UNRESERVED_PARTITIONS, MIB, MIN_PROGRESS_BYTES, Memory, MemoryBudget,
+    MemoryPermit, MemoryUse, SESSION_PARTITION_BYTES, enforce_memory_limit,
+    register_memory_metrics,
 };
 pub use self::rate_limiter::RateLimiter;
 pub use self::work_pacer::{ForkWork, WorkPacer};

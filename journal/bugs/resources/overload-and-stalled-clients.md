@@ -24,4 +24,5 @@ Responses of over 2 MiB now have their own budget (`test_stalled_backfill_does_n
 - Endless scans that keep new forks refused. With 24 to 64 scanning agents on a replay node whose link carried 40 to 800 Mbit/s, forks were refused for 11 s at most. A node that lacks CPU time was not tried.
 - A stall of a client with both roles in `bootstrap.servers`. The storage nodes do report a lower leader epoch than a replay node, but librdkafka 2.16 accepted it when it bootstrapped again. Java's client was not tried.
 
-**Fix to try,** for what remains. Give each principal a share of production's budgets.
+**Fix to try,** for what remains. Give each principal a share of production's budgets. It was not built: a service whose instances share a credential would get only that share under plain load,
+and its stalled instance would still delay the others. Large fetch requests now have their own budget, so a stalled one delays no append.

@@ -24,6 +24,8 @@ pub struct MemoryBudget {
     pub descriptor_cache: u64,
     /// Applies only while the memory is exhausted.
     pub fork_connections: u64,
+    /// Applies to wide fetch sessions at all times, since they can grow faster than it is measured.
+    pub max_fork_connections: u64,
     fork_responses: u64,
     /// The offsets and the members of the groups of agents and forks.
     pub fork_offsets: u64,
@@ -65,6 +67,7 @@ impl MemoryBudget {
             catch_up_cache: total * 5 / 100,
             descriptor_cache: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
             fork_connections: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
+            max_fork_connections: total.max(MIN_ENFORCED_LIMIT) * 40 / 100,
             fork_responses: total.max(MIN_ENFORCED_LIMIT) * 10 / 100,
             fork_offsets: total.max(MIN_ENFORCED_LIMIT) * 10 / 100,
             fork_members: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
@@ -80,6 +83,7 @@ impl MemoryBudget {
         let percent = match memory_use {
             MemoryUse::ForkResponse => return self.fork_responses,
             MemoryUse::ProductionHttpBody => return (self.limit / 32).max(16 * MIB),
+            MemoryUse::FetchSession => 25,
             MemoryUse::Analysis => 20,
             MemoryUse::QueryFragment => 10,
             MemoryUse::LargeProductionResponse | MemoryUse::PeerRequest => 8,
@@ -94,6 +98,7 @@ impl MemoryBudget {
             | MemoryUse::LargeBatch
             | MemoryUse::PartitionQuery => 5,
             MemoryUse::ProductionRequestStart
+            | MemoryUse::FetchRequest
             | MemoryUse::ForkRequestStart
             | MemoryUse::AgentRequest
             | MemoryUse::ForkCreation => 3,

@@ -8,7 +8,9 @@ use super::limit::Memory;
 /// The task, the stream and their buffers.
 const CONNECTION_BYTES: u64 = 16 << 10;
 /// One partition of a fetch session, with its prefix and the plan of a read.
-const SESSION_PARTITION_BYTES: u64 = 512;
+pub const SESSION_PARTITION_BYTES: u64 = 512;
+/// A fetch session of this size needs no room of its own, so wide ones do not delay ordinary consumers.
+pub const MAX_UNRESERVED_PARTITIONS: usize = 256;
 
 /// One connection's part of the estimate, until it is dropped.
 pub struct ConnectionMemory {
@@ -33,6 +35,13 @@ impl ConnectionMemory {
         let (memory, budget) = (&self.memory, self.memory.budget.fork_connections);
         let total_bytes =
             memory.fork_connection_bytes.fetch_add(added_bytes, Relaxed) + added_bytes;
+        let max_bytes = memory.budget.max_fork_connections;
+        if partition_count > MAX_UNRESERVED_PARTITIONS && total_bytes > max_bytes {
+            return Err(format!(
+                "a fetch of {partition_count} partitions takes fork connections to {total_bytes} bytes, \
+                 above their largest share of memory_limit_mb, which is {max_bytes} bytes"
+            ));
+        }
         if memory.is_exhausted() && total_bytes > budget {
             return Err(format!(
                 "the memory is exhausted, and fork connections take {total_bytes} bytes, above their \

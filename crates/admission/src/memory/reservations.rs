@@ -105,12 +105,17 @@ impl ByteBudget {
 /// The memory of one request, response or operation.
 pub struct MemoryPermit {
     pub memory_use: MemoryUse,
-    pub(crate) bytes: BytePermit,
+    pub bytes: BytePermit,
 }
 
 impl MemoryPermit {
     pub fn get_byte_count(&self) -> usize {
         self.bytes.total.num_permits()
+    }
+
+    /// Adds `other`, which is from [`ByteBudget::try_reserve_bytes`] of the same budget.
+    pub fn merge_bytes(&mut self, other: BytePermit) {
+        self.bytes.total.merge(other.total);
     }
 
     /// Returns the bytes above `byte_count` to their budget.

@@ -12,6 +12,10 @@ pub enum MemoryUse {
     ProductionRequest,
     /// Separate, so that a flood of these does not delay requests of the clients' default size.
     LargeProductionRequest,
+    /// Separate, because a fetch holds it while it waits for [`Self::FetchSession`].
+    FetchRequest,
+    /// The state of a production connection that fetches many partitions.
+    FetchSession,
     /// Records that production reads from segments.
     ProductionResponse,
     /// Separate, so that a backfill that stops reading does not delay a consumer that is slightly behind.
@@ -48,10 +52,12 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// In the order of the variants.
-    pub(crate) const ALL: [Self; 20] = [
+    pub(crate) const ALL: [Self; 22] = [
         Self::ProductionRequestStart,
         Self::ProductionRequest,
         Self::LargeProductionRequest,
+        Self::FetchRequest,
+        Self::FetchSession,
         Self::ProductionResponse,
         Self::LargeProductionResponse,
         Self::ProductionHttpBody,

@@ -132,8 +132,8 @@ impl Connection {
         }
         match key {
             ApiKey::Fetch => {
-                let request = decode!();
-                let Self { client, fetcher, output, .. } = self;
+                let Self { client, fetcher, reader, output, .. } = self;
+                let request = (body, reader.permit.take());
                 fetcher.handle_fetch(client, (correlation_id, version), request, output).await
             }
             // The handshake has ended, and a connection keeps its principal.

@@ -125,7 +125,14 @@ impl Connection {
         }
         let is_long_write = client.has_fork_traffic && output.is_long();
         let _uses = is_long_write.then(|| self.fetcher.track_forks(client));
-        output.write_paced(client, writer, window, class, call_permit).await
+        let mut write = pin!(output.write_paced(client, writer, window, class, call_permit));
+        loop {
+            tokio::select! {
+                biased;
+                result = &mut write => return result,
+                () = self.fetcher.session_memory.wait_for_contention() => self.fetcher.release_contended_session(),
+            }
+        }
     }
 
     /// Sets `call_permit` if the request is an agent's, and large once it is decoded.

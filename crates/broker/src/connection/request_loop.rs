@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use forklog_access::{AnonymousConnection, ConnectionSlot};
-use forklog_admission::ForkWork;
+use forklog_admission::{ForkWork, MemoryUse};
 use forklog_api::ADMIN_API_KEY;
 use forklog_cluster::TrafficClass;
 use forklog_env::{Pool, Stream};
@@ -195,7 +195,9 @@ impl Connection {
                     }
                     // It can drop a fork that the next request names.
                     self.produce_session.forget_targets();
-                    let permit = self.reader.permit.take().filter(|_| !is_long_poll(&request));
+                    let permit = (self.reader.permit)
+                        .take_if(|permit| permit.memory_use != MemoryUse::FetchRequest)
+                        .filter(|_| !is_long_poll(&request));
                     detect_abandonment(&request, &mut self.reader, &mut reader, &self.group_flags)
                         .await;
                     self.handle_request(request).await?;
@@ -229,6 +231,7 @@ impl Connection {
             let is_draining = self.shutdown.is_draining(&self.client);
             let expects_offsets = self.transaction_session.expected_offsets.is_some();
             let is_idle = self.pipeline.is_empty() && self.output.buffer.is_empty();
+            self.fetcher.release_contended_session();
             let controller_loss = is_idle.then(|| watch_named_controller(&self.client)).flatten();
             tokio::select! {
                 biased;
@@ -245,6 +248,7 @@ impl Connection {
                     }
                 }
                 result = self.transaction_session.check_expected_offsets(), if expects_offsets => result?,
+                () = self.fetcher.session_memory.wait_for_contention() => {}
                 Some(error) = OptionFuture::from(controller_loss) => return Err(error),
                 () = async { Box::pin(sleep(DRAIN_IDLE_TIMEOUT)).await }, if is_draining && self.pipeline.is_empty() => {
                     self.shutdown.end_draining();

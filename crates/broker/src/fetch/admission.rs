@@ -18,6 +18,10 @@ use crate::transport::Output;
 const AVAILABLE_MEMORY_DIVISOR: usize = 4;
 /// Twice the clients' default limit for one partition.
 const MIN_LARGE_RESPONSE_BYTES: usize = 2 << 20;
+/// One encoded partition of a response, without its records.
+const RESPONSE_ENTRY_BYTES: usize = 48;
+/// Fewer entries fit into a socket's buffer.
+const MIN_WIDE_RESPONSE_ENTRIES: usize = 4096;
 
 /// Reserves memory for the records of the fork class, or replaces them with a retriable error.
 pub(super) async fn admit_fork_contents(
@@ -96,6 +100,24 @@ pub(super) async fn admit_production_reads(
         plans.iter().map(|(_, plan)| plan.byte_count).sum::<usize>() >= MIN_LARGE_RESPONSE_BYTES;
     let memory_use = if is_large { memory_use } else { MemoryUse::ProductionResponse };
     access.reserve_memory_if_large(&client.principal, memory_use, byte_count).await
+}
+
+/// Reserves memory for the `entry_count` partitions of a production response, if they are many and
+/// the response has no reservation yet.
+pub(super) async fn admit_wide_response(
+    client: &Client,
+    entry_count: usize,
+    response_permit: &mut Option<MemoryPermit>,
+) {
+    if entry_count >= MIN_WIDE_RESPONSE_ENTRIES
+        && response_permit.is_none()
+        && client.get_class() == TrafficClass::Production
+    {
+        let (memory_use, byte_count) =
+            (MemoryUse::LargeProductionResponse, entry_count * RESPONSE_ENTRY_BYTES);
+        let reservation = client.access.reserve_memory(&client.principal, memory_use, byte_count);
+        *response_permit = Some(Box::pin(reservation).await);
+    }
 }
 
 /// Whether `pass` has nothing to send because its reads were delayed. It then frees what the

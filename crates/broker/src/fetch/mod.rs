@@ -14,6 +14,7 @@ mod replays;
 mod request;
 mod response;
 mod session;
+mod session_memory;
 mod sources;
 mod workers;
 

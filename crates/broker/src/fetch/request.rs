@@ -3,15 +3,17 @@
 use std::io;
 use std::time::Duration;
 
-use forklog_admission::ConnectionMemory;
+use bytes::Bytes;
+use forklog_admission::{ConnectionMemory, MemoryPermit};
 use forklog_cluster::TrafficClass;
+use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::FetchRequest;
-use forklog_kafka::wire::encode_fetch_response;
+use forklog_kafka::wire::{decode_request, encode_fetch_response};
 use forklog_logs::{FetchContext, UseGuard};
 use futures::future::RemoteHandle;
 use tokio::time::{Instant, sleep_until};
 
-use super::admission::release_if_delayed;
+use super::admission::{admit_wide_response, release_if_delayed};
 use super::confirmation::{confirm_reached_ends, confirm_watched_slots};
 use super::dirty_slots::{read_dirty_slots, repeat_pass, requeue_slots};
 use super::followers::renew_follower_tokens;
@@ -23,6 +25,7 @@ use super::redirects::redirect_slots;
 use super::replays::ReplayProgress;
 use super::response::encode_fetch;
 use super::session::FetchSession;
+use super::session_memory::{MAX_CONTENDED_WAIT, SessionMemory};
 use super::sources::resolve_session_topics;
 use super::workers::read_planned_batches;
 use crate::client::Client;
@@ -38,6 +41,7 @@ const MIN_BYTES_POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) struct Fetcher {
     session: FetchSession,
     memory: ConnectionMemory,
+    pub session_memory: SessionMemory,
     replay: ReplayProgress,
     /// The largest batch that the last reads from segments returned.
     max_read_batch_bytes: Option<usize>,
@@ -52,6 +56,7 @@ impl Fetcher {
         Self {
             session: FetchSession::default(),
             memory: ConnectionMemory::new(client.access.admission.memory.clone()),
+            session_memory: SessionMemory::new(client.access.admission.memory.clone()),
             replay: ReplayProgress::default(),
             max_read_batch_bytes: None,
             read_ahead: None,
@@ -70,19 +75,67 @@ impl Fetcher {
         track_fetched_forks(client, &self.session)
     }
 
+    /// Call it only between fetches.
+    pub fn release_contended_session(&mut self) {
+        if self.session_memory.is_contended() {
+            self.drop_session();
+        }
+    }
+
+    fn drop_session(&mut self) {
+        self.session = FetchSession::default();
+        self.session_memory.release_bytes();
+    }
+
+    /// Applies the request in `body` to the session, and returns it with whether it is a full one.
+    /// If production's sessions have no room, a full request waits in its encoded form.
+    async fn update_session(
+        &mut self,
+        client: &Client,
+        version: i16,
+        (body, _body_permit): (Bytes, Option<MemoryPermit>),
+    ) -> io::Result<Result<(FetchRequest, bool), ResponseError>> {
+        let environment = &client.access.cluster.environment;
+        let create_id = || (environment.generate_random_u64() >> 33) as i32 | 1;
+        let mut is_reserved = false;
+        loop {
+            let request: FetchRequest =
+                decode_request(&mut body.clone(), version).map_err(create_protocol_error)?;
+            let is_full = match self.session.update(&request, create_id) {
+                Ok(is_full) => is_full,
+                Err(error) => return Ok(Err(error)),
+            };
+            let partition_count = match client.get_class() {
+                TrafficClass::Production => self.session.count_partitions(),
+                TrafficClass::Fork => {
+                    self.reserve_memory(client, self.session.count_partitions())?;
+                    0
+                }
+            };
+            if is_reserved || self.session_memory.try_resize(partition_count) {
+                return Ok(Ok((request, is_full)));
+            }
+            drop(request);
+            self.drop_session();
+            if !is_full {
+                return Ok(Err(ResponseError::FetchSessionIdNotFound));
+            }
+            Box::pin(self.session_memory.reserve_partitions(client.principal.key, partition_count))
+                .await;
+            is_reserved = true;
+        }
+    }
+
+    /// `request` is the encoded request with its memory.
     pub async fn handle_fetch(
         &mut self,
         client: &mut Client,
         (correlation_id, version): (i32, i16),
-        request: FetchRequest,
+        request: (Bytes, Option<MemoryPermit>),
         output: &mut Output,
     ) -> io::Result<()> {
-        let environment = &client.access.cluster.environment;
-        let is_full = match self
-            .session
-            .update(&request, || (environment.generate_random_u64() >> 33) as i32 | 1)
-        {
-            Ok(is_full) => is_full,
+        let (request, is_full) = match self.update_session(client, version, request).await? {
+            Ok(update) => update,
             Err(error) => {
                 encode_fetch_response(
                     &mut output.buffer,
@@ -145,6 +198,9 @@ impl Fetcher {
             let mut has_waited = false;
             while pass.byte_count < min_bytes.min(max_bytes.max(1)) && !pass.has_failure_or_surplus
             {
+                if self.session_memory.is_contended() {
+                    deadline = deadline.min(start_time + MAX_CONTENDED_WAIT);
+                }
                 if pass.byte_count > 0 {
                     if Instant::now() >= deadline {
                         break;
@@ -161,6 +217,10 @@ impl Fetcher {
                         () = client.access.cluster.wait_for_shortened_poll(start_time),
                             if pool_class == TrafficClass::Production =>
                         {
+                            deadline = Instant::now();
+                            None
+                        }
+                        () = self.session_memory.wait_for_contention() => {
                             deadline = Instant::now();
                             None
                         }
@@ -202,6 +262,8 @@ impl Fetcher {
             (min_bytes, context.is_final) = (min_bytes.max(1), false);
             pass = Box::pin(repeat_pass(client, session, pass, context.clone())).await;
         }
+        let entry_count = if is_full { session.full_request.len() } else { pass.contents.len() };
+        admit_wide_response(client, entry_count, &mut output.permit).await;
         if ticket.is_some() {
             Box::pin(confirm_reached_ends(client, session, &mut pass)).await;
         }

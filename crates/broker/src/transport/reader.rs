@@ -66,9 +66,13 @@ impl RequestReader {
         self.origin_tracker.record_response(client.access.cluster.get_catalog_index());
     }
 
-    /// Call it before a request that has been read may wait for fork work.
+    /// Call it before a request that has been read may wait for fork work. A fetch releases its
+    /// memory itself.
     pub fn release_production_memory(&mut self) {
-        self.permit.take_if(|permit| permit.memory_use.get_class() == TrafficClass::Production);
+        self.permit.take_if(|MemoryPermit { memory_use, .. }| {
+            memory_use.get_class() == TrafficClass::Production
+                && *memory_use != MemoryUse::FetchRequest
+        });
     }
 
     pub fn has_buffered_request(&self) -> bool {
@@ -157,13 +161,14 @@ struct LargeFrame<'a> {
 
 impl LargeFrame<'_> {
     /// The budgets of the frame's start and of the whole frame.
-    fn select_memory_uses(&self) -> (MemoryUse, MemoryUse) {
+    fn select_memory_uses(&self, api_key: i16) -> (MemoryUse, MemoryUse) {
         use MemoryUse::*;
         match self.client.get_class() {
             TrafficClass::Fork if self.client.principal.is_agent() => {
                 (ForkRequestStart, AgentRequest)
             }
             TrafficClass::Fork => (ForkRequestStart, ServiceForkRequest),
+            _ if api_key == ApiKey::Fetch as i16 => (ProductionRequestStart, FetchRequest),
             _ if self.frame_size >= MIN_LARGE_REQUEST_SIZE => {
                 (ProductionRequestStart, LargeProductionRequest)
             }
@@ -181,7 +186,9 @@ impl LargeFrame<'_> {
         let memory_use = match self.permit {
             Some(permit) => permit.memory_use,
             None => {
-                let (start_use, memory_use) = self.select_memory_uses();
+                let api_key =
+                    self.frames.peek_frame_start(stream, size_of::<i16>()).await?.get_i16();
+                let (start_use, memory_use) = self.select_memory_uses(api_key);
                 let frame = self.read_start(start_use, stream).await?;
                 if frame.is_none() {
                     *self.permit =

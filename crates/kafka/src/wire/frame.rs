@@ -60,12 +60,16 @@ impl FrameReader {
     }
 
     /// Returns the first `size` bytes of the next frame, and leaves them unread. Call it after
-    /// [`Self::peek_frame_size`], and before the frame is read. Cancel-safe.
+    /// [`Self::peek_frame_size`], and with a `size` of at most
+    /// [`Self::get_received_size`] once the frame is partly read. Cancel-safe.
     pub async fn peek_frame_start(
         &mut self,
         stream: &mut (impl AsyncRead + Unpin),
         size: usize,
     ) -> io::Result<&[u8]> {
+        if self.frame_size.is_some() {
+            return Ok(&self.partial[..size]);
+        }
         while self.unparsed.len() < PREFIX_SIZE + size {
             if poll_fn(|context| self.poll_unparsed(context, stream)).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
