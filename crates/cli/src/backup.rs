@@ -46,8 +46,12 @@ Example:
         #[arg(long = "to", value_name = "DIR")]
         backup_directory: PathBuf,
     },
-    /// Check that a backup is complete, of one time, and undamaged
-    #[command(after_help = "Example:\n  forklog backup verify --from /mnt/backups/monday")]
+    /// Check that a backup has all nodes' files, of one time and undamaged
+    #[command(after_help = "\
+It does not read the object store, which keeps a backup's objects for object_deletion_delay_ms.
+
+Example:
+  forklog backup verify --from /mnt/backups/monday")]
     Verify(BackupSelection),
 }
 

@@ -45,7 +45,7 @@ Examples:
     #[command(after_help = "Example:\n  forklog branch renew storm --lease 2h")]
     Renew {
         name: String,
-        /// A new length for the lease, such as 2h or never
+        /// A new length for the lease, such as 2h. An administrator can give a severed branch "never"
         #[arg(long = "lease", value_name = "DURATION", allow_negative_numbers = true)]
         #[arg(value_parser = parse_duration_limit_ms)]
         lease_ms: Option<i64>,
@@ -78,7 +78,8 @@ struct CreateArguments {
     /// Inherit only this much history before the fork points, such as 6h [default: all]
     #[arg(long = "history", value_name = "DURATION", value_parser = parse_duration_ms)]
     history_ms: Option<i64>,
-    /// Drop the branch after this long without use, such as 10m or never [default: 1h]
+    /// Drop the branch after this long without use, such as 10m. An administrator can give a severed
+    /// branch "never" [default: 1h]
     #[arg(long = "lease", value_name = "DURATION", allow_negative_numbers = true)]
     #[arg(value_parser = parse_duration_limit_ms)]
     lease_ms: Option<i64>,

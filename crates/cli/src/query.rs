@@ -14,7 +14,7 @@ use crate::output::{Output, format_columns};
 
 Examples:
   forklog query 'SELECT count(*) FROM "what-if"'
-  forklog query 'SELECT key, value, max(offset) FROM shipments GROUP BY key' --json"#
+  forklog query 'SELECT key, value, max(offset) FROM shipments GROUP BY partition, key' --json"#
 )]
 pub struct QueryArguments {
     /// One SELECT in SQLite's dialect

@@ -66,7 +66,7 @@ pub struct ServerArguments {
     /// The listener for other nodes
     #[arg(long, value_name = "HOST:PORT")]
     peer_address: Option<String>,
-    /// The listener for health checks and metrics
+    /// The listener for the HTTP API, MCP, the console, health checks and metrics
     #[arg(long, value_name = "HOST:PORT")]
     http_address: Option<String>,
     /// The nodes that form the cluster

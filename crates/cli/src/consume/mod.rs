@@ -63,7 +63,8 @@ pub struct ConsumeArguments {
     /// Join this consumer group, resume at its offsets, and commit what was printed
     #[arg(long = "group", value_name = "ID", conflicts_with_all = ["offsets", "partitions"])]
     group_id: Option<String>,
-    /// Exit after the records that exist when the command starts
+    /// Exit after the records that exist when the command starts. With --group, later ones can be
+    /// printed too. Without it, fail if compaction passes that end
     #[arg(long)]
     until_end: bool,
     #[command(flatten)]

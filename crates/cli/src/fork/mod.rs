@@ -80,7 +80,7 @@ Example:
     #[command(after_help = "Example:\n  forklog fork renew what-if --lease 2h")]
     Renew {
         name: String,
-        /// A new length for the lease, such as 2h or never
+        /// A new length for the lease, such as 2h. An administrator can give a severed fork "never"
         #[arg(long = "lease", value_name = "DURATION", allow_negative_numbers = true)]
         #[arg(value_parser = parse_duration_limit_ms)]
         lease_ms: Option<i64>,
@@ -142,7 +142,8 @@ struct CreateArguments {
     /// Inherit only this much history before the fork point, such as 6h [default: all]
     #[arg(long = "history", value_name = "DURATION", value_parser = parse_duration_ms)]
     history_ms: Option<i64>,
-    /// Drop the fork after this long without use, such as 10m or never [default: 1h]
+    /// Drop the fork after this long without use, such as 10m. An administrator can give a severed
+    /// fork "never" [default: 1h]
     #[arg(long = "lease", value_name = "DURATION", allow_negative_numbers = true)]
     #[arg(value_parser = parse_duration_limit_ms)]
     lease_ms: Option<i64>,

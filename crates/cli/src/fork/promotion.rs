@@ -14,9 +14,9 @@ use crate::progress::Progress;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Check {
-    /// No record, unseen by the fork, with a key that the fork wrote
+    /// No record in any partition, unseen by the fork, with a key that the fork wrote
     Keys,
-    /// No record that is unseen by the fork
+    /// No record that is unseen by the fork, in the partitions that have records to promote
     Unchanged,
     /// Anything
     None,
@@ -32,7 +32,7 @@ Examples:
   forklog fork promote what-if --expect-id 42 --expect-records 3000")]
 pub struct PromoteArguments {
     name: String,
-    /// What the parent may have received in the partitions that have records to promote
+    /// What the parent may have received meanwhile
     #[arg(long, value_enum, default_value = "keys")]
     check: Check,
     /// Leave out the records of each key in conflict, and promote the others
