@@ -14,4 +14,4 @@ The jump of 35 to 60 MiB near 116 forks no longer shows since [new tails count t
 
 - A reservation for each tail was not built. The refusal already comes in time for the anonymous memory.
 - Counting the program's pages would pass the script, but refuse forks at about half their present number. That was [undone before](../../decisions/memory-limit.md).
-- A permit for each compaction of a checkpoint file was written for the jump, and removed when the jump had gone without it.
+- A permit for each compaction of a checkpoint file was written for the jump, and removed when the jump had gone without it. One run with it peaked at 285 MiB.
