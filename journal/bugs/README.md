@@ -50,6 +50,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A fork at the start of a compacted partition could take no insertion](forks/insertion-into-empty-compacted-fork.md)
 - [One recursive drop stopped all forks for 10 s](forks/recursive-drop-stalls-controller.md)
 - [A fork by time passed a marker at the topic's start](forks/fork-by-time-passes-marker.md)
+- [A trim during its creation made a rerun skip input](forks/trim-passes-rerun-input.md)
 
 ## Groups
 
@@ -83,6 +84,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A refused leave stopped a static member's replacement](groups/refused-leave-stops-static-member.md)
 - [After a failover, a replaced static member fenced its successor](groups/replaced-member-fences-successor.md)
 - [An agent's members kept each other in the unresolved scope](groups/agent-members-stay-unresolved.md)
+- [A former member with its own assignment could not commit after an election](groups/former-member-cannot-commit-after-election.md)
+- [A group that commits nothing read a recreated topic again at each restart](groups/latest-group-rereads-recreated-topic.md)
 
 ## Interfaces
 
@@ -126,7 +129,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Four ways in which `consume` and a reset chose wrong offsets](interfaces/consume-starts-at-wrong-offsets.md)
 - [`consume` exited with 0 after retention had passed it](interfaces/consume-succeeds-without-records.md)
 - [DeleteRecords removed keys from a compacted topic](interfaces/delete-records-trims-compacted-topic.md)
-- [Diffs and descriptions of forks count offsets as records (open)](interfaces/descriptions-count-offsets.md)
+- [Diffs and descriptions of forks count offsets as records](interfaces/descriptions-count-offsets.md)
 - [A start at the end split an open transaction](interfaces/end-splits-transaction.md)
 - [An idempotency key was accepted for another body](interfaces/idempotency-key-accepts-other-body.md)
 - [A keyed append that raced a split lost records](interfaces/keyed-append-lost-in-split.md)
@@ -134,6 +137,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [`consume` and links made no progress on a slow network](interfaces/slow-network-stalls-client.md)
 - [A retry whose body stalled got a final error](interfaces/stalled-body-gets-final-error.md)
 - [`consume --group --until-end` ignored `--timeout` while a transaction had offsets of its group](interfaces/group-until-end-waits-for-transaction.md)
+- [`consume --until-end` printed nothing after a recreation, and succeeded](interfaces/consume-ends-on-recreated-topic.md)
 
 ## Late requests
 
@@ -154,20 +158,25 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [The refusal of a late request failed the client's other requests](late-requests/late-refusal-fails-other-requests.md)
 - [Two admin clients that change one topic in turn are refused](late-requests/admin-clients-take-turns.md)
 - [Stricter rules for late requests refuse admin clients without a fault](late-requests/strict-rules-refuse-admin-clients.md)
+- [A delayed, pipelined append reached the newer log of its name](late-requests/pipelined-append-reaches-newer-log.md)
 
 ## Links
 
 - [A link took an absent group offset for a deleted one, or for no conflict](links/absent-offsets.md)
-- [A topic that is added to a link lacks the outputs of copied offsets (open)](links/added-topic-lacks-output.md)
+- [After a failover, an added topic lacked the outputs of copied offsets](links/added-topic-lacks-output.md)
 - [After a failover, a group without an offset skipped copied records](links/failover-skips-copied-records.md)
 - [A link's status hid records behind an open transaction, and a link that had never run](links/hidden-lag.md)
 - [A fork of a linked compacted topic lacked keys](links/linked-fork-lacks-keys.md)
-- [A fork of a linked topic can have a part of a transaction (open)](links/linked-fork-splits-transaction.md)
+- [A fork of a linked topic had a part of a transaction](links/linked-fork-splits-transaction.md)
 - [A link missed purged tombstones after a delayed report or a changed config](links/missed-tombstones.md)
 - [A position below the first offset of a recreated topic was out of range in a copy, and never reached an empty partition's end](links/offsets-below-a-recreated-topic.md)
 - [A change of the source's policy replaced the copy's own retention](links/replaced-local-retention.md)
 - [A link from Kafka before 3.1 could append the records of a recreated topic](links/source-without-topic-ids.md)
-- [Linked fork lacks keys after policy change (open)](links/linked-fork-lacks-keys-after-policy-change.md)
+- [A linked fork lacked keys after a change of the source's policy](links/linked-fork-lacks-keys-after-policy-change.md)
+- [A link missed a forced recovery of a source that had compacted its last copied record](links/compacted-source-hides-recovery.md)
+- [A cut-over accepted a group whose input the copy had deleted](links/cutover-skips-deleted-input.md)
+- [A failover used the offset of a trial](links/failover-uses-trial-offset.md)
+- [Group offsets above 64 MiB were never copied](links/large-offsets-never-copied.md)
 
 ## Membership
 
@@ -192,7 +201,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Erased nodes formed a second cluster](membership/second-cluster-after-erasure.md)
 - [The status was healthy while shards had one replica](membership/healthy-with-one-replica.md)
 - [Short-lived topics moved replicas without end](membership/short-lived-topics-move-replicas.md)
-- [A split's freeze can stop production for long (open)](membership/split-freeze-stops-production.md)
+- [A split's freeze could stop production for long](membership/split-freeze-stops-production.md)
+- [Small segments were copied and deleted at the pace of their syncs](membership/small-segments-wait-for-syncs.md)
 
 ## Object store
 
@@ -218,7 +228,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [The first batch of an epoch waited for the object store](object-store/new-epoch-append-needs-store.md)
 - [The store's errors reached agents](object-store/store-error-reaches-agent.md)
 - [With a hung store, a repeated HTTP read fails after 15 s](object-store/hung-store-exceeds-read-timeout.md)
-- [The manual's restart loop never ends a `move-store` (open)](object-store/restart-loop-stalls-store-move.md)
+- [The manual's restart loop never ended a `move-store`](object-store/restart-loop-stalls-store-move.md)
 - [A replay from a slow store discarded nearly all that it downloaded](object-store/slow-store-stalls-replay.md)
 - [The status was healthy although the store lacked records](object-store/sweep-hides-lost-objects.md)
 - [A replay node reported a repacked object as missing](object-store/repacked-object-reported-missing.md)
@@ -242,8 +252,10 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A delayed batch was stored after its successor](producers/delayed-batch-follows-successor.md)
 - [A resumed node appended and forked by replaced configs](producers/resumed-node-uses-old-configs.md)
 - [A producer's new epoch was refused for good, and a retry got another record's append time](producers/timestamp-bounds-refuse-new-epoch.md)
-- [Agent delays production producer (open)](producers/agent-delays-production-producer.md)
+- [An agent delayed production's new producers](producers/agent-delays-production-producer.md)
 - [A forced recovery repeated the producer IDs of a burst](producers/recovery-repeats-producer-id.md)
+- [A librdkafka admin client still waited for a removed controller](producers/admin-client-waits-for-removed-controller.md)
+- [A replica that was rebuilt without the controller grants no map lease](producers/rebuilt-replica-needs-controller.md)
 
 ## Promotion
 
@@ -271,11 +283,11 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Beside transactions, a promotion found conflicts that did not exist](promotion/false-conflicts-beside-transactions.md)
 - [Promotions and edits took offsets for records](promotion/offsets-counted-as-records.md)
 - [A promotion took half of a transaction](promotion/promotion-splits-transaction.md)
-- [Concurrent promotions split transaction (open)](promotion/concurrent-promotions-split-transaction.md)
-- [A deleted transaction refused a narrow fork's promotion for good](promotion/deleted-transaction-refuses-narrow-fork.md)
+- [Concurrent promotions split a transaction](promotion/concurrent-promotions-split-transaction.md)
+- [The check guessed which transactions were open at a fork point](promotion/deleted-transaction-refuses-narrow-fork.md)
 - [The completion of transactions overwrote, hid or split too much](promotion/finished-transactions-overwrite-conflicts.md)
-- [Resumed promotion counts earlier transaction (open)](promotion/resumed-promotion-counts-earlier-transaction.md)
-- [Resumed promotion stays split after append (open)](promotion/resumed-promotion-stays-split-after-append.md)
+- [A repetition guessed whether a transaction had partly entered](promotion/resumed-promotion-counts-earlier-transaction.md)
+- [A resumed promotion stayed split after an append](promotion/resumed-promotion-stays-split-after-append.md)
 
 ## Python
 
@@ -310,6 +322,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A replay ended normally after its topic was recreated](python/python-replay-hides-recreation.md)
 - [A proxy's error counted as a success](python/python-takes-proxy-error-for-success.md)
 - [A Python program that dropped a tree of forks exited with 120](python/python-recursive-drop-fails-exit.md)
+- [A process exited with 0 if only the standard library had read a lost record's error](python/python-forwarded-error-hides-failure.md)
+- [A terminated pool's worker lost its queued records silently](python/terminated-pool-worker.md)
 
 ## Reads
 
@@ -334,15 +348,16 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [An erased node that restarted again confirmed an old map](reads/restarted-empty-node-confirms-old-map.md)
 - [Searches and queries needed the controller](reads/search-needs-controller.md)
 - [A search with a partitioner missed records](reads/search-trusts-partitioner.md)
-- [With two live nodes, a drifting clock shifts relative times (open)](reads/two-clocks-shift-relative-times.md)
+- [With two live nodes, a drifting clock shifted relative times](reads/two-clocks-shift-relative-times.md)
 - [A diff after a promotion invented records](reads/diff-after-promotion-invents-records.md)
 - [A join of subqueries had no index](reads/join-of-subqueries-lacks-index.md)
 - [A query mishandled sums of both infinities, and aliases named `true`](reads/query-sums-and-boolean-aliases.md)
-- [Search cursor refused during upgrade (open)](reads/search-cursor-refused-during-upgrade.md)
+- [Release 0.4 refused a search's cursor during an upgrade](reads/search-cursor-refused-during-upgrade.md)
+- [A query took the alias `oid` for a row ID](reads/query-takes-oid-for-row-id.md)
 
 ## Replay nodes
 
-- [A producer that sends nothing stays on a paused replay node](replay-nodes/full-producer-stays-on-paused-node.md)
+- [A producer that sends nothing stays on a paused replay node (open)](replay-nodes/full-producer-stays-on-paused-node.md)
 - [A follower with a hung disk stalled cold replays](replay-nodes/hung-follower-stalls-replays.md)
 - [A replay node among the seeds blocks `cluster init`](replay-nodes/replay-seed-blocks-init.md)
 - [A replay node could not restart itself after its executable was removed](replay-nodes/replay-restart-needs-program-path.md)
@@ -378,6 +393,12 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [An unreadable checkpoint was never repaired, and one hung read stalled all history](replication/unreadable-files.md)
 - [One hung write stopped the shards that its node led](replication/hung-writes-stop-leader.md)
 - [Saturated links stopped elections, and a slow node never handed over](replication/saturated-links.md)
+- [A read of a chunk from a peer had 5 s, however slow the link](replication/chunk-read-times-out-on-slow-link.md)
+- [A clock that had been far ahead paused retention](replication/fast-clock-pauses-retention.md)
+- [On saturated links a follower fell ever further behind, and a failover waited for it](replication/follower-lags-on-saturated-links.md)
+- [A pause of the process was reported as stalled I/O](replication/pause-counts-as-stalled-io.md)
+- [A slow inbound link, or a second slow link, kept a node's leaderships](replication/slow-node-keeps-leading.md)
+- [A start with small blobs took 30 s](replication/start-reads-each-blob.md)
 
 ## Resources
 
@@ -401,13 +422,15 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Simultaneous checkpoints of committed offsets exceed the memory limit](resources/simultaneous-checkpoints-exceed-memory.md)
 - [The later stop of continuous forks took production's reserve](resources/later-stop-takes-reserve.md)
 - [Passes and splits filled all disks](resources/background-writes-fill-disks.md)
-- [A shard with over 512 written logs sealed nearly each batch in its own chunk](resources/checkpoints-fragment-logs.md)
+- [A shard with many written logs sealed nearly each batch in its own chunk](resources/checkpoints-fragment-logs.md)
 - [The collector took memory in the square of a shard's partitions](resources/collector-exhausts-memory.md)
 - [Small inputs took much memory or time](resources/expansion-exceeds-limits.md)
 - [Some memory has no budget, and one table has a fixed size (open)](resources/memory-without-budget.md)
-- [Forks' pins can fill the disk, and production is refused (open)](resources/pins-block-production.md)
+- [Forks' pins can fill the disk, and production is refused](resources/pins-block-production.md)
 - [A flood of large batches passed the memory limit](resources/unflushed-large-entries.md)
 - [A flush counted twice, and production was refused](resources/flush-counted-twice.md)
+- [A split's temporary copies stopped all continuous forks](resources/split-stops-continuous-forks.md)
+- [Wide fetches took several times the memory limit](resources/wide-fetches-exceed-memory.md)
 
 ## Restores
 
@@ -433,7 +456,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A restored survivor of a forced recovery led alone](restores/restored-survivor-leads-alone.md)
 - [A shard continues after a rollback that nothing shows](restores/disk-rollback.md)
 - [A volume snapshot took the prefix and deleted its original's objects](restores/snapshot-copy-sweeps-original.md)
-- [aiokafka skipped records after a restore](restores/aiokafka-commits-old-position.md)
+- [aiokafka skipped records after a restore or a reset](restores/aiokafka-commits-old-position.md)
 - [An erased node passed an abandoned map to the restored cluster](restores/erased-node-spreads-abandoned-map.md)
 - [An interrupted recovery forced shards again after its repetition](restores/outdated-recovery-forces-again.md)
 - [Hard links hid a restore, and the intact replica was then overwritten](restores/hard-links-hide-rollback.md)
@@ -447,6 +470,9 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A forced recovery after a split deleted partitions that the survivor had](restores/recovery-empties-split-partitions.md)
 - [A forced recovery succeeded, and left the parent of a new split frozen](restores/recovery-freezes-split-parent.md)
 - [A restore did not fence a producer that had started in a burst](restores/untagged-producer-survives-restore.md)
+- [A consumer with its own assignment skips records after a restore (open)](restores/consumer-keeps-offset-across-restore.md)
+- [A drill of a backup from before a restore took production for its successor](restores/drill-takes-sibling-for-successor.md)
+- [A restore counts a recovering replica towards a majority (open)](restores/restore-counts-recovering-node.md)
 
 ## Reused names
 
@@ -487,12 +513,15 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [An anonymous agent's forks kept following a secured topic](security/anonymous-forks-outlive-open-access.md)
 - [A peer's open connection outlived its removed authority](security/connection-outlives-authority.md)
 - [Nodes that were cut off served a dropped user without a time bound](security/cut-off-nodes-serve-dropped-user.md)
-- [Dropped records can outlive their deadline, and a restore revives credentials (open)](security/erasure-and-revocation-gaps.md)
+- [Dropped records outlived their deadline, and a restore revived credentials](security/erasure-and-revocation-gaps.md)
 - [A node on an old disk still accepted a dropped user](security/old-disk-accepts-dropped-login.md)
 - [An administrator's query read an unaccepted fork](security/query-skips-acceptance.md)
 - [A forced recovery revoked branch credentials, but left their Kafka connections open](security/recovery-keeps-branch-connection.md)
 - [A power loss after `security init` removed its files](security/security-init-syncs-no-directory.md)
 - [A dropped fork's records stayed in an object that another fork shares](security/dropped-tail-stays-in-shared-object.md)
+- [A manifest kept a dropped topic's other partitions in the store](security/manifest-keeps-dropped-partitions.md)
+- [Dropped records stayed in blob files after a crash or a repair](security/orphaned-blobs-outlive-erasure.md)
+- [A restore revived revoked credentials](security/restore-revives-credentials.md)
 
 ## Testing
 
@@ -506,6 +535,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Observations that were not reproduced (open)](testing/unreproduced-observations.md)
 - [Tests that were relaxed or removed, or lack cases (open)](testing/weakened-tests.md)
 - [The workload left a topic behind](testing/workload-leaves-a-topic.md)
+- [The manual of 0.4.0 contradicted itself, its help texts or its defaults in 43 places](testing/manual-contradictions.md)
+- [The checkers' histories lacked the combinations behind known bugs](testing/missing-combinations.md)
 
 ## Transactions
 
@@ -520,7 +551,9 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [After a forced recovery, a restarted transactional producer got a used epoch](transactions/recovery-repeats-epoch.md)
 - [A commit succeeded without a batch that was damaged in transit](transactions/commit-lacks-corrupt-batch.md)
 - [After an abort, one lost response failed all later transactions of kafkajs](transactions/kafkajs-stops-after-lost-response.md)
-- [Split batch fails commit with `api_version` (open)](transactions/split-batch-fails-commit-with-api-version.md)
+- [A split batch failed kafka-python's commit with an old `api_version`](transactions/split-batch-fails-commit-with-api-version.md)
+- [aiokafka committed without the batch of a partition that had no leader](transactions/aiokafka-commits-without-expired-batch.md)
+- [kafkajs committed without a partition whose leader had moved](transactions/kafkajs-commits-without-moved-partition.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -529,13 +562,14 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Source | Bugs | Fixed | Partly fixed | Open | Proven unfixable |
 | --- | ---: | ---: | ---: | ---: | ---: |
-| [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 37 | 6 | 0 | 1 |
-| [Set `wrong_answers`](#set-wrong_answers) | 47 | 43 | 3 | 1 | 0 |
-| [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 34 | 7 | 4 | 1 |
-| [Later finds](#later-finds) | 68 | 46 | 9 | 13 | 0 |
-| [Other reports](#other-reports), without a script | 7 | 3 | 2 | 2 | 0 |
-| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 14 | 8 | 47 | 12 |
+| [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
+| [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
+| [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 36 | 7 | 2 | 1 |
+| [Later finds](#later-finds) | 115 | 74 | 14 | 26 | 1 |
+| [Other reports](#other-reports), without a script | 16 | 10 | 4 | 2 | 0 |
+| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 20 | 16 | 32 | 13 |
 
+- A row with several scripts counts once for each. The test of an open bug is an expected failure.
 - A bug is partly fixed if its symptom remains in a case that its entry names.
 - It is proven unfixable only once someone other than the proof's author has checked the proof.
 - Many fixes apply only at protocol version 7. Costs are reasoned and not measured, unless the entry has figures. A [measurement](../measurements/cost-of-fixes.md) has their total.
@@ -544,16 +578,16 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `recreated_topic_skips_records` | Partly fixed: not in a branch | [recreated-topic-skips-records](groups/recreated-topic-skips-records.md) | `test_running_group_starts_at_the_first_record_of_a_recreated_topic` | One more entry in each shard for a deletion |
-| `evicted_aiokafka_undoes_reset` | Partly fixed: not on a new connection | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset` | An evicted member gets its uncommitted records again |
-| `old_cluster_acknowledges_after_claim` | Partly fixed: open for the first 15 s, and proven unfixable without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner` | `claim-objects` in a drill stops the original |
-| `recovery_empties_split_partitions` | Partly fixed: not after two missed splits | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent` | A second copy |
-| `cut_off_nodes_serve_dropped_user` | Partly fixed: open for administrators, and proven unfixable for services | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [Expected failure](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Authenticated agents need the controller to read topics |
-| `kafkajs_commit_after_abort_loses_records` | Partly fixed: not with a further fault | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort`, `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` | After an abort, a lost connection can cost kafkajs its transaction |
+| `evicted_aiokafka_undoes_reset` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | An evicted member gets its uncommitted records again |
+| `old_cluster_acknowledges_after_claim` | Partly fixed: open for a paused node, and proven unfixable without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix` | `claim-objects` takes 10 s, and in a drill stops the original |
+| `recovery_empties_split_partitions` | Partly fixed: not if a later split's child has its import, or the survivor's disk was full | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent`, `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor` | A second copy |
+| `cut_off_nodes_serve_dropped_user` | Partly fixed: for all but services, for which it is proven unfixable | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [Expected failure](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Agents, and administrators other than `admin`, need the controller |
+| `kafkajs_commit_after_abort_loses_records` | Partly fixed: a delayed batch with a further fault is proven unfixable | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a lost connection can cost kafkajs its transaction |
 | `kafkajs_unkeyed_retry_stored_twice` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
 | `dropped_topic_stays_in_store` | Fixed | [bases-taken-for-tails](compaction/bases-taken-for-tails.md) | `the_base_of_a_dropped_topic_leaves_the_store` | One object for each compacted topic in a round of uploads |
 | `rejoined_member_commits_old_epoch`, `evicted_static_member_commits_transaction` | Fixed | [evicted-member-commits-transaction](groups/evicted-member-commits-transaction.md) | [`evicted_members.rs`](../../crates/groups/tests/coordinator/evicted_members.rs) | 12 bytes for each write of members |
 | `recreated_topic_has_two_owners` | Fixed | [recreated-topic-has-two-owners](groups/recreated-topic-has-two-owners.md) | `partition_of_a_recreated_log_waits_for_the_owner_of_its_name_and_index` | The partition waits for its old owner |
+| `recreated_topic_skips_records` | Fixed | [recreated-topic-skips-records](groups/recreated-topic-skips-records.md) | `test_running_group_starts_at_the_first_record_of_a_recreated_topic`, `test_running_group_of_a_branch_starts_at_the_first_record_of_a_recreated_topic` | One more entry in each shard for a deletion; in a branch, a read in each shard with groups |
 | `delete_records_trims_compacted_topic` | Fixed | [delete-records-trims-compacted-topic](interfaces/delete-records-trims-compacted-topic.md) | `test_delete_records_needs_the_policy_delete` | Such a request is refused |
 | `keyed_append_lost_in_split` | Fixed | [keyed-append-lost-in-split](interfaces/keyed-append-lost-in-split.md) | `split_during_the_grouping_divides_no_shard` | None |
 | `keyed_retry_misses_first_attempt`, `http_retry_refused_by_record_rules` | Fixed | [retry-refused-before-lookup](interfaces/retry-refused-before-lookup.md) | [`test_append_retries.py`](../../tests/http_api/test_append_retries.py) | A topic's first partitioner counts as a change |
@@ -572,10 +606,10 @@ The audit, also model-written, read the manual, the tests and the code.
 | `python_query_hides_failed_record` | Fixed | [python-query-hides-failure](python/python-query-hides-failure.md) | `test_query_leaves_a_failure_to_flush_and_close` | None |
 | `query_aborts_nodes` | Fixed | [query-aborts-nodes](reads/query-aborts-nodes.md) | `each_failed_allocation_gives_the_result_or_a_refusal`, `test_queries_that_ended_nodes_get_a_result_or_an_error` | A budget can be exceeded by one value |
 | `drill_routes_agents_to_original` | Fixed | [drill-routes-agents-to-original](restores/drill-routes-agents-to-original.md) | `test_restored_cluster_names_no_replay_node_of_its_original` | A restore sets protocol version 7 |
-| `untagged_producer_survives_restore` | Fixed | [untagged-producer-survives-restore](restores/untagged-producer-survives-restore.md) | `burst_continues_with_the_tagged_ids_of_later_seconds` | A shard starts 128 producers a second |
+| `untagged_producer_survives_restore` | Fixed | [untagged-producer-survives-restore](restores/untagged-producer-survives-restore.md) | `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production` | A shard starts at most 1,152 producers a second |
 | `dropped_admin_recovers_old_disk`, `one_node_copy_authorizes_dropped_user` | Fixed | [old-disk-accepts-dropped-login](security/old-disk-accepts-dropped-login.md) | `test_old_disk_alone_serves_no_dropped_user` | Only `admin` logs in to a restarted node without a lease |
 | `query_skips_acceptance` | Fixed | [query-skips-acceptance](security/query-skips-acceptance.md) | `test_administrator_queries_only_an_accepted_fork` | An administrator must accept the fork |
-| `agent_aborts_stall_production` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | None: it would assert a speed | Agents' transactions are paced |
+| `agent_aborts_stall_production` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `test_abort_is_charged_for_each_partition` | Agents' transactions are paced |
 | `agent_transactions_fill_disk` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `agent_ends_its_transaction_but_adds_nothing_while_forks_lack_disk_space` | Agents' transactions can be refused |
 | `agent_transactions_exceed_memory` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `long_names_count_against_the_participants_of_agents` | Long names count against the limit |
 | `commit_succeeds_after_sequence_gap`, `recreated_topic_loses_committed_records` | Fixed | [commit-lacks-refused-batch](transactions/commit-lacks-refused-batch.md) | [`test_refused_batches.py`](../../tests/transactions/test_refused_batches.py) | One commit for each refused request |
@@ -587,10 +621,8 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `linked_fork_splits_transaction` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | Expected failure |  |
-| `fork_by_time_lacks_deleted_key` | Partly fixed: not for an old base, or timestamps out of order | [fork-by-time-among-removed-records](forks/fork-by-time-among-removed-records.md) | `test_fork_at_a_time_before_a_transactional_tombstone_is_refused` | One more tombstone stays |
-| `link_misses_tombstone_after_config_change` | Partly fixed: not if the config is changed back | [missed-tombstones](links/missed-tombstones.md) | `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs` | DescribeConfigs after a fetch with holes |
-| `promotion_counts_skipped_offsets` | Partly fixed: `pending_record_count` counts offsets | [offsets-counted-as-records](promotion/offsets-counted-as-records.md) | `test_report_counts_only_offsets_with_records` | None |
+| `linked_fork_splits_transaction` | Partly fixed: not for a copy of a copy, or a branch over two links | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions` | A fork at the end is refused while the source's transactions never pause for 2 s |
+| `link_misses_tombstone_after_config_change` | Partly fixed: not if the config of a Kafka or 0.4 source is changed back | [missed-tombstones](links/missed-tombstones.md) | `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs` | DescribeConfigs after a fetch with holes |
 | `branch_cuts_output_below_copied_offset` | Fixed | [branch-cuts-output-below-copied-offset](branches/branch-cuts-output-below-copied-offset.md) | `test_branch_has_the_output_of_each_input_below_a_plain_commit` | None |
 | `rerun_skips_input_of_uncommitted_partition`, `rerun_skips_topic_without_offsets`, `rerun_skips_intermediate_partition` | Fixed | [branch-skips-input](branches/branch-skips-input.md) | `test_rerun_reads_each_partition_without_an_offset_from_its_start` | More refusals |
 | `branch_skips_compacted_input` | Fixed | [branch-skips-input](branches/branch-skips-input.md) | `test_branch_point_is_refused_once_its_input_is_compacted` | More refusals |
@@ -599,6 +631,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `usage_omits_current_base` | Fixed | [bases-taken-for-tails](compaction/bases-taken-for-tails.md) | `a_fork_that_alone_holds_the_current_base_is_charged_for_it` | None |
 | `pass_changes_timestamps_for_sarama` | Fixed | [rewritten-batches](compaction/rewritten-batches.md) | `a_base_has_no_batch_that_adds_a_delta_to_a_missing_timestamp` | None |
 | `fast_clock_cuts_fork_by_time` | Fixed | [fast-clock-sets-append-time](forks/fast-clock-sets-append-time.md) | `test_one_fast_clock_does_not_set_the_log_append_time` | None |
+| `fork_by_time_lacks_deleted_key` | Fixed | [fork-by-time-among-removed-records](forks/fork-by-time-among-removed-records.md) | `test_fork_at_a_time_before_a_transactional_tombstone_is_refused`, `test_fork_at_the_time_of_a_compacted_record_that_is_out_of_order_is_refused` | One more tombstone stays, and a timestamp for each base |
 | `fork_before_retention_is_empty` | Fixed | [fork-by-time-among-removed-records](forks/fork-by-time-among-removed-records.md) | `test_fork_at_a_time_among_deleted_records_is_refused` | A time just before the first record can be refused |
 | `fork_tears_transaction_in_split` | Fixed | [fork-tears-transaction-in-split](forks/fork-tears-transaction-in-split.md) | `test_fork_during_a_split_has_no_record_of_an_open_transaction` | None |
 | `consume_succeeds_without_records` | Fixed | [consume-succeeds-without-records](interfaces/consume-succeeds-without-records.md) | `test_until_end_continues_after_deleted_records_and_fails` | None |
@@ -607,6 +640,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `delayed_report_hides_missed_tombstone` | Fixed | [missed-tombstones](links/missed-tombstones.md) | `link_stops_at_a_hole_after_a_delayed_report_or_a_raised_tombstone_retention` | A read of the target every 2 s |
 | `resumed_node_uses_old_partitioner`, `resumed_node_ignores_record_rules`, `resumed_node_forks_with_old_configs` | Fixed | [resumed-node-uses-old-configs](producers/resumed-node-uses-old-configs.md) | [`test_resumed_nodes.py`](../../tests/consistency/test_resumed_nodes.py) | Appends need the map lease: a peer round every 225 ms |
 | `archived_retry_has_wrong_append_time` | Fixed | [timestamp-bounds-refuse-new-epoch](producers/timestamp-bounds-refuse-new-epoch.md) | [`timestamp_bounds.rs`](../../crates/simulator/tests/scenarios/timestamp_bounds.rs) | 8 bytes for each recent batch; an archived retry gets no append time |
+| `promotion_counts_skipped_offsets` | Fixed | [offsets-counted-as-records](promotion/offsets-counted-as-records.md) | `test_report_counts_only_offsets_with_records` | The new field `pending_hole_count` |
 | `insertion_gets_present_timestamp` | Fixed | [offsets-counted-as-records](promotion/offsets-counted-as-records.md) | `test_insertion_after_offsets_without_records_gets_the_previous_timestamp` | A short read |
 | `unchanged_check_counts_aborted_records` | Fixed | [offsets-counted-as-records](promotion/offsets-counted-as-records.md) | `test_check_unchanged_ignores_an_aborted_transaction` | A short read |
 | `partial_promotion_splits_transaction` | Fixed | [promotion-splits-transaction](promotion/promotion-splits-transaction.md) | `test_late_conflict_splits_no_transaction` | The rest of a transaction follows a late conflict, which is reported |
@@ -625,14 +659,13 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `dead_replay_node_stops_expiry` | Open: its fix was undone | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | [Expected failure](../../tests/known_bugs/dead_replay_node_stops_expiry.py) |  |
-| `fork_tails_prolong_split`, `split_needs_controller` | Open | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | [`fork_tails_prolong_split`](../../tests/known_bugs/fork_tails_prolong_split.py) |  |
-| `pins_block_production` | Open | [pins-block-production](resources/pins-block-production.md) |  |  |
-| `rack_consumer_stalls_on_silent_node` | Partly fixed: not with one partition on each leader | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_leader_keeps_one_of_several_partitions_that_one_follower_would_get` | One partition on each leader can cross racks |
+| `dead_replay_node_stops_expiry` | Open: its fix was undone. Proven unfixable only for an earlier fork that an agent may use | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | [Expected failure](../../tests/known_bugs/dead_replay_node_stops_expiry.py) |  |
+| `fork_tails_prolong_split` | Open | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | [`fork_tails_prolong_split`](../../tests/known_bugs/fork_tails_prolong_split.py) |  |
+| `rack_consumer_stalls_on_silent_node` | Partly fixed: not with one partition on each leader; a tester rejected the proof for that | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_leader_keeps_one_of_several_partitions_that_one_follower_would_get`, `test_consumer_with_one_partition_on_each_leader_keeps_two_nodes` | One partition on each leader can cross racks |
 | `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
-| `saturated_link_blocks_elections` | Partly fixed: an election can still take over 10 s | [saturated-links](replication/saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated` | About 27 probes a second to each peer; a burst waits for its window |
-| `forks_fragment_production` | Partly fixed: not beside a stream of new tails | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `logs_that_have_a_chunk_make_no_checkpoint_due` | A checkpoint can take 16 ms of the replication thread |
-| `wide_shard_exhausts_memory` | Partly fixed: up to 16,384 written logs in a shard | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `logs_that_have_a_chunk_make_no_checkpoint_due` | A checkpoint can take 16 ms of the replication thread |
+| `saturated_link_blocks_elections` | Partly fixed: a failover takes up to 9 s on links of 25 Mbit/s or less | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover` | About 27 probes a second to each peer; under overload, a shard has its slower follower's rate |
+| `wide_shard_exhausts_memory` | Partly fixed: summaries still grow until retention, at a quarter of the rate | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `any_number_of_logs_with_many_chunks_makes_no_checkpoint_due`, `a_small_chunk_takes_at_most_16_bytes` | A lookup decodes up to 128 summaries |
+| `pins_block_production` | Partly fixed: not for rising ingest or a lost node's replicas; a tester rejected the proof for those | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_refusal_name_the_fork_that_fills_the_disk` | A new topic or a higher retention can be refused |
 | `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction` | One more peer call through a replay node |
 | `kafkajs_cannot_commit_after_reconnection` | Partly fixed: not after the coordinator has moved | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_commit_succeeds_on_a_new_connection` | Not measured |
 | `copy_on_fork_fences_production` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
@@ -643,6 +676,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `refused_leave_stops_static_member` | Fixed | [refused-leave-stops-static-member](groups/refused-leave-stops-static-member.md) | `static_consumer_departs_on_a_connection_from_before_the_term` | None |
 | `slow_network_stalls_link`, `slow_network_stalls_consume` | Fixed | [slow-network-stalls-client](interfaces/slow-network-stalls-client.md) | `response_that_keeps_arriving_outlasts_the_request_timeout` | A copier starts with fetches of 256 KiB |
 | `recreated_partition_has_no_end` | Fixed | [offsets-below-a-recreated-topic](links/offsets-below-a-recreated-topic.md) | `test_consumer_below_the_first_offset_reaches_the_end_of_an_empty_partition` | Not measured |
+| `split_needs_controller` | Fixed | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `split_serves_partitions_and_groups_while_the_controller_commits_nothing` | The parent keeps its copies until the controller returns |
 | `slow_store_stalls_replay` | Fixed | [slow-store-stalls-replay](object-store/slow-store-stalls-replay.md) | `reads_adapt_to_a_slow_link_and_to_its_recovery` | Three reads at a time after an outage |
 | `log_append_time_blocks_producer`, `archived_producer_refused_forever` | Fixed | [timestamp-bounds-refuse-new-epoch](producers/timestamp-bounds-refuse-new-epoch.md) | [`timestamp_bounds.rs`](../../crates/simulator/tests/scenarios/timestamp_bounds.rs) | 8 bytes for each recent batch; an archived retry gets no append time |
 | `kafkajs_rack_consumer_stalls_after_restart` | Fixed | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_client_that_names_no_software_is_not_redirected_in_version_11` | kafkajs reads from leaders |
@@ -654,6 +688,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `hung_read_stalls_all_history`, `unreadable_checkpoint_is_never_repaired` | Fixed | [unreadable-files](replication/unreadable-files.md) | [`unreadable_files.rs`](../../crates/simulator/tests/scenarios/unreadable_files.rs) | A timer for each read of a segment |
 | `pass_fills_disks`, `pass_fills_disks_without_store` | Fixed | [background-writes-fill-disks](resources/background-writes-fill-disks.md) | [`background_writes.rs`](../../crates/simulator/tests/scenarios/capacity/background_writes.rs) | On a nearly full disk, a pass reads its input once more |
 | `split_fills_disks`, `stalled_split_fills_disks` | Fixed | [background-writes-fill-disks](resources/background-writes-fill-disks.md) | [`background_writes.rs`](../../crates/simulator/tests/scenarios/capacity/background_writes.rs) | An abandoned split leaves an empty shard |
+| `forks_fragment_production` | Fixed | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `only_new_logs_hasten_a_checkpoint_and_only_by_their_memory` | A checkpoint can take 16 ms of the replication thread |
 | `collector_exhausts_memory` | Fixed | [collector-exhausts-memory](resources/collector-exhausts-memory.md) | `the_pins_of_a_wide_owner_are_split_in_linear_space` | Twice as many ranges in an entry |
 | `compressed_batches_exceed_memory` | Fixed | [expansion-exceeds-limits](resources/expansion-exceeds-limits.md) | [`large_batches.rs`](../../crates/kafka/tests/large_batches.rs) | Fork threads share one lock for batches above 4 MiB |
 | `json_escapes_exceed_memory` | Fixed | [expansion-exceeds-limits](resources/expansion-exceeds-limits.md) | `test_text_with_long_escapes_is_base64` | Text with thousands of control characters can be Base64 |
@@ -661,7 +696,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `edits_decompress_batch_repeatedly` | Fixed | [expansion-exceeds-limits](resources/expansion-exceeds-limits.md) | `test_close_edits_share_their_reads` | Edits read 256 offsets ahead |
 | `late_part_of_drained_node_is_accepted` | Fixed | [late-part-of-drained-node](restores/late-part-of-drained-node.md) | `test_later_part_of_a_node_without_replicas_is_restored_empty` | None |
 | `node_without_backup_cannot_move` | Fixed | [node-without-backup-cannot-move](restores/node-without-backup-cannot-move.md) | `test_node_without_a_backup_joins_at_another_address` | None |
-| `transaction_listings_exceed_memory` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | None | Agents' listings run one at a time |
+| `transaction_listings_exceed_memory` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `test_concurrent_listings_stay_within_the_memory_limit` | Agents' listings run one at a time |
 | `delayed_initialization_fences_its_producer` | Fixed | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_initialization_does_not_fence_its_producer` | One more peer call through a replay node |
 | `isolated_node_stops_aiokafka_producer` | Fixed | [isolated-node-stops-aiokafka](transactions/isolated-node-stops-aiokafka.md) | `isolated_node_answers_the_coordinator_lookup_of_aiokafka` | None |
 
@@ -669,69 +704,114 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `added_topic_lacks_output_of_copied_offset` | Open | [added-topic-lacks-output](links/added-topic-lacks-output.md) | Expected failure |  |
-| `linked_fork_lacks_keys_after_policy_change` | Open | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | Expected failure |  |
-| `restart_loop_stalls_store_move` | Open | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | Expected failure |  |
-| `agent_delays_production_producer` | Open | [agent-delays-production-producer](producers/agent-delays-production-producer.md) |  |  |
-| kafka-python's commit hangs once its coordinator refuses a connection | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
-| `concurrent_promotions_split_transaction` | Open | [concurrent-promotions-split-transaction](promotion/concurrent-promotions-split-transaction.md) | None |  |
-| `resumed_promotion_counts_earlier_transaction` | Open | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | None |  |
-| `resumed_promotion_stays_split_after_append` | Open | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | None |  |
-| `search_cursor_refused_during_upgrade` | Open | [search-cursor-refused-during-upgrade](reads/search-cursor-refused-during-upgrade.md) | `release_0_4_reads_a_cursor_with_transactions` |  |
-| After a second slow link, a handover takes 19 s | Open | [saturated-links](replication/saturated-links.md) | None |  |
-| `former_member_undoes_reset_after_restart` | Open | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) |  |  |
-| kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Open: its proof is unchecked | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
-| `split_batch_fails_commit_with_api_version` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) |  |  |
-| `fork_by_time_passes_marker_at_start` | Partly fixed: not for a fork of a fork | [fork-by-time-passes-marker](forks/fork-by-time-passes-marker.md) | `test_fork_at_a_time_before_a_retained_marker_is_refused`, None | One lookup |
-| `failover_uses_offset_of_dropped_group` | Partly fixed: not before the group commits in that topic | [absent-offsets](links/absent-offsets.md) | `test_failover_uses_no_offset_from_before_a_group_restarted` | None |
-| `narrow_fork_refused_after_trim` | Partly fixed: not beside a silent producer | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_deleted_transaction_refuses_a_narrow_fork_only_if_it_was_open` | One section of reads |
-| `promotion_overwrites_without_split_transaction` | Partly fixed: not in a resumed promotion | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md) | `test_transaction_of_an_earlier_promotion_excuses_no_conflict` | `has_transactions` describes the pending offsets |
-| `repeated_promotion_hides_overwritten_conflict` | Partly fixed: only with the same request ID | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md) | None | The repeated report lacks the keys |
-| `retried_promotion_splits_transaction` | Partly fixed: only for the same principal | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md) | `test_repetition_splits_no_transaction` | A query of the catalog before a refusal |
-| `query_join_of_subqueries_times_out` | Partly fixed: not for two `NUMERIC` casts | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `joins_on_moved_expressions_have_an_index` | A join can copy its rows |
-| Subqueries with `NATURAL` or `json_type` exceeded the memory limit | Partly fixed: not for `json_type` | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `natural_join_of_named_aggregates_is_split` | None |
-| `anonymous_fork_ignores_owner_grant` | Partly fixed: not below a dropped parent | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | Lookups of ancestors |
+| `nested_fork_by_time_refused_after_later_trim` | Open: a regression since 0.4 | [fork-by-time-passes-marker](forks/fork-by-time-passes-marker.md) | None |  |
+| `link_misses_recovery_at_source_start` | Open | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | None |  |
+| `cutover_skips_input_of_reset_group` | Open | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | None |  |
+| `branch_starts_at_link_placeholder` | Open: a regression since 0.4 | [failover-skips-copied-records](links/failover-skips-copied-records.md) | None |  |
+| `link_stalls_behind_unavailable_partition` | Open: a regression since 0.4 | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | None |  |
+| `link_follows_restored_source_silently` | Open: a regression since 0.4 | [reused-kafka-address](membership/reused-kafka-address.md) | None |  |
+| `recovery_records_split_twice` | Open: a regression since 0.4 | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | None |  |
+| `agent_exhausts_producer_ids_of_others` | Open: a regression since 0.4 | [agent-delays-production-producer](producers/agent-delays-production-producer.md) | None |  |
+| `sarama_keeps_refused_producer_id` | Open: a regression since 0.4 | [agent-delays-production-producer](producers/agent-delays-production-producer.md) | None |  |
+| kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
+| A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
+| `rebuilt_replica_needs_controller` | Open: a regression since 0.4 | [rebuilt-replica-needs-controller](producers/rebuilt-replica-needs-controller.md) | [`rebuilt_replica_needs_controller`](../../tests/known_bugs/rebuilt_replica_needs_controller.py) |  |
+| `refused_promotion_stores_false_conflict` | Open: a regression since 0.4 | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | None |  |
+| `pool_terminate_hangs_after_append` | Open: a regression since 0.4 | [terminated-pool-worker](python/terminated-pool-worker.md) | None |  |
+| `pool_loses_records_after_thread_append` | Open | [terminated-pool-worker](python/terminated-pool-worker.md) | None |  |
+| `pool_worker_dies_with_its_forked_child` | Open: a regression since 0.4 | [terminated-pool-worker](python/terminated-pool-worker.md) | None |  |
+| `first_size_limit_refused` | Open: a regression since 0.4 | [pins-block-production](resources/pins-block-production.md) | None |  |
+| `refusals_name_hidden_forks` | Open: a regression since 0.4 | [pins-block-production](resources/pins-block-production.md) | None |  |
+| `fork_ignores_empty_topic_retention` | Open | [pins-block-production](resources/pins-block-production.md) | None |  |
+| `aiokafka_assignment_never_commits_after_reset` | Open: a regression since 0.4 | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | None |  |
+| A consumer with its own assignment skips records after a restore | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore` |  |
+| `open_transaction_commits_after_recovery` | Open | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | None |  |
+| `restore_counts_recovering_node` | Open | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | [`restore_counts_recovering_node`](../../tests/known_bugs/restore_counts_recovering_node.py) |  |
+| `aiokafka_consumer_stalls_beside_leaderless_partition` | Open: a regression since 0.4 | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | None |  |
+| `aiokafka_sends_to_leaderless_partition` | Open: a regression since 0.4 | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | None |  |
+| `kafkajs_second_send_hides_omitted_batch` | Open | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md) | None |  |
+| `latest_group_rereads_recreated_topic` | Partly fixed: a regression since 0.4; one repeated read remains after a crash or a join | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `only_a_group_that_commits_gets_the_first_offset_again_after_its_members_change` | A confirmed read for each LeaveGroup |
+| `compacted_link_misses_truncation` | Partly fixed: not for a source of release 0.4 | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted` | A recovery that has lost nothing can stop a partition |
+| `large_group_offsets_never_copied` | Partly fixed: not for one group above 64 MiB | [large-offsets-never-copied](links/large-offsets-never-copied.md) | `large_offsets_are_sent_in_several_requests_of_whole_groups` | None |
+| `linked_fork_lacks_keys_after_policy_change` | Partly fixed: not for a copy of a copy | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused` | A description of the topic for each fetch with holes |
+| `narrow_fork_refused_after_trim` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
+| `pass_invents_conflict_with_history` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
+| `trimmed_transaction_hides_conflict`, `parent_history_hides_conflict` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_continuous_fork_has_not_seen_records_behind_a_deleted_open_transaction`, `test_continuous_fork_has_not_seen_records_behind_a_transaction_before_its_parents_history` | 32 bytes in a descriptor, and for each such transaction |
+| `pass_hides_conflict_with_history` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_narrow_fork_conflicts_with_an_open_transaction_after_a_pass` | 32 bytes in a descriptor, and for each such transaction |
+| After a second slow link, a handover takes 19 s | Partly fixed: not if the same node was demoted in the last 30 s | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `only_slow_link_displaces_a_recovered_node_at_once_unless_it_has_just_had_its_turn` | Not measured |
+| `former_member_undoes_reset_after_restart` | Partly fixed: not if the offset is deleted, missing in the backup, set by aiokafka or committed since | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | A confirmed read for such a commit, and 13 bytes for a mark |
+| `manifest_keeps_dropped_partitions` | Partly fixed: not for a manifest of which a fork has inherited a part | [manifest-keeps-dropped-partitions](security/manifest-keeps-dropped-partitions.md) | `a_dropped_partition_leaves_the_objects_of_a_pinned_manifest` | The pinned history of a dropped topic is copied |
+| `split_batch_fails_commit_with_api_version` | Partly fixed: only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch` | None |
+| `pinned_api_version_fails_after_abort` | Partly fixed: a regression since 0.4; only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch` | None |
+| kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Proven unfixable | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
 | `child_of_rerun_skips_input` | Fixed | [child-of-rerun-skips-input](branches/child-of-rerun-skips-input.md) | `test_rerun_reads_each_partition_without_an_offset_from_its_start` | None |
 | `offset_metadata_stops_branch_points` | Fixed | [metadata-stops-branch-points](branches/metadata-stops-branch-points.md) | `test_large_metadata_of_one_group_stops_no_branch_point` | Above 1 MiB of metadata, the largest groups cannot be copied from a point |
 | `pass_ignores_answered_config_change` | Fixed | [pass-ignores-answered-config-change](compaction/pass-ignores-answered-config-change.md) | [`test_config_changes.py`](../../tests/compaction/test_config_changes.py) | Such a change needs the topic's shards |
 | `replay_outage_expires_used_branch` | Fixed | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | `no_fork_expires_while_no_replay_node_serves` | No fork expires while all replay nodes are down |
+| `fork_by_time_passes_marker_at_start` | Fixed | [fork-by-time-passes-marker](forks/fork-by-time-passes-marker.md) | `test_fork_at_a_time_before_a_retained_marker_is_refused`, `test_fork_of_a_fork_at_a_time_among_deleted_records_is_refused` | One lookup |
 | `fork_loses_partitioner_with_topic` | Fixed | [fork-loses-partitioner-with-topic](forks/fork-loses-partitioner-with-topic.md) | `test_keyed_retry_in_a_fork_outlives_the_partitioner_of_its_topic` | Two more commits; new appends must name a partitioner |
 | `insertion_at_start_of_compacted_topic_never_ends` | Fixed | [insertion-into-empty-compacted-fork](forks/insertion-into-empty-compacted-fork.md) | `test_fork_at_the_start_of_a_compacted_partition_takes_an_insertion` | None |
 | An agent's members kept each other in the unresolved scope | Fixed | [agent-members-stay-unresolved](groups/agent-members-stay-unresolved.md) | `members_of_an_agent_leave_the_unresolved_scope_once_their_name_exists` | None |
+| `former_member_cannot_commit_after_election` | Fixed | [former-member-cannot-commit-after-election](groups/former-member-cannot-commit-after-election.md) | `former_member_with_its_own_assignment_commits_after_a_failover` | The rule for former members applies only to aiokafka |
 | `replaced_member_fences_successor` | Fixed | [replaced-member-fences-successor](groups/replaced-member-fences-successor.md) | `replaced_static_member_is_fenced_after_a_failover` | A static member's ID is 41 bytes longer |
 | `consume_commits_unprinted_records` | Fixed | [consume-commits-unprinted-records](interfaces/consume-commits-unprinted-records.md) | `test_signal_commits_no_unprinted_record` | None |
 | `consume_ignores_pending_offsets`, `consume_accepts_offset_above_end`, `consume_misses_added_partition`, `relative_time_uses_client_clock` | Fixed | [consume-starts-at-wrong-offsets](interfaces/consume-starts-at-wrong-offsets.md) | [`test_consume_positions.py`](../../tests/operations/test_consume_positions.py) | A status request for a relative time |
 | `reset_to_end_splits_transaction` | Fixed | [end-splits-transaction](interfaces/end-splits-transaction.md) | `test_reset_to_the_end_keeps_the_whole_transaction` | None |
 | `group_consume_ignores_timeout_in_transaction` | Fixed | [group-until-end-waits-for-transaction](interfaces/group-until-end-waits-for-transaction.md) | `test_until_end_times_out_while_a_transaction_has_offsets` | A transaction that outlasts `--timeout` fails the command |
-| `idempotency_key_accepts_other_body` | Fixed | [idempotency-key-accepts-other-body](interfaces/idempotency-key-accepts-other-body.md) | `test_key_cannot_serve_one_partition_and_several` | One more round of commits for an append that spans shards |
+| `idempotency_key_accepts_other_body` | Fixed | [idempotency-key-accepts-other-body](interfaces/idempotency-key-accepts-other-body.md) | `test_key_cannot_serve_one_partition_and_several`, `test_refused_one_of_two_overlapping_bodies_appends_nothing` | One more round of commits for an append that spans shards |
 | `keyed_retry_refused_after_growth` | Fixed | [retry-refused-before-lookup](interfaces/retry-refused-before-lookup.md) | [`test_append_retries.py`](../../tests/http_api/test_append_retries.py) | A topic's first partitioner counts as a change |
+| `failover_uses_offset_of_dropped_group` | Fixed | [absent-offsets](links/absent-offsets.md) | `test_failover_uses_no_offset_from_before_a_group_restarted`, `test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped` | A failover needs `--keep-offsets` for such a group |
+| `added_topic_lacks_output_of_copied_offset` | Fixed | [added-topic-lacks-output](links/added-topic-lacks-output.md) | `test_failover_refuses_offsets_whose_outputs_an_added_topic_can_lack` | Such a failover needs `--keep-offsets` |
+| `cutover_accepts_trimmed_group_offset` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | An abandoned group needs `--keep-offsets` |
 | `failover_skips_copied_records` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_failover_starts_a_group_in_each_partition_without_a_copied_offset` | A failover needs the target's group coordinators |
+| `failover_skips_topic_without_offset` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset` | Each round describes the source's active groups |
+| `failover_uses_trial_offset` | Fixed | [failover-uses-trial-offset](links/failover-uses-trial-offset.md) | `test_cutover_refuses_an_offset_that_only_the_target_has` | A group that runs on the copy needs `--keep-offsets` |
 | A replay node reported a repacked object as missing | Fixed | [repacked-object-reported-missing](object-store/repacked-object-reported-missing.md) | `a_replay_node_reads_a_chunk_that_was_repacked_after_it_was_listed` | None |
+| `restart_loop_stalls_store_move` | Fixed | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | `a_move_allows_each_restart_unless_a_node_is_down_or_has_an_outdated_copy` | `--check` passes during a move |
 | `store_copy_reported_complete` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `a_truncated_object_counts_as_missing` | After a move, the status is `degraded` during a leader's first sweep |
 | `failing_sweep_hides_lost_object` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `failing_sweeps_are_a_problem` | None |
-| A forced recovery repeated the producer IDs of a burst | Fixed | [recovery-repeats-producer-id](producers/recovery-repeats-producer-id.md) | [`test_recovered_producer_ids.py`](../../tests/operations/test_recovered_producer_ids.py) | A shard starts 128 producers a second |
+| `agent_delays_production_producer` | Fixed | [agent-delays-production-producer](producers/agent-delays-production-producer.md) | `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production` | Agents get at most half of a shard's producer IDs |
+| A forced recovery repeated the producer IDs of a burst | Fixed | [recovery-repeats-producer-id](producers/recovery-repeats-producer-id.md) | [`test_recovered_producer_ids.py`](../../tests/operations/test_recovered_producer_ids.py) | A shard starts at most 1,152 producers a second |
+| `concurrent_promotions_split_transaction` | Fixed | [concurrent-promotions-split-transaction](promotion/concurrent-promotions-split-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
+| `pass_blocks_promotion_with_history`, `dropped_ancestor_blocks_promotion` | Fixed | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
 | `dry_run_keeps_aborted_conflict` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_conflict_of_a_dry_run_ends_with_its_abort` | The cut range is read twice |
 | `pass_turns_seen_record_into_conflict` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_inherited_record_behind_a_cut_is_no_conflict_after_a_pass` | The cut range is read twice |
 | `earlier_transaction_counts_as_cut` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_earlier_transaction_of_a_cut_producer_is_no_conflict_in_an_edited_parent` | The cut range is read twice |
+| `repeated_promotion_hides_overwritten_conflict` | Fixed | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md), [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `each_repetition_reports_the_conflict_that_a_transaction_has_followed` | The repeated report lacks the keys |
+| `resumed_promotion_counts_earlier_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `resumed_promotion_overwrites_nothing_for_the_transaction_of_an_earlier_one` | One more query of the catalog for each promotion |
+| `promotion_overwrites_without_split_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `resumed_promotion_overwrites_nothing_for_the_transaction_of_an_earlier_one` | One more query of the catalog for each promotion |
+| `retried_promotion_splits_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
+| `resumed_promotion_stays_split_after_append` | Fixed | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | `repetition_finishes_a_transaction_although_the_fork_has_later_records` | One more query of the catalog for each promotion |
 | `python_recursive_drop_fails_exit` | Fixed | [python-recursive-drop-fails-exit](python/python-recursive-drop-fails-exit.md) | `test_recursive_drop_discards_the_records_of_descendants` | Two requests for each log with queued records |
 | A refused `Fork.drop()` hid the records that it had discarded | Fixed | [python-refused-drop-hides-records](python/python-refused-drop-hides-records.md) | `test_refused_drop_keeps_the_failures_of_its_fork` | None |
 | `python_replay_hides_recreation` | Fixed | [python-replay-hides-recreation](python/python-replay-hides-recreation.md) | `test_replay_does_not_end_at_the_end_of_a_recreated_topic` | One request |
 | `python_append_ignores_proxy_error` | Fixed | [python-takes-proxy-error-for-success](python/python-takes-proxy-error-for-success.md) | `test_response_of_a_proxy_is_no_success` | None |
 | `diff_after_promotion_invents_records` | Fixed | [diff-after-promotion-invents-records](reads/diff-after-promotion-invents-records.md) | `test_continuous_fork_equals_its_busy_parent_after_a_promotion` | 8 bytes in each prefix |
+| `query_join_of_subqueries_times_out` | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `joins_on_moved_expressions_have_an_index` | A join can copy its rows |
+| Subqueries with `NATURAL` or `json_type` exceeded the memory limit | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `natural_join_of_named_aggregates_is_split`, `subquery_with_json_type_keeps_no_valid_document` | None |
 | A query of `pragma_table_info` with invalid UTF-8 ended a node | Fixed | [query-aborts-nodes](reads/query-aborts-nodes.md) | `test_queries_that_ended_nodes_get_a_result_or_an_error` | None |
 | Sums of both infinities, and aliases named `true`, differed from SQLite | Fixed | [query-sums-and-boolean-aliases](reads/query-sums-and-boolean-aliases.md) | `sums_of_both_infinities_equal_sqlite`, `boolean_aliases_equal_sqlite` | A count beside each partial sum |
+| `query_takes_alias_oid_for_rowid` | Fixed | [query-takes-oid-for-row-id](reads/query-takes-oid-for-row-id.md) | `oid_is_an_alias_and_no_row_id` | None |
+| `search_cursor_refused_during_upgrade` | Fixed | [search-cursor-refused-during-upgrade](reads/search-cursor-refused-during-upgrade.md) | `release_0_4_reads_a_cursor_with_transactions` | None |
 | `linked_search_misses_key` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_from_before_the_source_grew` | Such a search reads all partitions |
 | `search_ignores_partitioner_config` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_that_another_has_placed` | Such a search reads all partitions |
 | `replay_node_shows_reopened_split_empty` | Fixed | [reopened-split-looks-empty](replay-nodes/reopened-split-looks-empty.md) | `a_shard_that_awaits_its_import_refuses_a_sync` | Not measured |
+| `slow_inbound_link_keeps_leadership` | Fixed | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `node_whose_inbound_link_is_too_slow_stops_leading` | Responses are sent twice while a window is full |
 | A flush counted twice, and production was refused | Fixed | [flush-counted-twice](resources/flush-counted-twice.md) | `stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows` | A sum for each segment |
+| `split_stops_continuous_forks` | Fixed | [split-stops-continuous-forks](resources/split-stops-continuous-forks.md) | `copies_of_a_split_stop_no_continuous_fork` | New forks are still refused during the copies |
 | `former_member_cannot_commit` | Fixed | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `member_that_has_left_commits_after_a_change_of_other_offsets` | None |
+| `drill_of_older_backup_exits` | Fixed | [drill-takes-sibling-for-successor](restores/drill-takes-sibling-for-successor.md) | `test_drill_of_a_backup_from_before_a_restore_runs_beside_its_original` | A node with only outdated addresses can miss a later restore |
 | `drill_on_bucket_copy_stops_original_node` | Fixed | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `test_move_to_the_prefix_of_a_drill_stops_no_node` | None |
+| `cancelled_move_hides_successor` | Fixed | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `a_cancelled_move_does_not_hide_a_successor` | None |
 | `recovery_freezes_split_parent` | Fixed | [recovery-freezes-split-parent](restores/recovery-freezes-split-parent.md) | `one_recovery_finishes_a_split_whose_child_has_no_surviving_replica_yet` | Not measured |
+| `anonymous_fork_ignores_owner_grant` | Fixed | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | A reader without the grant scans the fork's prefix table |
 | `anonymous_branch_follows_secured_topic` | Fixed | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | Such a branch needs a new credential |
 | `recovery_keeps_branch_connection` | Fixed | [recovery-keeps-branch-connection](security/recovery-keeps-branch-connection.md) | `test_recovery_closes_the_connections_of_a_branch` | None |
 | `security_files_lost_after_power_loss` | Fixed | [security-init-syncs-no-directory](security/security-init-syncs-no-directory.md) | [`test_durable_files.py`](../../tests/security/test_durable_files.py) | A few syncs |
 | The simulator's workload left a topic behind | Fixed | [workload-leaves-a-topic](testing/workload-leaves-a-topic.md) | None: seed 714192 | None |
+| `aiokafka_commits_without_expired_batch` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_producer_is_told_of_no_partition_without_a_leader` | The producer waits for a leader |
 | `corrupt_batch_is_missing_from_commit` | Fixed | [commit-lacks-corrupt-batch](transactions/commit-lacks-corrupt-batch.md) | `test_batch_that_is_damaged_in_transit_is_repeated` | A batch that is always corrupt is retried |
+| `kafkajs_commits_without_moved_partition` | Fixed | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit; an election fails a transaction of several partitions |
 | `kafkajs_stops_after_abort_and_lost_response` | Fixed | [kafkajs-stops-after-lost-response](transactions/kafkajs-stops-after-lost-response.md) | `test_lost_response_after_an_abort_fails_no_transaction` | None |
 | `recovery_repeats_transaction_epoch` | Fixed | [recovery-repeats-epoch](transactions/recovery-repeats-epoch.md) | `first_epoch_after_a_forced_recovery_takes_a_new_producer_id` | Not measured |
 
@@ -740,13 +820,21 @@ The audit, also model-written, read the manual, the tests and the code.
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
 | `consume --from end` started inside an open transaction | Fixed | [end-splits-transaction](interfaces/end-splits-transaction.md) | `test_consume_prints_the_whole_transaction` | None |
-| The console showed 12 wrong or stale states | Partly fixed: "Held by forks" still lags, and says so | [console-misreports](interfaces/console-misreports.md) | [`test_console.py`](../../tests/http_api/test_console.py) | None |
-| Diffs and descriptions of forks count offsets as records | Open | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | None |  |
+| The console showed 12 wrong or stale states | Fixed | [console-misreports](interfaces/console-misreports.md) | [`test_console.py`](../../tests/http_api/test_console.py), `test_tails_count_before_they_are_sealed` | Each measurement of the disk visits the written logs |
+| Diffs and descriptions of forks count offsets as records | Partly fixed: the JSON fields keep their names and unit | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | `test_report_counts_only_offsets_with_records` | The texts of `fork diff` and `fork describe` change |
 | A flood of large batches passed the memory limit | Fixed | [unflushed-large-entries](resources/unflushed-large-entries.md) | `test_flood_of_large_batches` | A large append waits for a flush earlier |
-| A producer that sends nothing stays on a paused replay node | Open | [full-producer-stays-on-paused-node](replay-nodes/full-producer-stays-on-paused-node.md) | `test_clients_leave_a_paused_replay_node` fails rarely | |
+| A producer that sends nothing stays on a paused replay node | Open: its attempted fix failed | [full-producer-stays-on-paused-node](replay-nodes/full-producer-stays-on-paused-node.md) | `test_waiting_producer_leaves_a_paused_replay_node` |  |
 | A test's seventh node used another worker's ports | Fixed | [seven-nodes-share-ports](testing/seven-nodes-share-ports.md) | `test_paused_link_stops_after_a_forced_recovery_of_its_source` | None |
-| In simulator seed 910095, a move did not end within 120 s | Partly fixed: seed 713466 still fails | [short-lived-topics-move-replicas](membership/short-lived-topics-move-replicas.md) | `short_lived_topics_move_no_replica` | A new topic can be balanced up to `load_window_ms` later |
+| In simulator seeds 910095, 700022 and 713466, a move did not end within 120 s | Fixed | [short-lived-topics-move-replicas](membership/short-lived-topics-move-replicas.md), [small-segments-wait-for-syncs](membership/small-segments-wait-for-syncs.md) | `short_lived_topics_move_no_replica`, `small_segments_are_copied_and_deleted_concurrently_on_slow_disks` | A new topic can be balanced up to `load_window_ms` later; more concurrent syncs |
 | Agents that reuse names through shared admin clients are refused | Open | [active-admin-refused-after-reuse](reused-names/active-admin-refused-after-reuse.md) | [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
+| The manual contradicted itself, its help texts or its defaults in 43 places | Partly fixed: its entry has the state of each | [manual-contradictions](testing/manual-contradictions.md) | None | None |
+| A trim during its creation made a rerun skip input | Fixed | [trim-passes-rerun-input](forks/trim-passes-rerun-input.md) | `rerun_has_its_input_without_a_copied_offset_or_is_refused` | One offset for each partition in the command |
+| `consume --until-end` succeeded after a recreation | Fixed | [consume-ends-on-recreated-topic](interfaces/consume-ends-on-recreated-topic.md) | `test_recreation_before_the_first_fetch_fails_the_command` | None |
+| A terminated pool's worker lost its queued records | Partly fixed: not if it handles signals itself, or appends only outside its main thread | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_terminated_workers_deliver_or_print_their_records` | `terminate()` waits for the queued records |
+| Python exited with 0 if only the standard library had read a lost record's error | Fixed | [python-forwarded-error-hides-failure](python/python-forwarded-error-hides-failure.md) | `test_unseen_failure_sets_the_exit_status` | An error that asyncio only returns gives the status 120 |
+| A read of a chunk from a peer had 5 s | Partly fixed: not behind many short responses | [chunk-read-times-out-on-slow-link](replication/chunk-read-times-out-on-slow-link.md) | `a_chunk_may_outlast_the_call_timeout` | None |
+| A pause was reported as stalled I/O | Fixed | [pause-counts-as-stalled-io](replication/pause-counts-as-stalled-io.md) | `only_a_slow_operation_is_a_stall` | None |
+| A demoted node got a shard back | Fixed | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `node_whose_link_is_too_slow_for_its_load_stops_leading` | None |
 
 ### Audit: losses
 
@@ -754,18 +842,18 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | --- | --- | --- | --- |
 | kafkajs stores a retry twice if sends overlap or span partitions | Proven unfixable | [kafkajs-resequenced-retry](producers/kafkajs-resequenced-retry.md) | [`kafkajs_stores_retry_twice`](../../tests/known_bugs/kafkajs_stores_retry_twice.py) |  |
 | So does one awaited record without a key or partition | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [`kafkajs_unkeyed_retry_stored_twice`](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
-| A delayed deletion of a group erases a later commit | Open | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py) |  |
-| A delayed pipelined request counts as recent | Open | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_request_after_a_response_counts_as_recent` |  |
+| A delayed deletion of a group erases a later commit | Partly fixed: for Java; a tester found that the proof for the rest shows only a trade-off | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_deletion_by_java_is_refused_once_after_a_later_commit`, [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py) | One more attempt of Java's deletion |
+| A delayed pipelined request counts as recent | Partly fixed: for the appends of idempotent producers other than kafkajs and sarama 1.22 | [pipelined-append-reaches-newer-log](late-requests/pipelined-append-reaches-newer-log.md), [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_only_the_retry_of_a_refused_batch_reaches_the_newer_log`, `test_request_after_a_response_counts_as_recent` | One retriable error on each older connection after a reuse |
 | A node votes on a rolled-back block snapshot | Proven unfixable | [disk-rollback](restores/disk-rollback.md) | [`disk_rollback_loses_records`](../../tests/known_bugs/disk_rollback_loses_records.py) |  |
 | A snapshot from before the cluster grew leads alone | Proven unfixable | [restored-first-node-leads-alone](restores/restored-first-node-leads-alone.md) | [`restored_first_node_leads_alone`](../../tests/known_bugs/restored_first_node_leads_alone.py) |  |
 | Snapshots of all nodes repeat IDs, and suspend the original's uploads | Proven unfixable | [restore-reuses-log-ids](restores/restore-reuses-log-ids.md) | [`volume_restore_reuses_ids`](../../tests/known_bugs/volume_restore_reuses_ids.py), [`snapshot_suspends_original`](../../tests/known_bugs/snapshot_suspends_original.py) |  |
-| Old nodes acknowledge records after a restore | Partly fixed: open for the first 15 s, and proven unfixable without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner` | `claim-objects` in a drill stops the original |
-| aiokafka commits its old position after a restore or an eviction | Partly fixed: not on a new connection | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset` | An evicted member gets its uncommitted records again |
+| Old nodes acknowledge records after a restore | Partly fixed: open for a paused node, and proven unfixable without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix` | `claim-objects` takes 10 s, and in a drill stops the original |
+| aiokafka commits its old position after a restore or an eviction | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | An evicted member gets its uncommitted records again |
 | A repeated `cluster init` forms a second cluster | Proven unfixable | [second-cluster-after-erasure](membership/second-cluster-after-erasure.md) | [`init_forms_second_cluster`](../../tests/known_bugs/init_forms_second_cluster.py) |  |
-| Another cluster on a node's address serves its clients | Open | [reused-kafka-address](membership/reused-kafka-address.md) | [`reused_kafka_address`](../../tests/known_bugs/reused_kafka_address.py) |  |
+| Another cluster on a node's address serves its clients | Partly fixed: only for clients that send ApiVersions 5 | [reused-kafka-address](membership/reused-kafka-address.md) | `test_node_refuses_a_client_of_another_default_cluster`, [`reused_kafka_address`](../../tests/known_bugs/reused_kafka_address.py) | A new cluster has its own Kafka cluster ID |
 | With `name.reuse`, an old consumer skips records | Proven unfixable | [reused-name-skips-records](reused-names/reused-name-skips-records.md) | [`test_reused_names.py`](../../tests/consistency/test_reused_names.py) |  |
-| A running group skips the first records of a recreated topic | Partly fixed: not in a branch | [recreated-topic-skips-records](groups/recreated-topic-skips-records.md) | `test_running_group_starts_at_the_first_record_of_a_recreated_topic` | One more entry in each shard for a deletion |
-| A producer ID from a burst has no cluster tag | Fixed | [untagged-producer-survives-restore](restores/untagged-producer-survives-restore.md) | `burst_continues_with_the_tagged_ids_of_later_seconds` | A shard starts 128 producers a second |
+| A running group skips the first records of a recreated topic | Fixed | [recreated-topic-skips-records](groups/recreated-topic-skips-records.md) | `test_running_group_starts_at_the_first_record_of_a_recreated_topic`, `test_running_group_of_a_branch_starts_at_the_first_record_of_a_recreated_topic` | One more entry in each shard for a deletion; in a branch, a read in each shard with groups |
+| A producer ID from a burst has no cluster tag | Fixed | [untagged-producer-survives-restore](restores/untagged-producer-survives-restore.md) | `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production` | A shard starts at most 1,152 producers a second |
 
 ### Audit: wrong answers
 
@@ -776,15 +864,15 @@ The audit, also model-written, read the manual, the tests and the code.
 | A bounded read misses a key that a pass has replaced | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | `test_readers_fail_after_compaction_has_passed_their_end` | The read fails if a pass goes beyond its end |
 | A delayed batch is stored after its successor | Fixed | [delayed-batch-follows-successor](producers/delayed-batch-follows-successor.md) | `skipped_sequence_is_accepted_only_in_the_session_that_skipped_it` | 4 bytes for each batch; the delayed batch is refused |
 | A delayed promotion takes later records | Fixed | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | `test_delayed_promotion_takes_no_later_record` | An idle connection can need a second request |
-| A list of groups omits those of a coordinator that moves | Open | [incomplete-group-list](groups/incomplete-group-list.md) | [`group_list_retries_one_node`](../../tests/known_bugs/group_list_retries_one_node.py) |  |
+| A list of groups omits those of a coordinator that moves | Proven unfixable | [incomplete-group-list](groups/incomplete-group-list.md) | [`group_list_retries_one_node`](../../tests/known_bugs/group_list_retries_one_node.py) |  |
 | One late timestamp ends a fork by time early | Proven unfixable | [fork-by-time-outlier](forks/fork-by-time-outlier.md) | [`fork_by_time_truncated_by_outlier`](../../tests/known_bugs/fork_by_time_truncated_by_outlier.py) |  |
 | A pause that no clock shows outlasts leases | Proven unfixable | [hidden-pause](reads/hidden-pause.md) | [`frozen_node_serves_stale_reads`](../../tests/known_bugs/frozen_node_serves_stale_reads.py) |  |
-| With two live nodes, a drifting clock shifts relative times | Open | [two-clocks-shift-relative-times](reads/two-clocks-shift-relative-times.md) | None |  |
+| With two live nodes, a drifting clock shifts relative times | Fixed | [two-clocks-shift-relative-times](reads/two-clocks-shift-relative-times.md) | `two_clocks_that_drift_apart_give_no_time_until_they_agree` | Beyond 2 s of drift, HTTP appends without timestamps fail |
 | librdkafka's new records fail beside a resent one | Proven unfixable | [new-records-fail-with-resent-one](producers/new-records-fail-with-resent-one.md) | `test_new_records_do_not_fail_with_a_resent_one` |  |
 | Under a reused name, another log's position is refused | Proven unfixable | [new-name-counts-as-reused](reused-names/new-name-counts-as-reused.md) | `test_position_with_an_earlier_epoch_is_refused_only_under_a_reused_name` |  |
-| A fork of a linked topic has a part of a transaction | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `linked_fork_splits_transaction` |  |
+| A fork of a linked topic has a part of a transaction | Partly fixed: not for a copy of a copy, or a branch over two links | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions` | A fork at the end is refused while the source's transactions never pause for 2 s |
 | A link from Kafka before 3.1 appends the records of a recreated topic | Fixed | [source-without-topic-ids](links/source-without-topic-ids.md) | `test_source_that_cannot_fetch_by_topic_id_is_refused` | Such a source is refused |
-| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: not for transactions, nor after two missed splits | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent` | A second copy |
+| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a complete transaction; open for one whose markers are pending, and for two cases of splits | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted` | A second copy; open transactions must abort |
 | kafka-python reports a stopped fork early | Proven unfixable | [stopped-fork-ends](forks/stopped-fork-ends.md) | [`stopped_fork_interrupts_kafka_python`](../../tests/known_bugs/stopped_fork_interrupts_kafka_python.py) |  |
 | An erased node that restarts again confirms an old map | Fixed | [restarted-empty-node-confirms-old-map](reads/restarted-empty-node-confirms-old-map.md) | `test_restart_does_not_confirm_an_old_map` | None |
 
@@ -792,42 +880,42 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| A revoked credential works on nodes that are cut off | Partly fixed: open for administrators, and proven unfixable for services | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [`cut_off_nodes_serve_dropped_user`](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Authenticated agents need the controller to read topics |
+| A revoked credential works on nodes that are cut off | Partly fixed: for all but services, for which it is proven unfixable | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [`cut_off_nodes_serve_dropped_user`](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Agents, and administrators other than `admin`, need the controller |
 | Revocation on an old disk was untested for logins and appends | Fixed | [old-disk-accepts-dropped-login](security/old-disk-accepts-dropped-login.md) | `test_old_disk_alone_serves_no_dropped_user` | Only `admin` logs in to a restarted node without a lease |
 | Clients without a credential hold all Kafka connections | Fixed | [anonymous-clients-hold-connections](security/anonymous-clients-hold-connections.md) | `test_full_listener_closes_its_oldest_anonymous_connection` | A lock in each handshake |
-| Dropped records outlive the deadline in blob files and shared objects | Partly fixed: not in blob files | [dropped-tail-stays-in-shared-object](security/dropped-tail-stays-in-shared-object.md) | `the_tail_of_a_dropped_fork_leaves_an_object_that_it_shares` | An object is copied at most once for each sweep |
+| Dropped records outlive the deadline in blob files and shared objects | Fixed | [dropped-tail-stays-in-shared-object](security/dropped-tail-stays-in-shared-object.md), [orphaned-blobs-outlive-erasure](security/orphaned-blobs-outlive-erasure.md) | `the_tail_of_a_dropped_fork_leaves_an_object_that_it_shares`, `blobs_that_a_crash_or_a_repair_leaves_without_a_segment_are_erased` | An object is copied at most once for each sweep; a start reads blob maps twice |
 | Open connections outlive a removed authority | Fixed | [connection-outlives-authority](security/connection-outlives-authority.md) | `open_peer_connection_ends_exactly_if_its_authority_is_removed` | An atomic load for each read and write |
-| A restore revives revoked credentials | Open | [erasure-and-revocation-gaps](security/erasure-and-revocation-gaps.md) | None |  |
+| A restore revives revoked credentials | Fixed | [restore-revives-credentials](security/restore-revives-credentials.md) | `test_restore_revokes_credentials_and_shares` | Passwords must be set after a restore |
 
 ### Audit: outages
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| After a zone's loss on saturated links, shards took no append for 88 s | Partly fixed: an election can still take over 10 s | [saturated-links](replication/saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated` | About 27 probes a second to each peer; a burst waits for its window |
-| Wide fetches and other work without a budget exceed the memory limit | Open | [memory-without-budget](resources/memory-without-budget.md) | `wide_fetches_exceed_memory` |  |
+| After a zone's loss on saturated links, shards took no append for 88 s | Partly fixed: a failover takes up to 9 s on links of 25 Mbit/s or less | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover` | About 27 probes a second to each peer; under overload, a shard has its slower follower's rate |
+| Wide fetches and other work without a budget exceed the memory limit | Partly fixed: for wide fetches | [wide-fetches-exceed-memory](resources/wide-fetches-exceed-memory.md), [memory-without-budget](resources/memory-without-budget.md) | [`test_wide_fetches.py`](../../tests/isolation/test_wide_fetches.py) | Above 131,072 fetched partitions for each 256 MiB, consumers take turns |
 | A power loss in a late WAL write makes intact disks suspect | Open | [late-write-distrusts-disk](replication/late-write-distrusts-disk.md) | [`change_times.rs`](../../crates/simulator/tests/scenarios/change_times.rs) |  |
 | A `chown` after a crash makes an intact disk suspect | Open | [chown-distrusts-disk](replication/chown-distrusts-disk.md) | [`chown_distrusts_disk`](../../tests/known_bugs/chown_distrusts_disk.py) |  |
-| Forks' pins fill the disk, and production is refused | Open | [pins-block-production](resources/pins-block-production.md) |  |  |
+| Forks' pins fill the disk, and production is refused | Partly fixed: not for rising ingest or a lost node's replicas; a tester rejected the proof for those | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_refusal_name_the_fork_that_fills_the_disk` | A new topic or a higher retention can be refused |
 | librdkafka's `abort_transaction` blocks until the transaction's timeout | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_delayed_requests.py`](../../tests/transactions/test_delayed_requests.py) |  |
 | Its `send_offsets_to_transaction` hangs | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
 | That call fails with `_DESTROY_BROKER` | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
-| Its abort after a lost AddPartitionsToTxn is fatal | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_delayed_requests.py`](../../tests/transactions/test_delayed_requests.py) |  |
+| Its abort after a lost AddPartitionsToTxn is fatal | Open: a bug of the client, which librdkafka 2.17 has fixed | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_delayed_requests.py`](../../tests/transactions/test_delayed_requests.py) |  |
 | Its consumer never fetches after a failed OffsetFetch | Open | [librdkafka-drops-offset-query](groups/librdkafka-drops-offset-query.md) | [`test_offset_fetch.py`](../../tests/groups/test_offset_fetch.py) |  |
 | Without a controller voter, kafka-python and aiokafka stall | Open | [aiokafka-needs-controller](reads/aiokafka-needs-controller.md) | [`aiokafka_needs_controller_voter`](../../tests/known_bugs/aiokafka_needs_controller_voter.py) |  |
 | Written forks of 2,000 partitions exceed a small node's limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_forks_exceed_memory`](../../tests/known_bugs/wide_forks_exceed_memory.py) |  |
-| A corrupt checkpoint stops a one-node cluster | Open | [one-node-loses-checkpoint](replication/one-node-loses-checkpoint.md) |  |  |
-| A follower whose reserve is taken stays full | Open | [pins-block-production](resources/pins-block-production.md) | [`disk_account.rs`](../../crates/simulator/tests/scenarios/capacity/disk_account.rs) |  |
-| With two live nodes, a clock that was ahead pauses retention | Open | [open-disk-and-clock-faults](replication/open-disk-and-clock-faults.md) | `clock_ahead_pauses_retention` |  |
+| A corrupt checkpoint stops a one-node cluster | Partly fixed: not if the node stops before it has found the damage | [one-node-loses-checkpoint](replication/one-node-loses-checkpoint.md) | `only_node_writes_its_corrupt_checkpoints_again` | The encoding holds the replication thread |
+| A follower whose reserve is taken stays full | Fixed | [pins-block-production](resources/pins-block-production.md) | `follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage` | Until its installation, a forced recovery from that follower lacks the freed chunks |
+| With two live nodes, a clock that was ahead pauses retention | Partly fixed: each change of leader restarts the wait | [fast-clock-pauses-retention](replication/fast-clock-pauses-retention.md) | `records_that_a_fast_clock_has_dated_expire_and_never_early` | One lookup for each log and pass |
 | A promotion without limits never ends while new keys arrive | Partly fixed: the report has the limits to send | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | [`new_keys_restart_promotion_check`](../../tests/known_bugs/new_keys_restart_promotion_check.py) | Not measured |
 | A static member that has moved to another fork is fenced | Fixed | [moved-member-keeps-fork-scope](groups/moved-member-keeps-fork-scope.md) | `member_leaves_the_scope_with_which_it_shares_no_fork` | The member gives up its partitions once |
-| A large batch on a slow link delays other requests | Open | [large-batch-deposes-leaders](replication/large-batch-deposes-leaders.md) | [`large_batch_delays_other_shards`](../../tests/known_bugs/large_batch_delays_other_shards.py) |  |
-| A start with small blobs takes 30 s | Open | [open-disk-and-clock-faults](replication/open-disk-and-clock-faults.md) |  |  |
+| A large batch on a slow link delays other requests | Open: its proof is unchecked, and omits the other partitions of the shard | [large-batch-deposes-leaders](replication/large-batch-deposes-leaders.md) | [`large_batch_delays_other_shards`](../../tests/known_bugs/large_batch_delays_other_shards.py) |  |
+| A start with small blobs takes 30 s | Fixed | [start-reads-each-blob](replication/start-reads-each-blob.md) | `adjacent_blobs_take_one_read` | A start reads gaps of up to 256 KiB |
 | A fork by time among postdated records needs the store | Open | [fork-by-time-outlier](forks/fork-by-time-outlier.md) | [`postdated_fork_needs_store`](../../tests/known_bugs/postdated_fork_needs_store.py) |  |
 | A trim by release 0.2 refuses the check `keys` | Open | [selective-fork-never-promoted](promotion/selective-fork-never-promoted.md) | [`old_trim_refuses_promotion`](../../tests/known_bugs/old_trim_refuses_promotion.py) |  |
 | sarama fails sends, or abandons a partition | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | [`sarama_producer_stalls`](../../tests/known_bugs/sarama_producer_stalls.py) |  |
 | kafka-python loses its assignment in an interrupted join | Open | [kafka-python-interrupted-join](groups/kafka-python-interrupted-join.md) | [`kafka_python_interrupts_join`](../../tests/known_bugs/kafka_python_interrupts_join.py) |  |
-| Admin clients are refused without a fault | Open | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | [`admin_clients_take_turns`](../../tests/known_bugs/admin_clients_take_turns.py), [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
-| A librdkafka admin client times out waiting for the controller | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
+| Admin clients are refused without a fault | Open: a tester found that its proof shows only a trade-off | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | [`admin_clients_take_turns`](../../tests/known_bugs/admin_clients_take_turns.py), [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
+| A librdkafka admin client times out waiting for the controller | Partly fixed: not for a silent controller, or an only bootstrap server | [admin-client-waits-for-removed-controller](producers/admin-client-waits-for-removed-controller.md), [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_librdkafka_admin_client_leaves_a_controller_that_has_stopped` | A client whose only bootstrap server is lost waits for it |
 | Clients wait for their request timeout at a silent machine | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
 | After a power loss of all nodes, librdkafka took 63 s | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
 | A stalled client holds production's memory for 2 s | Open | [overload-and-stalled-clients](resources/overload-and-stalled-clients.md) | None |  |
@@ -857,4 +945,4 @@ The audit, also model-written, read the manual, the tests and the code.
 | `committed_offset` was violated once, in an aborted run | Open | [unreproduced-observations](testing/unreproduced-observations.md) | None |  |
 | Ten records were read twice under a reused name | Open | [untraced-wrong-answers](testing/untraced-wrong-answers.md) | None |  |
 | The derived checker excused refusals, and skipped compacted topics | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | [`test_derived_checker.py`](../../tests/independent/test_derived_checker.py) | None |
-| Tests were relaxed or removed, or lack cases (ten reports) | Open | [weakened-tests](testing/weakened-tests.md) | None |  |
+| Tests were relaxed or removed, or lack cases (ten reports) | Partly fixed: its entry lists nine gaps | [weakened-tests](testing/weakened-tests.md), [missing-combinations](testing/missing-combinations.md) | [`test_derived_checker.py`](../../tests/independent/test_derived_checker.py) | About 70 s of CI |

@@ -1,7 +1,3 @@
-# Dropped records can outlive their deadline (open)
+# Dropped records outlived their deadline, and a restore revived credentials
 
-**Found by** the audit of 0.4.0, by reading. No test shows it, and no fix was built. The audit's other gap was that [a restore revived credentials](restore-revives-credentials.md).
-
-| Symptom | Cause | Fix to try |
-| --- | --- | --- |
-| Dropped records stay for over 10 minutes in a blob file after a crash or a repair | Such a file is deleted only with its last live record | Rewrite it at the deadline |
+**Found by** the audit of 0.4.0, by reading. Both are fixed, and have their own entries: [orphaned blobs](orphaned-blobs-outlive-erasure.md) and [restored credentials](restore-revives-credentials.md).
