@@ -10,11 +10,10 @@ const PYTHON_PACKAGE_NAME: &str = "forklog-python";
 const AIOKAFKA_PRODUCER_PREFIX: &str = "aiokafka-producer-";
 /// Likewise for kafka-python, which sends no software name with an `api_version` below 2.4.
 const KAFKA_PYTHON_PRODUCER_PREFIX: &str = "kafka-python-producer-";
-/// The version follows it in the default `client_id` of aiokafka's consumers.
-const AIOKAFKA_CONSUMER_PREFIX: &str = "aiokafka-";
 /// sarama's default. With a `Version` below 2.4, it sends no software name either.
 const SARAMA_CLIENT_ID: &str = "sarama";
 const MAX_KAFKAJS_END_TXN_VERSION: i16 = 1;
+const MAX_AIOKAFKA_END_TXN_VERSION: i16 = 2;
 /// `forklog-client` sends at least these three versions, and aiokafka older ones.
 const MIN_FORKLOG_METADATA_VERSION: i16 = 12;
 const MIN_FORKLOG_FETCH_VERSION: i16 = 16;
@@ -182,10 +181,13 @@ impl ClientProfile {
 
     /// aiokafka fails the batches of a partition that has no leader for `request_timeout_ms`, and then
     /// commits their transaction.
-    pub fn may_be_aiokafka_producer(&self, metadata_version: i16, client_id: &str) -> bool {
-        let suffix = client_id.strip_prefix(AIOKAFKA_CONSUMER_PREFIX);
-        let is_consumer = suffix.is_some_and(|text| text.starts_with(char::is_numeric));
-        self.is_aiokafka(metadata_version) && !self.has_fetched && !is_consumer
+    pub fn expires_batches(&self, produce_version: i16) -> bool {
+        self.has_api_versions_0 && !Self::starts_new_epochs(produce_version)
+    }
+
+    /// See [`Self::expires_batches`].
+    pub fn may_commit_expired_batches(&self, end_txn_version: i16) -> bool {
+        self.has_api_versions_0 && end_txn_version <= MAX_AIOKAFKA_END_TXN_VERSION
     }
 
     /// kafkajs omits a batch from its retry if the partition's new leader has already answered a part

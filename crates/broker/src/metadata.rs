@@ -253,20 +253,11 @@ pub(crate) async fn describe_metadata(
     }
     let partition_counts = sources.iter().map(|(_, source)| source.get_partition_count());
     let max_partition_count = partition_counts.max().unwrap_or(0) as usize;
-    // That node refuses the batches with a retriable error, for as long as there is no leader.
-    let substitute_leader_id =
-        (client.profile.may_be_aiokafka_producer(version, &client.client_id))
-            .then_some(response.controller_id);
     let encode = async move {
         let mut sources = sources.iter().peekable();
         encode_metadata(correlation_id, version, response, |topic_index| {
             let source = sources.next_if(|(index, _)| *index == topic_index);
-            let mut partitions = source
-                .map_or(Vec::new(), |(_, source)| source.list_partitions(&routes, alias_count));
-            for partition in partitions.iter_mut().filter(|partition| partition.leader_id.0 < 0) {
-                partition.leader_id = substitute_leader_id.unwrap_or(partition.leader_id);
-            }
-            partitions
+            source.map_or(Vec::new(), |(_, source)| source.list_partitions(&routes, alias_count))
         })
     };
     if client.get_class() == TrafficClass::Fork {

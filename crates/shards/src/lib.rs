@@ -24,6 +24,7 @@ mod paging;
 mod points;
 mod postdated_appends;
 mod producer_archival;
+mod producer_ids;
 mod promotion;
 mod promotion_resources;
 mod reader;

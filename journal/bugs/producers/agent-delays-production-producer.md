@@ -6,8 +6,8 @@
 
 **Cause.** A shard had 128 tagged IDs a second. A burst took those of later seconds, and [each waited for its second](recovery-repeats-producer-id.md), whatever its class.
 
-**Fix.** No ID waits, and a burst takes none of a later second. A third layout gives each of the first 64 shards 1,024 more IDs a second, with the whole tag.
-Fork work can take only the first half of a second's IDs. Beyond its share, InitProducerId gets `COORDINATOR_LOAD_IN_PROGRESS`. The state machine decides that, from protocol 7.
+**Fix.** A burst takes none of a later second. A third layout gives each of the first 64 shards 1,024 more IDs a second, with the whole tag.
+Fork work can take only the first half of a second's IDs. The state machine decides that, from protocol 7. Beyond its share, a request [waits for the next second](burst-refuses-producer-ids.md).
 
 A counter that is over 2 s ahead shows a clock that was set back, and refuses nothing. EndTxn and a timeout are never refused either: the rare new ID that they need can be of the next second.
 
@@ -18,8 +18,6 @@ A counter that is over 2 s ahead shows a clock that was set back, and refuses no
 | Only divide the 128 IDs | A restart of a large service would meet the limit. |
 | A shorter tag | Two clusters would more often accept each other's producers. |
 | A counter without the time | It needs bits for each forced recovery, and a recreated topic could not tell which producers are newer. |
-
-**Clients.** A proxy gave that error three times to librdkafka, Java, kafka-python, aiokafka and kafkajs, with and without a transactional ID. All started.
 
 **Tests.** `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production` and `clock_that_was_set_back_stops_no_producer`.
 With the script, production's first append took 0.5, 0.06 and 0.06 s, in an unoptimized build.

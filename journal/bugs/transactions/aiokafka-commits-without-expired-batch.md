@@ -6,8 +6,26 @@
 
 **Cause.** Metadata named the leader -1. aiokafka then fails the batch after `request_timeout_ms` (`drain_by_nodes`), and commits regardless. No node sees that batch.
 
-**Fix.** Metadata names a listed node instead, to any client that can be an aiokafka producer. That node refuses the batch with a retriable error, which an idempotent producer repeats without a limit.
+**Fix.** From protocol 7, a node [asks the participants](kafkajs-commits-without-moved-partition.md) before it passes on a commit of aiokafka.
 
-**Test.** `test_aiokafka_producer_is_told_of_no_partition_without_a_leader`.
+| The failed batch | What refuses the commit |
+| --- | --- |
+| The only one of its partition | The partition was added, and has no batch. |
+| One before a stored batch | The gap in the sequences. After an abort a first batch may have a gap, so the next row's age decides then. |
+| The last of several | The partition has a new leader, and the transaction is older than half of the timeout in its Produce requests. |
 
-**Cost.** An idempotent aiokafka producer waits for such a partition, instead of failing the send. A consumer with its own client ID can send that node fetches, which it refuses. Not measured.
+A batch expires only at the full timeout, and a later batch is younger than its transaction. So an ordinary election fails no short transaction.
+
+**Failed attempt.** Metadata named a listed node instead of -1, to any client that can be an aiokafka producer. A model-written tester found two outages:
+
+- `aiokafka_consumer_stalls_beside_leaderless_partition`: a consumer with its own client ID did not read that node's healthy partitions. aiokafka fails a whole ListOffsets response at one error.
+- `aiokafka_sends_to_leaderless_partition`: the partitioner no longer avoided the partition, so about 40% of the records without keys waited without a limit.
+
+Doing that only for transactional producers is impossible, since aiokafka asks any node for Metadata.
+
+**Not covered,** by reasoning: an expired first batch with a stored successor, after an abort, if the coordinator was unavailable for most of the timeout too.
+
+**Tests.** `tests/transactions/test_leaderless_partitions.py`.
+
+**Cost.** Each commit of aiokafka takes a confirmed read in the coordinator and in each shard of its partitions. Not measured.
+A change of leader fails a transaction that takes over 20 s by default, even if it is whole. So does an empty `send_batch` to a partition without other records.

@@ -11,7 +11,6 @@ With several partitions, it also refuses if one's shard or term has changed sinc
 For a client of replay nodes, leaders move without a new term. So its connection must also have added all partitions, under the current set of replay nodes.
 
 **Rejected,** by reasoning. Forwarding the batch to the new leader, or recording its refusal, needs a former leader that is alive.
-The same check for aiokafka would refuse an empty `send_batch`, which adds its partition.
 
 **Test.** `test_commit_lacks_no_partition_whose_leader_has_moved`.
 

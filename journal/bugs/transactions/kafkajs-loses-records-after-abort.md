@@ -11,7 +11,8 @@
 **Rejected,** by reasoning: letting the node repeat the batch while its connection is open. A proxy keeps the node's end open after the client has left, as the tests' does.
 
 **A reconnection within a later transaction** still got the retriable error, so that transaction could lose records in the same way. The node now makes the error final, and records it,
-if the batch has a record without a key and the topic has several partitions. Records with keys are repeated as before.
+if the topic has several partitions. At first that applied only to records without keys. A model-written tester showed that the others were committed twice if another node answered its part of the send
+later than kafkajs's first retry, which also made the test fail at random.
 
 **What remains.** A delayed batch of the aborted transaction can commit if kafkajs adds its partition, and a second fault keeps each of its own batches from that log, and it commits anyway. That takes records without a key or partition, or an application that ignores a failed `send`.
 
@@ -37,4 +38,4 @@ A review by someone other than its author tried to break this argument, against 
 **Tests.** `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` and `test_delayed_batch_that_arrives_first_commits_only_if_it_equals_the_own_one` in `tests/transactions/test_kafkajs_transactions.py`.
 
 **Cost.** After an abort, kafkajs must abort a transaction in which it uses a new connection and then loses it, [unless its batch was stored](kafkajs-stops-after-lost-response.md).
-It must also abort one in which it reconnects or a leader moves, and then sends records without keys, even with a `partition`. Not measured.
+It must also abort one in which it reconnects or a leader moves, and then sends to a topic with several partitions. Not measured.

@@ -39,7 +39,7 @@ impl NodeConfig {
         check_range("production_threads", self.production_threads, 1..=1024)?;
         check_range("fork_threads", self.fork_threads, 1..=1024)?;
         check_range("max_broker_ids_per_node", self.max_broker_ids_per_node, 1..=8)?;
-        check_range("initial_shard_count", self.initial_shard_count, 1..=65_535)?;
+        check_range("initial_shard_count", self.initial_shard_count, 1..=32_768)?;
         check_range("segment_size_kb", self.segment_size_kb, 1..=1 << 20)?;
         check_range("wal_file_size_kb", self.wal_file_size_kb, 16..=1 << 20)?;
         check_range("blob_min_batch_bytes", self.blob_min_batch_bytes, 64..=1 << 30)?;

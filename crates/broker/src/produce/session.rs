@@ -83,6 +83,9 @@ impl ProduceSession {
             presumes_session: sender.is_some()
                 && client.profile.may_be_kafkajs()
                 && !ClientProfile::starts_new_epochs(header.request_api_version),
+            batch_timeout_ms: (sender.is_some()
+                && client.profile.expires_batches(header.request_api_version))
+            .then_some(request.timeout_ms.max(0).cast_unsigned()),
             transaction_key_digest,
             sources: ResolvedSources::look_up(client, &request, &topics, read_deadline).await,
             session_id: *self.session_id.get_or_insert_with(create_id),

@@ -25,6 +25,8 @@ pub(super) struct BatchContext {
     pub transaction_key_digest: Option<Result<u64>>,
     /// See [`AppendItem::presumes_session`].
     pub presumes_session: bool,
+    /// See [`AppendItem::batch_timeout_ms`].
+    pub batch_timeout_ms: Option<u32>,
     pub has_batch_timestamps: bool,
     pub session_id: SessionId,
     pub is_response_expected: bool,
@@ -39,7 +41,7 @@ pub(super) struct PreparedBatch {
     pub evidence: Option<BatchEvidence>,
     /// The answer unless the shard has stored the batch, which `item` then only looks up.
     pub refusal: Option<RequestError>,
-    /// After a retriable error, the client can send its records to other partitions, or omit them.
+    /// After a retriable error, the client can repeat or omit the records of other partitions.
     pub may_be_repartitioned: bool,
 }
 
@@ -109,6 +111,7 @@ pub(super) async fn prepare_batch(
                 RequestError::new(ResponseError::TransactionalIdAuthorizationFailed, message)
             })??;
         item.presumes_session = context.presumes_session;
+        item.batch_timeout_ms = context.batch_timeout_ms;
     }
     // kafka-python and aiokafka keep the sequences of a refused batch across an abort.
     let may_follow_gap = match header.is_transactional {
@@ -145,8 +148,7 @@ pub(super) async fn prepare_batch(
         may_skip_sequences: history.may_skip_sequences,
         stored_digest: history.stored_digest,
     });
-    let may_be_repartitioned =
-        item.presumes_session && summary.has_null_key && target.get_placement().partition_count > 1;
+    let may_be_repartitioned = item.presumes_session && target.get_placement().partition_count > 1;
     Ok(PreparedBatch {
         key: (class, shard_id),
         item,

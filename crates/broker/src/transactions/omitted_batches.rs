@@ -1,8 +1,9 @@
-//! Refuses a commit of kafkajs that can lack a batch.
+//! Refuses a commit of kafkajs or aiokafka that can lack a batch.
 //!
-//! It omits a batch only from a send to several nodes, whose partition has a new leader by the retry.
+//! kafkajs omits a batch only from a send to several nodes, whose partition has a new leader by the retry.
 //! No node need have seen that batch. But its partition was added, and so it either has no batch in
-//! the transaction, or got its first one from an earlier leader.
+//! the transaction, or got its first one from an earlier leader. The same holds for a batch that aiokafka
+//! has failed while its partition had no leader, unless a later batch shows the gap.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -70,6 +71,7 @@ async fn find_open_transaction(
 async fn has_all_batches(
     cluster: &Cluster,
     open: &LatestTransaction,
+    may_omit_batches: bool,
     additions: Option<&ReplayAdditions>,
 ) -> Result<bool> {
     let (map, mut logs_by_shard) = (cluster.map.load_full(), BTreeMap::<_, Vec<_>>::new());
@@ -84,7 +86,7 @@ async fn has_all_batches(
         false => get_class(&open.transaction.key),
     };
     let (id, log_count) = (open.transaction.id, logs_by_shard.values().flatten().count());
-    let requires_one_term = log_count > 1;
+    let requires_one_term = may_omit_batches && log_count > 1;
     if requires_one_term
         && cluster.config.is_replay_node()
         && !has_same_replay_nodes(cluster, (id, log_count), additions).await?
@@ -103,13 +105,14 @@ pub(super) async fn check_batches(
     cluster: &Cluster,
     key: &TransactionKey,
     producer: ProducerEpoch,
+    may_omit_batches: bool,
     additions: Option<&ReplayAdditions>,
 ) -> Result<()> {
     if !cluster.supports(Feature::TransactionGuards) {
         return Ok(());
     }
     let Some(open) = find_open_transaction(cluster, key, producer).await? else { return Ok(()) };
-    if has_all_batches(cluster, &open, additions).await? {
+    if has_all_batches(cluster, &open, may_omit_batches, additions).await? {
         return Ok(());
     }
     // An earlier attempt of the request can have ended the transaction meanwhile.

@@ -265,9 +265,13 @@ pub(crate) async fn end_transaction(
     let decision = async {
         let key =
             authorize_key(&client.access, &client.principal, &request.transactional_id).await?;
-        if request.committed && client.profile.may_omit_batches(version, &client.client_id) {
-            let additions = session.replay_additions.as_deref();
-            Box::pin(check_batches(&client.access.cluster, &key, producer, additions)).await?;
+        let may_omit_batches = client.profile.may_omit_batches(version, &client.client_id);
+        if request.committed
+            && (may_omit_batches || client.profile.may_commit_expired_batches(version))
+        {
+            let (cluster, additions) =
+                (&client.access.cluster, session.replay_additions.as_deref());
+            Box::pin(check_batches(cluster, &key, producer, may_omit_batches, additions)).await?;
         }
         let result = call_coordinator(
             client,

@@ -31,7 +31,8 @@ use crate::{NodeId, ShardId};
 
 pub const REPLICATION_FACTOR: usize = 3;
 const MAX_SHARDS_PER_NODE: u32 = 8;
-const MAX_SHARD_COUNT: u32 = 65_535;
+/// A plain producer ID of a further shard would look like one with a tag from 2038 on.
+pub(crate) const MAX_SHARD_COUNT: u32 = 32_768;
 
 #[wire_format]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -86,7 +86,8 @@ impl Growth {
         let find_last_split = |parent_id| map.shard_table.get_splits(parent_id).last();
         proposals.retain(|p| !find_last_split(p.parent_id).is_some_and(ShardSplit::is_abandoned));
         proposals.sort_by_key(|p| std::cmp::Reverse(partition_counts[p.parent_id as usize]));
-        let max_count = (MAX_SHARD_SURPLUS * target_count as usize).min(u16::MAX.into());
+        let max_count = (MAX_SHARD_SURPLUS * target_count as usize)
+            .min(crate::membership::MAX_SHARD_COUNT as usize);
         proposals.truncate(max_count.saturating_sub(topology.shards.len()));
         Self { partition_counts, proposals }
     }

@@ -75,6 +75,10 @@ pub struct AppendItem {
     /// aborted transaction. Needs [`Feature::ProducerBounds`].
     #[tag(176)]
     pub records_gap: bool,
+    /// The client fails a batch of this age if its partition has no leader, and still commits the
+    /// transaction. Needs [`Feature::TransactionGuards`].
+    #[tag(191)]
+    pub batch_timeout_ms: Option<u32>,
     /// For an append with an idempotency key: the digest of that key in the other scope, the partition's
     /// or the shard's, which must be unused. Needs [`Feature::ExclusiveKeyScopes`].
     #[tag(350)]
@@ -107,6 +111,7 @@ impl AppendItem {
             first_offset: source.first_offset,
             transaction_key_digest: 0,
             presumes_session: false,
+            batch_timeout_ms: None,
             records_gap: false,
             other_key_digest: None,
         }

@@ -340,6 +340,7 @@ impl Shard {
                 compared_offset: None,
                 transaction_key_digest: 0,
                 presumes_session: false,
+                batch_timeout_ms: None,
                 records_gap: false,
                 other_key_digest: None,
                 first_offset: 0,

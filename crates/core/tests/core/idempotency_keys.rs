@@ -50,6 +50,7 @@ fn append_beside_key(
             compared_offset: None,
             transaction_key_digest: 0,
             presumes_session: false,
+            batch_timeout_ms: None,
             records_gap: false,
             other_key_digest: other_key.map(|key| key.key_digest),
             first_offset: 0,

@@ -40,6 +40,7 @@ fn append_record(
             compared_offset: None,
             transaction_key_digest: 0,
             presumes_session: false,
+            batch_timeout_ms: None,
             records_gap: false,
             other_key_digest: None,
             first_offset: 0,

@@ -176,3 +176,11 @@ async fn former_member_with_its_own_assignment_commits_after_a_failover() {
         assert_eq!(commit_without_generation(&member, 6).await, Err(UnknownMemberId));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members() {
+    let operator = Client::start_production();
+    reset_offset(&operator).await;
+    assert_eq!(reconnect_aiokafka(&operator).fetch_offset("orders").await, Ok(0));
+    assert_eq!(commit_as_aiokafka(&reconnect_aiokafka(&operator), "orders", 1).await, Ok(()));
+}

@@ -15,6 +15,7 @@ use forklog_core::{Feature, ShardId, encode};
 use super::admission::{ClientRequest, admit_fork_work, pace_participants};
 use super::delivery::deliver_command;
 use crate::machine::ShardMachine;
+use crate::producer_ids::wait_for_next_second;
 use crate::service::ShardService;
 
 /// The class of the work on `participants`, which are never topics and forks together.
@@ -93,8 +94,13 @@ pub(crate) async fn coordinate_transaction(
         return run_command(service, (shard_id, &key), command).await;
     };
     let CoordinatorCommand::Decide { producer, outcome, .. } = command else {
-        client_request.admit_request()?;
-        return run_command(service, (shard_id, &key), command).await;
+        loop {
+            client_request.admit_request()?;
+            match run_command(service, (shard_id, &key), command.clone()).await? {
+                Err(TransactionError::NoProducerId) => wait_for_next_second(&service.cluster).await,
+                result => return Ok(result),
+            }
+        }
     };
     let mut result = run_command(service, (shard_id, &key), command).await?;
     if let Err(TransactionError::Unconfirmed { number }) = result

@@ -106,10 +106,12 @@ pub(crate) async fn has_transaction_batches(
     service: &ShardService,
     HasTransactionBatches { shard_id, class, id, logs, requires_one_term }: HasTransactionBatches,
 ) -> Result<bool> {
+    let now_ms = service.cluster.gossip.get_view().clock.get_append_time_ms();
     let read = move |ShardMachine { shard, .. }: &mut ShardMachine, term| {
         logs.iter().try_for_each(|log| shard.check_partition(log.root_id, log.log_id.partition))?;
-        let required_term = requires_one_term.then_some(term);
-        Ok(logs.iter().all(|log| shard.has_transaction_batch(log.log_id, id, required_term)))
+        Ok(logs.iter().all(|log| {
+            shard.has_transaction_batch((log.log_id, id), requires_one_term, (term, now_ms))
+        }))
     };
     service.router.host_for(shard_id).read_confirmed(class.get_priority(), shard_id, read).await?
 }

@@ -30,9 +30,27 @@ pub struct OpenTransaction {
     /// See [`Shard::confirm_session`].
     #[tag(178)]
     pub(super) presumed_session_id: Option<SessionId>,
-    /// The shard and the term of its first batch, if that has [`AppendItem::presumes_session`].
+    /// The shard and the term of its first batch, if that has [`AppendItem::presumes_session`] or
+    /// [`AppendItem::batch_timeout_ms`].
     #[tag(189)]
     first_leadership: Option<(ShardId, i32)>,
+    /// That of its first batch.
+    #[tag(191)]
+    batch_timeout_ms: Option<u32>,
+    /// That batch has a timeout, and skips sequences after an abort. Any other gap is refused.
+    #[tag(192)]
+    has_gap: bool,
+}
+
+impl OpenTransaction {
+    /// Whether the client can have failed another batch for [`AppendItem::batch_timeout_ms`].
+    fn may_lack_expired_batch(&self, has_new_leader: bool, now_ms: i64) -> bool {
+        self.batch_timeout_ms.is_some_and(|timeout_ms| {
+            // Half of it allows for the difference between the clocks of two nodes.
+            let is_old = now_ms - self.transaction.start_time_ms >= i64::from(timeout_ms / 2);
+            is_old && (self.has_gap || has_new_leader)
+        })
+    }
 }
 
 impl Shard {
@@ -41,19 +59,21 @@ impl Shard {
         self.transactions.open.range((log_id, 0)..=(log_id, i64::MAX)).map(|(_, open)| open)
     }
 
-    /// Whether the open transaction `id` has a batch in the log, unless that is dropped. With
-    /// `required_term`, its first batch must be of that term of this shard.
+    /// Whether the open transaction `id` has a batch in the log and no expired one, unless the log is
+    /// dropped. With `requires_one_term`, its first batch must be of `term` of this shard.
     pub fn has_transaction_batch(
         &self,
-        log_id: LogId,
-        id: TransactionId,
-        required_term: Option<u64>,
+        (log_id, id): (LogId, TransactionId),
+        requires_one_term: bool,
+        (term, now_ms): (u64, i64),
     ) -> bool {
         let has_batch = |open: &OpenTransaction| {
-            let leaderships = open.first_leadership.zip(required_term);
+            let has_new_leader =
+                open.first_leadership.is_some_and(|first| first != (self.shard_id, term as i32));
             open.transaction.id == id
                 && open.first_offset.is_some()
-                && leaderships.is_none_or(|(first, term)| first == (self.shard_id, term as i32))
+                && !(requires_one_term && has_new_leader)
+                && !open.may_lack_expired_batch(has_new_leader, now_ms)
         };
         self.is_closed(log_id.owner_id)
             || self.transactions.open.get(&(log_id, id.producer_id)).is_some_and(has_batch)
@@ -109,6 +129,8 @@ impl Shard {
                 assumed_abort: None,
                 presumed_session_id: None,
                 first_leadership: None,
+                batch_timeout_ms: None,
+                has_gap: false,
             };
             self.transactions.open.insert(key, open);
         }
@@ -241,7 +263,10 @@ impl Shard {
         if self.transactions.open[&key].first_offset.is_none() {
             let open = self.transactions.open.get_mut(&key).expect("the transaction is open");
             open.first_offset = Some(own_offset);
-            open.first_leadership = item.presumes_session.then_some((self.shard_id, term));
+            open.first_leadership = (item.presumes_session || item.batch_timeout_ms.is_some())
+                .then_some((self.shard_id, term));
+            open.batch_timeout_ms = item.batch_timeout_ms;
+            open.has_gap = item.records_gap && item.batch_timeout_ms.is_some();
             open.followed = item.tail_origin.as_ref().and_then(|origin| origin.followed.clone());
         }
     }
