@@ -11,7 +11,7 @@ use forklog_core::ShardId;
 use forklog_replication::{Host, Priority, ReplicaError};
 use forklog_storage::{SegmentId, SegmentStore};
 
-use crate::disk_account::{compute_growth, get_reserve_bytes};
+use crate::disk_account::compute_growth;
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
 
@@ -79,36 +79,6 @@ pub(crate) async fn free_deleted_chunks(
     }
 }
 
-/// Frees the oldest chunks that `snapshot` has in objects, until the volume has room to install it.
-/// Only other programs leave less than that. Until the installation, the local state names no object
-/// for these chunks, so it reads them like those of a damaged segment.
-async fn free_uploaded_chunks(
-    service: &ShardService,
-    shard_id: ShardId,
-    snapshot: &ShardMachine,
-    durable_index: u64,
-) {
-    let (cluster, segments) = (&service.cluster, &service.segments);
-    let seal_indexes = segments.list_segments(shard_id).await.unwrap_or_default();
-    let live_bytes = snapshot.shard.count_live_bytes(&seal_indexes);
-    let missing_bytes = snapshot.shard.get_segment_bytes().saturating_sub(live_bytes);
-    let required_bytes = get_reserve_bytes(service.disk_report.load().limit_bytes)
-        + service.router.sum_statistic(|host| &host.unflushed_bytes)
-        + missing_bytes;
-    let last_index = durable_index.min(snapshot.durable_index);
-    for seal_index in seal_indexes.into_iter().filter(|&index| index <= last_index) {
-        let space = cluster.environment.disk.get_space(&cluster.config.data_dir).await;
-        if !space.is_ok_and(|space| space.available_bytes < required_bytes) {
-            return;
-        }
-        let id = SegmentId { shard_id, seal_index };
-        let ordinals = snapshot.shard.get_live_ordinals(seal_index);
-        if let Err(error) = segments.retain_chunks(id, ordinals).await {
-            tracing::debug!(?id, %error, "cannot free a segment's uploaded chunks");
-        }
-    }
-}
-
 /// It also frees the segments of checkpoints that are not durable yet, since they can take the
 /// space that those need. A restart then finds blobs of its WAL missing, and recovers from its peers.
 /// With a manifest in the leader's state it keeps them: the local state may not name their chunks yet.
@@ -135,7 +105,6 @@ pub(crate) async fn free_space_of_lagging_replicas(service: Arc<ShardService>) {
                 let (host, segments) = (service.router.host_for(shard_id), &service.segments);
                 free_deleted_chunks(host, segments, shard_id, &snapshot, kept_indexes).await;
                 if compute_growth(host, shard_id, &snapshot).await == 0 {
-                    free_uploaded_chunks(&service, shard_id, &snapshot, durable_index).await;
                     host.skip_to_leader_checkpoint(shard_id);
                 }
             }

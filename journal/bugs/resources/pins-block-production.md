@@ -22,13 +22,12 @@ records within their retention, or take from a fork what it has shown and acknow
 
 ## A follower without its reserve
 
-**Symptom.** A follower whose reserve other programs had taken stayed full after an outage of the object store.
+**Symptom.** A follower whose reserve other programs have taken stays full after an outage of the object store. It is open.
 
-**Cause.** It frees an uploaded chunk only after a checkpoint has recorded the upload, and had no space for that checkpoint.
+**Cause.** It frees an uploaded chunk only after a checkpoint has recorded the upload, and has no space for that checkpoint.
 
-**Fix.** If its volume has less room than the installation needs, it frees its oldest chunks that the leader's committed checkpoint has in objects, until there is enough. A preallocated reserve was
-[rejected before](../../decisions/disk-account.md).
+**Failed attempt.** The follower freed its oldest chunks that the leader's committed checkpoint had in objects, until the installation fitted. Its own state names no object for them before that installation,
+which never comes if other programs take the freed space too. A forced recovery from that replica then lacked records that it had stored, and stayed unready:
+`full_follower_frees_deleted_chunks_and_keeps_folded_ones` failed. That is worse than a lagging follower, so the change was reverted. A preallocated reserve was [rejected before](../../decisions/disk-account.md).
 
-**Test.** `follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage`.
-
-**Cost.** Until the installation, that replica names no object for those chunks. A forced recovery from it alone would lack them.
+**Test.** `follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage`, an expected failure.
