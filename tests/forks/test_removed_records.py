@@ -47,6 +47,23 @@ def test_later_trim_refuses_no_fork_of_an_empty_fork(
     assert attempt_fork(api, fork, time_ms).status == 201
 
 
+@pytest.mark.parametrize("mode", ["severed", "continuous"])
+def test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str, mode: str
+) -> None:
+    api.append_values(topic, ["earlier"])
+    cluster.run_command("topic", "delete-records", topic, "--before=0:1")
+    time_ms = get_time_ms() + 1500
+    wait_until(lambda: get_time_ms() > time_ms + 100, "a later time")
+    api.append_records(topic, [{"value": "later", "timestamp_ms": time_ms + 1}])
+    api.create_fork(fork, topic, mode=mode)
+    child = api.fetch_json("POST", "/v1/forks", {"parent": fork})["name"]
+    assert attempt_fork(api, fork, time_ms).status == 201
+    cluster.run_command("topic", "delete-records", topic, "--before=0:2")
+    for parent in (fork, child):
+        assert api.read_values(attempt_fork(api, parent, time_ms).parse_json()["name"]) == []
+
+
 def test_fork_at_the_time_of_a_compacted_record_that_is_out_of_order_is_refused(
     confluent: ConfluentClient, api: HttpClient, name: str
 ) -> None:

@@ -113,6 +113,7 @@ mod tests {
             highest_term: 1,
             edit_layer: None,
             excluded_transactions: None,
+            max_trimmed_time_ms: None,
             name_reuse: Default::default(),
         });
         apply_command(catalog, CatalogCommand::CreatePrivateTopic { fork, partition_count: 1 })

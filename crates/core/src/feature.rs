@@ -141,6 +141,8 @@ define_features! {
     BaseTimestamps since 7,
     /// A descriptor lists the open transactions whose first records the fork does not inherit.
     ExcludedTransactions since 7,
+    /// A descriptor has the time up to which its topic had deleted records.
+    InheritedTrimTimes since 7,
     /// The catalog refuses a rerun whose input a trim has passed, also without a copied offset.
     RetainedRerunInputs since 7,
     /// The end of a continuous fork comes with the number of its promoted offsets.

@@ -23,6 +23,19 @@ use crate::transaction_cuts::find_cuts;
 /// A trim can precede a fork's commit by less than this, and follow its `created_at_ms`.
 const CREATION_SLACK_MS: i64 = 1000;
 
+/// No record that the topic of `source` has deleted was appended later. Returns `None` if that is
+/// unknown.
+fn find_max_trimmed_time(shard: &Shard, source: &LogSource) -> Option<i64> {
+    let log_id = LogId { owner_id: source.root_id, ..source.log_id };
+    match shard.get_log(log_id).filter(|log| log.get_start_offset() > source.first_offset) {
+        Some(log) => {
+            let logs = [log].into_iter().chain(shard.get_base_log(log_id));
+            logs.filter_map(Log::get_max_trimmed_time_ms).max()
+        }
+        None => Some(0),
+    }
+}
+
 /// Whether the topic of `source` can have deleted a record from `time_ms` or later, below the
 /// `offsets` that `source` has. For a fork, that includes the trims after its creation.
 fn may_have_trimmed_time(
@@ -33,9 +46,8 @@ fn may_have_trimmed_time(
 ) -> bool {
     let log_id = LogId { owner_id: source.root_id, ..source.log_id };
     shard.get_log(log_id).is_some_and(|log| {
-        let logs = [log].into_iter().chain(shard.get_base_log(log_id));
         offsets.start.min(log.get_start_offset()) > source.first_offset
-            && match logs.filter_map(Log::get_max_trimmed_time_ms).max() {
+            && match find_max_trimmed_time(shard, source) {
                 Some(trimmed_time_ms) => trimmed_time_ms >= time_ms,
                 // An idle partition would otherwise refuse all times for good.
                 None => !offsets.is_empty(),
@@ -43,15 +55,20 @@ fn may_have_trimmed_time(
     })
 }
 
-/// Whether `source` is a fork that is older than `time_ms`. Its start never moves, so all that it
-/// lacks is older too.
-async fn precedes_time(service: &ShardService, source: &LogSource, time_ms: i64) -> Result<bool> {
+/// Whether `source` is a fork that lacks no deleted record from `time_ms` or later. Its start never
+/// moves, so the trims after its creation do not count.
+async fn lacks_only_earlier_records(
+    service: &ShardService,
+    source: &LogSource,
+    time_ms: i64,
+) -> Result<bool> {
     if !source.is_fork() {
         return Ok(false);
     }
     let target = service.directory.revalidate(source.log_id.owner_id).await?;
     Ok(matches!(target, Target::Fork { descriptor, .. }
-        if descriptor.created_at_ms + CREATION_SLACK_MS < time_ms))
+        if descriptor.created_at_ms + CREATION_SLACK_MS < time_ms
+            || descriptor.max_trimmed_time_ms.is_some_and(|trimmed_ms| trimmed_ms < time_ms)))
 }
 
 /// Whether the records that the base of `contents` replaces can have one from `time_ms` or later.
@@ -168,7 +185,7 @@ impl Cut {
                     }
                     && offset <= first_offset
                     && query_is_trimmed(first_offset..end).await?
-                    && !precedes_time(service, &reader.address.source, time_ms).await?
+                    && !lacks_only_earlier_records(service, &reader.address.source, time_ms).await?
                 {
                     return Err(RequestError::invalid_config(format!(
                         "the fork point of partition {partition} can be below {start}, up to which the parent has deleted its records; choose a later time"
@@ -290,6 +307,8 @@ pub(crate) async fn answer_point_query(
         let reports_purges = !is_for_new_fork && service.cluster.supports(Feature::LinkReadDetails);
         let lists_excluded =
             is_for_new_fork && service.cluster.supports(Feature::ExcludedTransactions);
+        let reports_trims =
+            is_for_new_fork && service.cluster.supports(Feature::InheritedTrimTimes);
         let read_shard = move |machine: &mut ShardMachine, _term, is_confirmed: bool| {
             let _timer = meter.start_timer();
             let read_partition = |(source, point): &PartitionQuery| {
@@ -333,7 +352,10 @@ pub(crate) async fn answer_point_query(
                 };
                 let open = (lists_excluded && (history_ms.is_some() || contents.is_continuous))
                     .then(|| machine.shard.list_open_transactions(source));
-                let answer = (source.log_id.partition, contents, pending_cut, compacted, open);
+                let trimmed_ms = (reports_trims && !source.is_fork())
+                    .then(|| find_max_trimmed_time(&machine.shard, source));
+                let partition = source.log_id.partition;
+                let answer = (partition, contents, pending_cut, compacted, open, trimmed_ms);
                 Ok((is_confirmed || is_below_end).then_some(answer))
             };
             partitions.iter().map(read_partition).collect::<Result<Option<Vec<_>>>>().transpose()
@@ -344,7 +366,7 @@ pub(crate) async fn answer_point_query(
             read_shard,
         );
         let mut prefixes = Vec::new();
-        for (partition, mut prefix, pending_cut, compacted, mut open) in read.await?? {
+        for (partition, mut prefix, pending_cut, compacted, mut open, trimmed_ms) in read.await?? {
             if let Some((cut, source)) = pending_cut {
                 let (reader, contents) =
                     (create_reader(source.clone()), open.as_ref().map(|_| prefix.clone()));
@@ -371,6 +393,7 @@ pub(crate) async fn answer_point_query(
                 };
                 open.into_iter().filter(is_excluded).map(|(cut, _)| cut).collect()
             });
+            prefix.max_trimmed_time_ms = trimmed_ms.flatten();
             check_linked_point(partition, &prefix, compacted)?;
             prefixes.push((partition, prefix));
         }

@@ -10,9 +10,15 @@
 in use, with `replay_outage_expires_used_branch`: a branch's credential and an agent's Metadata list only replay nodes, so its retries reach no node. A lost fork is worse
 than a late expiry, so the change was undone, and the bug is open.
 
-**No rule can be right where an agent may use the fork.** Take two runs in which a service creates a fork, and all replay nodes are down. In the first, the fork is abandoned.
+**No rule can be right where an agent may use the fork.** Take two runs in which a service creates a fork, and then all replay nodes go down. In the first, the fork is abandoned.
 In the second, an agent that knows only the replay nodes keeps retrying its reads of it. The running nodes receive the same messages in both, so a fork that expires in the first is lost
 in the second. Without authentication, as in the script, an agent may use any fork. With it, a service's unshared fork could expire, unless that service also calls only replay nodes.
 A second lease clock for those forks was not built.
+
+**Check of the proof.** A model-written tester confirmed that the two runs are indistinguishable, with two corrections.
+
+- The fork must precede the outage. The script creates it during the outage, where refusing the creation would avoid both runs.
+- A renewal is promised only for a request that reaches a working node. So the loss in the second run breaks only the promise that "only time in which forks can be used counts".
+  The proof shows that this promise and a delay of "at most `rebuild_timeout_ms`" exclude each other. It does not cover a service's unshared fork, which stays open.
 
 **Tests.** `no_fork_expires_while_no_replay_node_serves` guards against that loss. `tests/known_bugs/dead_replay_node_stops_expiry.py` is an expected failure.

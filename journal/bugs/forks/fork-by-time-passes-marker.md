@@ -13,4 +13,4 @@ records, but that is at most the topic's present value, and at most the fork's c
 
 **Tests.** `test_fork_at_a_time_before_a_retained_marker_is_refused`, `test_fork_of_a_fork_at_a_time_among_deleted_records_is_refused` and `test_later_trim_refuses_no_fork_of_an_empty_fork`.
 
-**Cost.** One more lookup, if the topic can have deleted records after that time. After later trims, a time between the parent's last missing record and its first one is refused too. Not measured.
+**Cost.** One more lookup, if the topic can have deleted records after that time. Later trims [refused exact times too](later-trim-refuses-nested-fork.md). Not measured.

@@ -112,6 +112,12 @@ impl PartitionResult {
     pub fn get_promoted_end(&self) -> i64 {
         self.own_end - self.report.pending_record_count
     }
+
+    /// Whether a fence has stopped the attempt, and not a failed check.
+    pub fn is_fenced(&self) -> bool {
+        let message = forklog_core::shard::AppendError::PromotionFenced.to_string();
+        self.report.reason == Some(message)
+    }
 }
 
 /// `None` if the fork has no own record there. Only REQUEST_TIMED_OUT leaves the outcome unknown.

@@ -152,6 +152,7 @@ pub async fn measure(
         let fork = NewFork {
             edit_layer: None,
             excluded_transactions: None,
+            max_trimmed_time_ms: None,
             expected_partition_count: None,
             owner_id: None,
             is_created_by_admin: true,

@@ -43,6 +43,9 @@ pub struct NewFork {
     pub edit_layer: Option<super::EditLayer>,
     #[tag(252)]
     pub excluded_transactions: Option<Box<crate::fork::ExcludedTransactions>>,
+    /// See [`crate::fork::ForkDescriptor::max_trimmed_time_ms`]. A fork of a fork gets its parent's.
+    #[tag(255)]
+    pub max_trimmed_time_ms: Option<i64>,
 }
 
 #[wire_format]

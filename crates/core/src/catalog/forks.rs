@@ -178,6 +178,9 @@ impl Catalog {
         let grant = self.check_new_fork(&fork, false)?;
         self.check_edit_layer(&fork)?;
         let parent_fork = self.forks.get(&fork.parent_id).map(|entry| &entry.descriptor);
+        if let Some(parent) = parent_fork {
+            fork.max_trimmed_time_ms = parent.max_trimmed_time_ms;
+        }
         let parent = match (parent_fork, self.map.get_topic_by_id(fork.parent_id)) {
             // The child reads a part of what its parent pins or holds.
             (Some(parent), _) => Parent {
@@ -195,8 +198,10 @@ impl Catalog {
                 if fork.expected_partition_count.is_some_and(|count| count != partition_count) {
                     return Err(CatalogError::Conflict);
                 }
-                fork.prefixes =
-                    apply_start_offsets(fork.prefixes, &self.start_offsets[&fork.parent_id])?;
+                let start_offsets = &self.start_offsets[&fork.parent_id];
+                if let Some(prefixes) = apply_start_offsets(&fork.prefixes, start_offsets)? {
+                    (fork.prefixes, fork.max_trimmed_time_ms) = (prefixes, None);
+                }
                 self.check_base_fences(&fork)?;
                 Parent {
                     name: topic.name.clone(),
@@ -296,6 +301,7 @@ impl Catalog {
             first_offset: parent.first_offset,
             edits,
             excluded_transactions: fork.excluded_transactions,
+            max_trimmed_time_ms: fork.max_trimmed_time_ms,
         };
         self.compress_offsets(&mut descriptor);
         let fork_id = descriptor.id;
@@ -453,16 +459,17 @@ fn count_inherited_partitions(fork: &ForkDescriptor) -> u32 {
 }
 
 /// Raises each prefix's start to the topic's committed start, below which data may be deleted.
+/// Returns `None` if no start rises.
 fn apply_start_offsets(
-    prefixes: PrefixTable,
+    prefixes: &PrefixTable,
     start_offsets: &[i64],
-) -> Result<PrefixTable, CatalogError> {
+) -> Result<Option<PrefixTable>, CatalogError> {
     let mut is_behind = false;
     prefixes.visit_rows(|partition, prefix| {
         is_behind |= prefix.start < start_offsets[partition as usize]
     });
     if !is_behind {
-        return Ok(prefixes);
+        return Ok(None);
     }
     let mut rows = Vec::new();
     prefixes.visit_rows(|partition, prefix| rows.push((partition, prefix.clone())));
@@ -480,5 +487,5 @@ fn apply_start_offsets(
         }
         prefix.restrict(start_offset..prefix.end);
     }
-    Ok(PrefixTable::new(&rows))
+    Ok(Some(PrefixTable::new(&rows)))
 }

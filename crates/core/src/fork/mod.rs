@@ -94,6 +94,10 @@ pub struct ForkDescriptor {
     /// are known.
     #[tag(251)]
     pub excluded_transactions: Option<Box<ExcludedTransactions>>,
+    /// No record that the fork lacks because its topic had deleted it was appended later. Absent if
+    /// that is unknown, or if the fork has its topic's first offsets.
+    #[tag(254)]
+    pub max_trimmed_time_ms: Option<i64>,
 }
 
 impl ForkDescriptor {

@@ -58,6 +58,9 @@ pub struct Prefix {
     /// its [`super::ExcludedTransactions`].
     #[tag(250)]
     pub excluded_transactions: Option<Box<[TransactionCut]>>,
+    /// Only in the point of a new fork of a topic, if it is known: no deleted record was appended later.
+    #[tag(253)]
+    pub max_trimmed_time_ms: Option<i64>,
 }
 
 impl Prefix {

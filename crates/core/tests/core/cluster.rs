@@ -30,6 +30,7 @@ pub fn describe_fork(name: &str, parent_id: TopicId, rows: &[(u32, Prefix)]) -> 
     NewFork {
         edit_layer: None,
         excluded_transactions: None,
+        max_trimmed_time_ms: None,
         owner_id: None,
         is_created_by_admin: true,
         max_live_forks: None,

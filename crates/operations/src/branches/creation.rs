@@ -30,7 +30,7 @@ use super::group_offsets::{encode_copied_offsets, query_current_offsets};
 use super::management::describe_branch;
 use super::rerun::{
     add_missing_offsets, check_edits_follow_offsets, check_rerun_options,
-    count_uncommitted_records, is_rerun_topic, list_unread_input_offsets,
+    count_uncommitted_records, encode_unread_input_offsets, is_rerun_topic,
 };
 use super::start::BranchStart;
 use super::transactions::WholeBranch;
@@ -305,9 +305,12 @@ async fn commit_branch(
         let uncommitted_record_count =
             (!inputs.is_empty()).then(|| count_uncommitted_records(&start, &groups, &inputs));
         let copied_offsets = encode_copied_offsets(&groups)?;
-        let input_offsets = list_unread_input_offsets(&start, &groups, &inputs)
-            .filter(|_| access.cluster.supports(Feature::RetainedRerunInputs));
-        let input_offsets = input_offsets.as_ref().map(encode_copied_offsets).transpose()?;
+        let input_offsets = encode_unread_input_offsets(
+            &start.end_offsets,
+            &groups,
+            inputs.iter().map(|fork| (fork.parent_id, &fork.prefixes)),
+        )
+        .filter(|_| access.cluster.supports(Feature::RetainedRerunInputs));
         let mut edit_bytes = 0;
         for (index, fork) in forks.iter_mut().enumerate() {
             if !edits[index].is_empty() {

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use forklog_api::{BranchOptions, matches_any_pattern};
 use forklog_cluster::protocol::GroupOffsets;
 use forklog_cluster::{Cluster, RequestError, Result};
-use forklog_core::catalog::NewFork;
-use forklog_core::fork::CopiedOffset;
-use forklog_core::{Feature, TopicId};
+use forklog_core::catalog::{CopiedOffsets, NewFork};
+use forklog_core::fork::{CopiedOffset, PrefixTable};
+use forklog_core::{Feature, TopicId, encode};
 use forklog_groups::PartitionId;
 
 use super::start::BranchStart;
@@ -48,22 +48,22 @@ pub(super) fn add_missing_offsets(groups: &mut GroupOffsets, inputs: &[&NewFork]
 }
 
 /// Returns the branch point's end offsets in those `inputs` that none of `groups` reads, as the offsets
-/// of one group. `inputs` have them.
-pub(super) fn list_unread_input_offsets(
-    start: &BranchStart,
+/// of one group. `inputs` have them. The catalog does not store them, so no limit applies.
+pub(super) fn encode_unread_input_offsets<'a>(
+    end_offsets: &BTreeMap<TopicId, Vec<i64>>,
     groups: &GroupOffsets,
-    inputs: &[&NewFork],
-) -> Option<GroupOffsets> {
+    inputs: impl Iterator<Item = (TopicId, &'a PrefixTable)>,
+) -> Option<CopiedOffsets> {
     let read_ids = BTreeSet::from_iter(groups.values().flatten().map(|c| c.partition.topic_id));
     let mut offsets = Vec::new();
-    for fork in inputs.iter().filter(|fork| !read_ids.contains(&fork.parent_id)) {
-        let (topic_id, ends) = (fork.parent_id, &start.end_offsets[&fork.parent_id]);
-        fork.prefixes.visit_rows(|index, prefix| {
+    for (topic_id, prefixes) in inputs.filter(|(topic_id, _)| !read_ids.contains(topic_id)) {
+        let ends = &end_offsets[&topic_id];
+        prefixes.visit_rows(|index, prefix| {
             let offset = ends.get(index as usize).map_or(0, |end| *end).max(prefix.start);
             offsets.push(CopiedOffset::new(PartitionId { topic_id, index }, offset));
         });
     }
-    (!offsets.is_empty()).then(|| GroupOffsets::from([(Default::default(), offsets)]))
+    (!offsets.is_empty()).then(|| CopiedOffsets::from([(Default::default(), encode(&offsets))]))
 }
 
 /// A group that a rerun does not copy follows `auto.offset.reset`, so it can skip all input.
@@ -116,4 +116,27 @@ pub(super) fn check_edits_follow_offsets(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use forklog_core::decode;
+    use forklog_core::fork::Prefix;
+
+    use super::*;
+    use crate::branches::group_offsets::encode_copied_offsets;
+
+    #[test]
+    fn unread_inputs_can_exceed_the_limit_of_copied_offsets() {
+        let (partition_count, end) = (100_000, 1 << 30);
+        let create_row = |index| (index, Prefix { end, ..Prefix::default() });
+        let prefixes = PrefixTable::new(&Vec::from_iter((0..partition_count).map(create_row)));
+        let ends = BTreeMap::from([1, 2].map(|id| (id, vec![end; partition_count as usize])));
+        let inputs = [(1, &prefixes), (2, &prefixes)].into_iter();
+        let encoded = encode_unread_input_offsets(&ends, &GroupOffsets::new(), inputs).unwrap();
+        let offsets: Vec<CopiedOffset> = decode(encoded.values().next().unwrap()).unwrap();
+        assert_eq!(offsets.len(), 2 * partition_count as usize);
+        let groups = GroupOffsets::from([(Default::default(), offsets)]);
+        assert!(encode_copied_offsets(&groups).is_err());
+    }
 }

@@ -244,6 +244,7 @@ pub(crate) fn create_new_fork(
         highest_term: view.get_highest_term(),
         edit_layer: None,
         excluded_transactions: None,
+        max_trimmed_time_ms: None,
     }
 }
 
@@ -315,9 +316,18 @@ pub(crate) async fn prepare_fork(
         name_reuse: parse_name_reuse(&access.cluster, principal, configs)?,
         request_digest: compute_request_digest(principal, configs, &[]),
         excluded_transactions: ExcludedTransactions::from_rows(&rows),
+        max_trimmed_time_ms: find_max_trimmed_time(&rows),
         ..create_new_fork(&access.cluster, principal, name, prefixes)
     };
     Ok(PreparedFork::new(fork, &rows, linked_ends))
+}
+
+/// See [`NewFork::max_trimmed_time_ms`].
+fn find_max_trimmed_time(rows: &[(u32, Prefix)]) -> Option<i64> {
+    let prefixes = rows.iter().map(|(_, prefix)| prefix);
+    let mut partial = prefixes.filter(|p| p.start > 0 || p.start_timestamp.is_some()).peekable();
+    partial.peek()?;
+    partial.try_fold(0, |time_ms, prefix| Some(prefix.max_trimmed_time_ms?.max(time_ms)))
 }
 
 /// Returns how far the topics of `forks` can be trimmed without moving a fork point that is a time.

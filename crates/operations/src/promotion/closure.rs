@@ -52,7 +52,7 @@ impl Coordinator<'_> {
             promoted_record_count: self.count_promoted_records(),
             final_record_count: self.count_final_records(),
             promotion_counts: self
-                .has_planned_searches()
+                .needs_last_search(&transaction_ends)
                 .then(|| counts.filter(|(_, count)| *count > 0).collect()),
             ..PromotionStart::default()
         };
@@ -197,8 +197,11 @@ impl Coordinator<'_> {
     /// Takes only the promoted records from `answer`.
     pub(crate) fn accept_progress(&mut self, answer: PartitionResult) {
         let Some(result) = self.results.get_mut(&answer.report.partition) else { return };
-        let report = &mut result.report;
         let pending_count = (result.own_end - answer.get_promoted_end()).max(0);
+        if pending_count == 0 && result.is_fenced() {
+            result.report.reason = None;
+        }
+        let report = &mut result.report;
         if std::mem::replace(&mut report.pending_record_count, pending_count) != pending_count {
             report.pending_hole_count = 0;
         }

@@ -351,8 +351,13 @@ impl Coordinator<'_> {
         }
     }
 
-    pub(crate) fn has_planned_searches(&self) -> bool {
+    /// Whether the next request must repeat the last search, and report the late conflicts, unless
+    /// this one records its end. The rest of a transaction enters without a search, also if the parent
+    /// has gained partitions by then.
+    pub(super) fn needs_last_search(&self, transaction_ends: &TransactionEnds) -> bool {
         !self.planned_searches.is_empty()
+            || self.has_late_conflicts()
+            || (transaction_ends.len() > 1 && self.request.check != ConflictCheck::None)
     }
 
     pub(crate) fn count_promoted_records(&self) -> i64 {
@@ -429,7 +434,11 @@ impl Coordinator<'_> {
             };
             let refusal = self.check_partitions().await?;
             if self.request.is_dry_run {
-                return Ok(self.create_report(refusal, None));
+                let mut report = self.create_report(refusal, None);
+                if self.has_split_transactions() {
+                    report.message += "; a transaction has partly entered the parent, so any request except a dry run first promotes its rest, despite conflicts";
+                }
+                return Ok(report);
             }
             let ready = self.results.values().filter(|r| r.report.state == PartitionState::Ready);
             let selection: Selection =
@@ -530,7 +539,7 @@ impl Coordinator<'_> {
         });
         if !is_verified {
             report.message += "; other partitions could not be searched again after the appends";
-        } else if self.has_planned_searches() {
+        } else if self.needs_last_search(transaction_ends) {
             self.record_last_search(&report).await;
         }
         Ok(report)

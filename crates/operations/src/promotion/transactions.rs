@@ -47,6 +47,15 @@ impl Coordinator<'_> {
         pending.map(|(partition, result)| (*partition, result.own_end)).collect()
     }
 
+    /// Whether the check has found a part of the last promotion's transactions in the parent.
+    pub(super) fn has_split_transactions(&self) -> bool {
+        self.earlier_promotion.as_ref().is_some_and(
+            |StartedPromotion { transaction_ends: ends, .. }| {
+                (1..ends.len()).contains(&select_unreached_ends(ends, &self.results).len())
+            },
+        )
+    }
+
     /// Returns the leaders' answers, and adds what they have promoted to `results`.
     async fn query_completion(
         &mut self,
@@ -77,8 +86,11 @@ impl Coordinator<'_> {
         self.extend_deadline();
         let completion = Completion::Unchecked { final_count };
         answers.extend(self.query_completion(selection.collect(), completion).await?);
-        refused.retain(|partition, _| {
-            answers.get(partition).is_some_and(|r| r.report.state == PartitionState::Promoted)
+        refused.retain(|partition, result| {
+            !result.is_fenced()
+                && answers
+                    .get(partition)
+                    .is_some_and(|r| r.report.state == PartitionState::Promoted)
         });
         self.overwritten_conflicts.extend(refused.into_iter().map(|(i, r)| (i, r.report)));
         let remaining = answers.into_values().find(|r| r.report.state != PartitionState::Promoted);

@@ -1,6 +1,7 @@
-//! Promotions of transactions that are interrupted, repeated or concurrent. Each test moves its fault
-//! through all steps of the promotion, and checks that it has met the step that it is about.
+//! Promotions of transactions that are interrupted, repeated or concurrent. A test either waits for a step
+//! of the promotion, or moves its fault through all steps and checks that it has met its own.
 
+use forklog_api::ConflictCheck::{Keys, Unchanged};
 use forklog_api::PromotionStatus::{self, *};
 use forklog_api::{AdminRequest, AdminResponse, PromotionRequest};
 use forklog_kafka::records::mark_transactional;
@@ -21,6 +22,13 @@ const CONFLICT_ID: i64 = 1000;
 
 async fn send_promotion(connection: &Connection, name: &str) -> Result<PromotionStatus> {
     let request = PromotionRequest { name: name.into(), ..PromotionRequest::default() };
+    send_request(connection, request).await
+}
+
+async fn send_request(
+    connection: &Connection,
+    request: PromotionRequest,
+) -> Result<PromotionStatus> {
     match connection.execute_admin(&AdminRequest::PromoteFork(request)).await? {
         AdminResponse::PromoteFork(report) => Ok(report.status),
         response => panic!("unexpected response {response:?}"),
@@ -71,9 +79,43 @@ impl<'a> Plan<'a> {
         Ok(())
     }
 
+    fn create_request(&self) -> PromotionRequest {
+        PromotionRequest { name: self.name.clone(), ..PromotionRequest::default() }
+    }
+
     async fn promote_fork(&self) -> Result<PromotionStatus> {
-        let request = PromotionRequest { name: self.name.clone(), ..PromotionRequest::default() };
-        Ok(self.scenario.client.promote_fork(&request).await?.status)
+        Ok(self.scenario.client.promote_fork(&self.create_request()).await?.status)
+    }
+
+    /// Leaves the coordinator paused before it learns that `partition` is promoted.
+    async fn wait_until_promoted(&self, partition: i32) -> Result<()> {
+        let host = &get_coordinator(self.scenario).host;
+        while !self.read_partition(partition).await?.0 {
+            host.set_paused(false);
+            sleep(SEND_DELAY / 2).await;
+            host.set_paused(true);
+            sleep(3 * SEND_DELAY).await;
+        }
+        Ok(())
+    }
+
+    /// Sends `request` with the request ID `id`, and restarts its coordinator after `steps`.
+    async fn kill_coordinator_after(
+        &self,
+        request: &PromotionRequest,
+        steps: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let node = get_coordinator(self.scenario);
+        let connection = self.scenario.connect(node).await?.with_request_id(self.id as u64);
+        tokio::select! {
+            biased;
+            status = send_request(&connection, request.clone()) => panic!("early answer {status:?}"),
+            result = steps => result?,
+        }
+        node.host.kill_process();
+        node.host.set_paused(false);
+        node.start_server()?;
+        self.scenario.cluster.wait_for_replay_nodes().await
     }
 
     /// Whether the parent has the fork's record, and whether that follows the conflicting one.
@@ -103,16 +145,23 @@ impl<'a> Plan<'a> {
     }
 }
 
-/// `test` returns whether it has met its step.
-fn run_with_each_delay(test: impl AsyncFn(&Plan, &Producer) -> Result<bool>) {
+fn run_with_slow_coordinator(test: impl AsyncFn(&Scenario, &Producer) -> Result<()>) {
     let settings = ClusterSettings { replay_node_count: 1, ..ClusterSettings::default() };
     run_scenario_with(&settings, async |scenario| {
         scenario.create_wide_forks(3, &[]).await?;
         scenario.cluster.wait_for_replay_nodes().await?;
-        let (producer, mut has_met_step) = (start_producer(scenario, "producer").await?, false);
+        let producer = start_producer(scenario, "producer").await?;
         scenario.cluster.get_network().set_send_delay(&get_coordinator(scenario).host, SEND_DELAY);
+        test(scenario, &producer).await
+    });
+}
+
+/// `test` returns whether it has met its step.
+fn run_with_each_delay(test: impl AsyncFn(&Plan, &Producer) -> Result<bool>) {
+    run_with_slow_coordinator(async |scenario, producer| {
+        let mut has_met_step = false;
         for id in 0..DELAY_COUNT {
-            has_met_step |= test(&Plan::create(scenario, id).await?, &producer).await?;
+            has_met_step |= test(&Plan::create(scenario, id).await?, producer).await?;
         }
         ensure!(has_met_step, "none of {DELAY_COUNT} delays met the step");
         Ok(())
@@ -201,5 +250,120 @@ fn concurrent_promotions_split_no_transaction() {
         assert!(!statuses.contains(&Some(Partial)), "{statuses:?}");
         assert!(!is_overwrite || !statuses.contains(&Some(Promoted)), "{statuses:?}");
         Ok(is_overwrite)
+    });
+}
+
+#[test]
+fn refused_concurrent_request_is_no_conflict() {
+    run_with_each_delay(async |plan, producer| {
+        let Plan { scenario, name, .. } = plan;
+        plan.commit_transaction(producer, &[0, 1, 2]).await?;
+        let connection = scenario.connect(get_coordinator(scenario)).await?;
+        let request = PromotionRequest { expected_record_count: Some(1), ..plan.create_request() };
+        let send_refused = async {
+            sleep(plan.get_delay()).await;
+            let is_split = plan.read_partition(0).await?.0 && !plan.read_partition(2).await?.0;
+            assert_ne!(scenario.client.promote_fork(&request).await?.status, Promoted);
+            anyhow::Ok(is_split)
+        };
+        let (status, is_split) = join(send_promotion(&connection, name), send_refused).await;
+        assert_ne!(status.ok(), Some(PromotedWithConflict));
+        assert_eq!(plan.promote_fork().await?, Promoted);
+        is_split
+    });
+}
+
+#[test]
+fn same_request_finishes_the_transaction_of_a_killed_coordinator() {
+    run_with_slow_coordinator(async |scenario, producer| {
+        let limits = Some([(0, 2), (1, 2)].into());
+        for (id, has_conflict) in [(0, false), (1, true), (2, false), (3, true)] {
+            let plan = Plan::create(scenario, id).await?;
+            plan.commit_transaction(producer, &[0, 1]).await?;
+            let mut request = plan.create_request();
+            match id < 2 {
+                true => request.record_limits = limits.clone(),
+                false => request.expected_record_count = Some(4),
+            }
+            plan.kill_coordinator_after(&request, plan.wait_until_promoted(0)).await?;
+            assert!(!plan.read_partition(1).await?.0);
+            if has_conflict {
+                plan.append_conflict(1).await?;
+            }
+            if request.record_limits.is_some() {
+                plan.append_record(&plan.name, 2, id).await?;
+            }
+            for node in &scenario.cluster.nodes {
+                let expected = if has_conflict { PromotedWithConflict } else { Promoted };
+                let connection = scenario.connect(node).await?.with_request_id(id as u64);
+                assert_eq!(send_request(&connection, request.clone()).await?, expected);
+                assert_eq!(plan.read_partition(1).await?, (true, has_conflict));
+                assert!(!plan.read_partition(2).await?.0);
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn overwrite_of_a_killed_coordinator_is_reported_although_the_fork_has_later_records() {
+    run_with_slow_coordinator(async |scenario, producer| {
+        let plan = Plan::create(scenario, 0).await?;
+        plan.commit_transaction(producer, &[0, 1]).await?;
+        let request = PromotionRequest { check: Unchanged, ..plan.create_request() };
+        let overwrite = async {
+            plan.wait_until_promoted(0).await?;
+            plan.append_conflict(1).await?;
+            plan.wait_until_promoted(1).await
+        };
+        plan.kill_coordinator_after(&request, overwrite).await?;
+        assert_eq!(plan.read_partition(1).await?, (true, true));
+        for expected in [PromotedWithConflict, Promoted] {
+            plan.append_record(&plan.name, 2, CONFLICT_ID - 1).await?;
+            let request = PromotionRequest { check: Keys, ..request.clone() };
+            assert_eq!(scenario.client.promote_fork(&request).await?.status, expected);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn conflict_in_a_partition_that_is_added_during_a_split_is_reported() {
+    run_with_slow_coordinator(async |scenario, producer| {
+        for (id, check) in [(0, Unchanged), (1, Keys)] {
+            let plan = Plan::create(scenario, id).await?;
+            plan.commit_transaction(producer, &[0, 1]).await?;
+            let request = PromotionRequest { check, ..plan.create_request() };
+            plan.kill_coordinator_after(&request, plan.wait_until_promoted(0)).await?;
+            assert!(!plan.read_partition(1).await?.0);
+            let added = TopicPartition::new(PARENT, 3 + id as i32);
+            scenario.client.create_partitions(PARENT, 4 + id as i32).await?;
+            scenario.append_keyed_to(&added, &[(&*plan.get_key(1), id + CONFLICT_ID)]).await?;
+            for _ in 0..2 {
+                let report = scenario.client.promote_fork(&request).await?;
+                assert_eq!(report.status, PromotedWithConflict, "{check:?}: {}", report.message);
+                assert!(plan.read_partition(1).await?.0);
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn dry_run_tells_that_a_request_finishes_a_split_transaction() {
+    run_with_slow_coordinator(async |scenario, producer| {
+        let plan = Plan::create(scenario, 0).await?;
+        plan.commit_transaction(producer, &[0, 1]).await?;
+        plan.kill_coordinator_after(&plan.create_request(), plan.wait_until_promoted(0)).await?;
+        plan.append_conflict(1).await?;
+        let request = PromotionRequest { is_dry_run: true, ..plan.create_request() };
+        for is_split in [true, false] {
+            let report = scenario.client.promote_fork(&request).await?;
+            assert_eq!(report.status, if is_split { Partial } else { PromotedWithConflict });
+            assert_eq!(report.message.contains("despite conflicts"), is_split, "{report:?}");
+            assert_eq!(plan.read_partition(1).await?.0, !is_split);
+            assert_eq!(plan.promote_fork().await?, PromotedWithConflict);
+        }
+        Ok(())
     });
 }
