@@ -15,4 +15,5 @@ Ignoring trimmed records would miss conflicts, and recording fork points would m
 
 **Cost.** A trailing field in a log's checkpoint header, which older releases ignore, and one byte for each packed log.
 
-**Fix to try,** for `old_trim_refuses_promotion`. Commit the present as an upper bound of that time, so that later forks pass.
+**Fix to try,** for `old_trim_refuses_promotion`. Commit the present as an upper bound of that time, so that later forks pass. That would also refuse earlier forks by time of an idle partition.
+Or mark the forks that protocol version 7 creates: a trim without a time precedes them, provided that no later trim, restore or link leaves the time unset. Neither was built.
