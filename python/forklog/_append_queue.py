@@ -22,7 +22,6 @@ from forklog._failures import (
 from forklog._http import HttpApi, build_path
 from forklog._processes import collect_unused_clients
 from forklog._settings import Settings
-from forklog._termination import flush_before_termination
 from forklog.errors import DeliveryError, ForklogError, NotFoundError
 
 _registry_lock = threading.Lock()
@@ -69,7 +68,6 @@ class AppendQueue:
             if self not in queues:
                 queues.append(self)
                 _exit_check.register_in_child()
-                flush_before_termination(_flush_at_exit)
         return future
 
     def flush_log(self) -> None:

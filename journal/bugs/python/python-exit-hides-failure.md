@@ -13,4 +13,4 @@ documents the status 120 for that. A forked child of `multiprocessing` has no su
 
 **Test.** `test_unseen_failure_sets_the_exit_status`.
 
-**Cost.** The status 120 replaces any other. A process that is killed reports nothing, except [a pool's worker](terminated-pool-worker.md).
+**Cost.** The status 120 replaces any other. A process that is killed, such as a pool's worker at `terminate()`, still reports nothing.

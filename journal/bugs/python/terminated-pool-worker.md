@@ -1,22 +1,27 @@
-# A terminated pool's worker lost its queued records silently
+# A terminated pool's worker loses its queued records silently (open)
 
-**Found by** the review of [the exit status](python-exit-hides-failure.md).
+**Found by** the review of [the exit status](python-exit-hides-failure.md). `test_pool_delivers_or_reports_the_records_of_its_tasks` is its expected failure.
 
-**Symptom.** Tasks appended without `flush()`, and the pool's `with` block ended. The program exited with 0, and their last records were missing: 140 of 2,000 in five pools. None of them had been acknowledged.
+**Symptom.** Tasks append without `flush()`, and the pool's `with` block ends. The program exits with 0, and their last records are missing: 140 of 2,000 in five pools. None of them was acknowledged.
 
-**Cause.** That block ends with `terminate()`, which sends SIGTERM to the workers and ignores their exit status. A worker ran no code at the end of a task or at that signal.
+**Cause.** That block ends with `terminate()`, which sends SIGTERM to the workers and ignores their exit status. A worker runs no code at the end of a task or at that signal.
 
-**Fix.** At its first append, a daemonic process gives SIGTERM to a thread, through the wakeup descriptor. The thread delivers the queued records, prints their failures, and then ends the process with the same signal.
-In 300 pools of four workers on a busy host, all 120,000 records were stored, and no `terminate()` hung. A process that handles signals itself keeps its handler.
+**First failed attempt.** A handler of SIGTERM raised `SystemExit`, so that the worker's finalizers would deliver the records. In 40 pools of four workers on a busy host, all 16,000 records were stored, but `terminate()` hung
+twice for over 10 s, and the exception also interrupted the package's own exit check. Python runs a handler only between bytecodes, so a signal just before the worker's wait for its next task is probably never handled.
 
-**Failed attempt.** A handler raised `SystemExit`, so that the worker's finalizers would deliver the records. In 40 pools, `terminate()` hung twice for over 10 s, and the exception also interrupted the package's own
-exit check. Python runs a handler only between bytecodes, so a signal just before the worker's wait for its next task is probably never handled.
+**Second failed attempt.** At its first append, a daemonic process gave SIGTERM to a thread through the wakeup descriptor. The thread delivered the records, and then repeated the signal.
+300 pools stored all 120,000 records, but a model-written tester broke it in three ways, so it was reverted. A hang of a correct program is worse than the loss of records that were never acknowledged.
+
+| Script | Effect | Cause |
+| --- | --- | --- |
+| `pool_terminate_hangs_after_append` | `terminate()` never returned while a task was in a C call, although nothing was queued | The thread needs the interpreter's lock, even to restore the default action. |
+| `pool_worker_dies_with_its_forked_child` | SIGTERM to a worker's new child killed the worker, and the pool waited for its task for ever | Until its fork hook runs, the child has the handler and the parent's descriptor. |
+| `pool_loses_records_after_thread_append` | The loss remained | Only the main thread can install a handler. |
+
+`test_pool_terminates_a_worker_that_holds_the_interpreter_lock` guards against the first.
 
 | Alternative, not built | Defect |
 | --- | --- |
 | Block SIGTERM, and wait for it in a thread | The programs that a task starts inherit the mask, and ignore SIGTERM. |
-| Wait for each record's acknowledgement in a daemonic process | Each record then takes a commit's round trip, also in the programs that call `flush()`. |
-
-**Test.** `test_terminated_workers_deliver_or_print_their_records`.
-
-**Cost.** `terminate()` waits for the queued records, at most for their delivery timeout, and for a C call that holds the interpreter's lock. The task runs on meanwhile. A second SIGTERM ends that wait.
+| Wait for each record's acknowledgement in a daemonic process | It is sound, but each record then takes a commit's round trip, also in the programs that call `flush()`. |
+| Flush before the worker returns a task's result | `multiprocessing` has no hook there, so the package would have to patch its private queue or pickler. |
