@@ -200,7 +200,11 @@ def test_clients_leave_a_paused_replay_node(cluster: Cluster, name: str, fork: s
         wait_for_brokers(cluster, {4, 5})
 
 
-@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="docs/known-issues.md")
+class StalledRecordError(Exception):
+    """Separates the known issue from the timeouts of the test's other steps."""
+
+
+@pytest.mark.xfail(strict=False, raises=StalledRecordError, reason="docs/known-issues.md")
 def test_waiting_producer_leaves_a_paused_replay_node(
     cluster: Cluster, name: str, fork: str
 ) -> None:
@@ -218,7 +222,7 @@ def test_waiting_producer_leaves_a_paused_replay_node(
         producer.produce(fork, b"second", partition=index)
         wait_for_brokers(cluster, {5})
         if producer.flush(5):
-            raise TimeoutError("the record still waits for node 4")
+            raise StalledRecordError("the record still waits for node 4")
     finally:
         os.kill(cluster.replay_nodes[4].pid, signal.SIGCONT)
         producer.flush(TIMEOUT_S)

@@ -29,7 +29,7 @@ and producers, and does nothing after an expired session or a commit without mem
 **What was kept.** Java repeats a refusal, as its column shows, so it gets change 1 (`test_deletion_by_java_is_refused_once_after_a_later_commit`). An idempotent producer's
 [appends](pipelined-append-reaches-newer-log.md) get change 2, without a close.
 
-## Why no server can do both
+## The trade-off
 
 The claim is that no server both stops every late request, and completes every call of a run without faults, for a client with these properties. librdkafka's admin client has all three.
 
@@ -57,6 +57,12 @@ cannot follow the close. Choosing the connections by name does not help: before 
 For a pipelined X, add a request R that is answered at 3.5. In history 1 the client sends R at 3.4 and X after its response. In history 2 it sends both at 0.1, and the network delivers them at the same times. The table is unchanged.
 
 So the choice is between a loss that needs a delay beyond the sender's timeout, and failures in plain use. A close makes those failures rarer for librdkafka, whose thread notices it at once, but spreads them to unrelated calls.
-The nodes refuse wherever the client repeats, or the conflict is with a request of the same kind. Nobody else has checked this argument yet.
+
+**Review.** A model-written tester checked this argument by reasoning. It is a trade-off, and **no proof that the loss cannot be fixed**, so the bugs stay open.
+
+- The tester found no input that separates the histories. The third property is not needed, since the network can delay a FIN too.
+- Refusing X in both histories loses nothing, and costs the caller one repetition. So the loss remains by choice.
+- The nodes do not yet refuse wherever the client repeats. kafkajs failed no config change under change 2, and does not get that rule. franz-go and current sarama name their software, and were not measured.
+  These are fixes left to try.
 
 **Cost.** Java's deletion or reset takes one more attempt after a commit that follows its connection's last response.

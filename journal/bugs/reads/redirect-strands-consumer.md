@@ -18,6 +18,12 @@ of one partition, for which the redirect adds no risk. Keeping that partition to
 same fetch whether one consumer has both partitions, or each has a consumer of its own. Nothing names the consumer, since client IDs and hosts can be shared. So the leaders either strand the first, or
 deny one of the others its follower. `test_consumer_with_one_partition_on_each_leader_keeps_two_nodes` is the expected failure.
 
+**Review.** A model-written tester checked that argument by reasoning. It is **no proof**, so the bug stays open. It compares only the leaders' inputs, and leaves two fixes to try:
+
+- The follower sees different inputs: one connection that fetches both partitions, or two with one each. It could send one partition back, and tell that leader not to redirect that host, client ID and
+  partition again. A shared ID then costs only traffic between racks.
+- Keeping the partition on its leader in both cases is safe, and also costs only that traffic.
+
 **Tests.** The last three of `tests/kafka_api/test_follower_reads.py`.
 
 **Cost.** kafkajs reads from leaders. Up to one partition of a consumer on each leader crosses racks. Not measured.
