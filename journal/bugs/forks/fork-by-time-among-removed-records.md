@@ -10,8 +10,8 @@
 
 A removed record can also have a later timestamp than all that the base keeps. So from protocol version 7, a pass stores the highest timestamp of its input, and a time
 up to that is refused. A base of release 0.4 has none, and can have lost its last tombstone. If its tombstones are purged up to its horizon, its last append time counts instead.
-That case has no test.
 
 **Tests.** `test_fork_at_a_time_among_deleted_records_is_refused`, `test_fork_at_the_time_of_a_compacted_record_that_is_out_of_order_is_refused` and `test_fork_at_a_time_before_a_transactional_tombstone_is_refused`.
+`test_fork_at_a_time_before_a_tombstone_that_release_0_4_has_purged_is_refused` covers a base of release 0.4.
 
 **Cost.** A log knows the append time of its deleted records only by chunk, so a time shortly before the first retained record can be refused too.
