@@ -18,6 +18,14 @@ use crate::manifest::{
 /// It is not empty.
 pub(crate) struct BackupSet(pub BTreeMap<NodeId, Manifest>);
 
+/// Which parts of a backup may be missing.
+#[derive(Default)]
+pub struct BackupOptions {
+    pub excluded_ids: BTreeSet<NodeId>,
+    /// Accepts a group that will need a forced recovery, because its replicas were catching up.
+    pub accepts_data_loss: bool,
+}
+
 #[derive(Debug, Serialize)]
 pub struct BackupSummary {
     /// The latest time that a node has recorded.
@@ -30,7 +38,7 @@ impl BackupSet {
     pub async fn load(
         environment: &Environment,
         directory: &Path,
-        excluded_ids: &BTreeSet<NodeId>,
+        BackupOptions { excluded_ids, accepts_data_loss }: &BackupOptions,
     ) -> Result<Self> {
         let mut manifests = BTreeMap::new();
         for name in environment.disk.list_directory(directory).await? {
@@ -52,7 +60,7 @@ impl BackupSet {
         // Such a node has no replica, and its map can be later than the backup's catalog.
         let map_version = set.get_latest_state().map_version;
         set.0.retain(|_, manifest| manifest.state.map_version <= map_version);
-        set.check_quorums()?;
+        set.check_quorums(*accepts_data_loss)?;
         Ok(set)
     }
 
@@ -102,12 +110,25 @@ impl BackupSet {
         Ok(())
     }
 
-    fn check_quorums(&self) -> Result<()> {
+    fn check_quorums(&self, accepts_data_loss: bool) -> Result<()> {
         for (group, assignment) in self.get_latest_state().topology.iter_groups() {
             ensure!(
                 assignment.configuration.has_quorum(|node_id| self.0.contains_key(&node_id)),
                 "the backup is incomplete: {group} needs a majority of the nodes {:?}",
                 assignment.configuration.voters
+            );
+            let lacks_data = |node_id| {
+                self.0
+                    .get(&node_id)
+                    .is_none_or(|manifest| manifest.recovering_groups.contains(&group))
+            };
+            let voters = assignment.configuration.voters.iter().copied();
+            ensure!(
+                accepts_data_loss || !assignment.configuration.has_quorum(lacks_data),
+                "the backup is incomplete: {group} can lack records, because its nodes {:?} are \
+                 left out or were still catching up; to restore it anyway, add --accept-data-loss, \
+                 and run `forklog cluster recover` in the restored cluster",
+                Vec::from_iter(voters.filter(|node_id| lacks_data(*node_id)))
             );
         }
         Ok(())
@@ -139,9 +160,9 @@ impl BackupSet {
 pub async fn verify_backup(
     environment: &Environment,
     backup_directory: &Path,
-    excluded_ids: &BTreeSet<NodeId>,
+    options: &BackupOptions,
 ) -> Result<BackupSummary> {
-    let set = BackupSet::load(environment, backup_directory, excluded_ids).await?;
+    let set = BackupSet::load(environment, backup_directory, options).await?;
     for (&node_id, manifest) in &set.0 {
         let archive = ArchiveReader::open(&*environment.disk, backup_directory, node_id).await?;
         archive.verify_files(manifest).await?;

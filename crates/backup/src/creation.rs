@@ -1,6 +1,6 @@
 //! Writes one node's part of a backup.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{self, Path, PathBuf};
 
@@ -12,6 +12,7 @@ use forklog_cluster::{
 };
 use forklog_core::catalog::ClusterMap;
 use forklog_core::encode;
+use forklog_core::membership::Group;
 use forklog_env::{Disk, Environment};
 use forklog_replication::DiskSummary;
 use forklog_storage::write_checked_file;
@@ -43,7 +44,11 @@ async fn list_files(disk: &dyn Disk, data_directory: &Path) -> Result<Vec<PathBu
     Ok(file_paths)
 }
 
-async fn read_state(environment: &Environment, data_directory: &Path) -> Result<DirectoryState> {
+/// Also returns [`Manifest::recovering_groups`].
+async fn read_state(
+    environment: &Environment,
+    data_directory: &Path,
+) -> Result<(DirectoryState, Vec<Group>)> {
     let names = environment.disk.list_directory(data_directory).await?;
     let has_entry = |expected: &str| names.iter().any(|name| name == expected);
     ensure!(!has_entry(INCOMPLETE_RESTORE_FILE_NAME), "its restore has not finished");
@@ -54,7 +59,7 @@ async fn read_state(environment: &Environment, data_directory: &Path) -> Result<
     let (Some((_, node_id, _)), Some(map), true) = (owner, map, has_entry(SHARDS_DIRECTORY)) else {
         bail!("it is not the data directory of a storage node that is in a cluster");
     };
-    let mut disks = BTreeMap::new();
+    let (mut disks, mut intact_groups) = (BTreeMap::new(), BTreeSet::new());
     for name in [SHARDS_DIRECTORY, CONTROLLER_DIRECTORY] {
         if has_entry(name) {
             let result = DiskSummary::read(environment, &data_directory.join(name)).await;
@@ -63,12 +68,26 @@ async fn read_state(environment: &Environment, data_directory: &Path) -> Result<
                 && !map.topology.controller.configuration.voters.contains(&node_id)
                 && result.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound);
             if !is_unfinished {
-                disks.insert(name.to_owned(), result?);
+                let (summary, group_ids) = result?;
+                disks.insert(name.to_owned(), summary);
+                intact_groups.extend(group_ids.into_iter().map(|id| match name {
+                    CONTROLLER_DIRECTORY => Group::Controller,
+                    _ => Group::Shard(id),
+                }));
             }
         }
     }
     let ClusterMap { version: map_version, cluster_uid, predecessor_uids, topology, .. } = map;
-    Ok(DirectoryState { node_id, cluster_uid, predecessor_uids, map_version, topology, disks })
+    // A group at version 0 has not had a leader, so none of its replicas has lost anything.
+    let recovering_groups =
+        Vec::from_iter(topology.iter_groups().filter_map(|(group, assignment)| {
+            let configuration = &assignment.configuration;
+            let is_expected = configuration.version > 0 && configuration.is_voter(node_id);
+            (is_expected && !intact_groups.contains(&group)).then_some(group)
+        }));
+    let state =
+        DirectoryState { node_id, cluster_uid, predecessor_uids, map_version, topology, disks };
+    Ok((state, recovering_groups))
 }
 
 /// Adds the stopped node in `data_directory`, which it only reads, to `backup_directory`. A repetition
@@ -85,7 +104,8 @@ pub async fn create_backup(
     );
     let _lock = lock_data_directory(environment, data_directory).await?;
     let state = read_state(environment, data_directory).await;
-    let state = state.with_context(|| format!("cannot back up {}", data_directory.display()))?;
+    let (state, recovering_groups) =
+        state.with_context(|| format!("cannot back up {}", data_directory.display()))?;
     let node_id = state.node_id;
     disk.create_directory(backup_directory).await?;
     if let Some(manifest) = Manifest::read(environment, backup_directory, node_id).await? {
@@ -99,8 +119,10 @@ pub async fn create_backup(
     }
     let paths = list_files(disk, data_directory).await?;
     let files = write_archive(disk, (backup_directory, node_id), data_directory, paths).await?;
-    let (manifest, path) =
-        (Manifest { state, files }, get_manifest_path(backup_directory, node_id));
+    let (manifest, path) = (
+        Manifest { recovering_groups, state, files },
+        get_manifest_path(backup_directory, node_id),
+    );
     write_checked_file(environment, &path, &encode(&manifest)).await?;
     Ok(manifest.get_summary())
 }

@@ -8,7 +8,7 @@ mod manifest;
 mod plan;
 mod restore;
 
-pub use self::backup_set::{BackupSummary, verify_backup};
+pub use self::backup_set::{BackupOptions, BackupSummary, verify_backup};
 pub use self::creation::create_backup;
 pub use self::manifest::NodeSummary;
 pub use self::plan::{PlanSummary, plan_restore};

@@ -5,8 +5,9 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use forklog_cluster::BACKUP_MANIFEST_SUFFIX;
-use forklog_core::membership::Topology;
+use forklog_core::membership::{Group, Topology};
 use forklog_core::{NodeId, decode};
+use forklog_encoding::wire_format;
 use forklog_env::Environment;
 use forklog_replication::DiskSummary;
 use forklog_storage::read_checked_file;
@@ -46,8 +47,11 @@ impl DirectoryState {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[wire_format]
 pub(crate) struct Manifest {
+    /// The groups in which the node is a voter that has lost its data, and has not caught up.
+    #[tag(1)]
+    pub recovering_groups: Vec<Group>,
     pub state: DirectoryState,
     pub files: Vec<FileEntry>,
 }

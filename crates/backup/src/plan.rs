@@ -1,6 +1,6 @@
 //! What all nodes of one restore must agree on: the backup, and the identity of the new cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -12,7 +12,7 @@ use forklog_env::Environment;
 use forklog_storage::write_checked_file;
 use serde::Serialize;
 
-use crate::backup_set::{BackupSet, BackupSummary};
+use crate::backup_set::{BackupOptions, BackupSet, BackupSummary};
 use crate::manifest::{Manifest, read_value};
 
 #[wire_format]
@@ -51,7 +51,7 @@ fn generate_cluster_uid(environment: &Environment, predecessor_uids: &[u64]) -> 
 pub async fn plan_restore(
     environment: &Environment,
     backup_directory: &Path,
-    excluded_ids: &BTreeSet<NodeId>,
+    options: &BackupOptions,
     plan_path: &Path,
     keeps_credentials: bool,
 ) -> Result<PlanSummary> {
@@ -61,7 +61,7 @@ pub async fn plan_restore(
          restore or a drill, choose a new file",
         plan_path.display()
     );
-    let set = BackupSet::load(environment, backup_directory, excluded_ids).await?;
+    let set = BackupSet::load(environment, backup_directory, options).await?;
     let latest = set.get_latest_state();
     let node_ids = Vec::from_iter(latest.topology.iter_members().map(|(node_id, _)| node_id));
     let compute_digest = |&id| (id, set.0.get(&id).map(Manifest::compute_digest));

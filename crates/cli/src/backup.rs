@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use forklog_backup::{BackupSummary, create_backup, plan_restore, restore_node, verify_backup};
+use forklog_backup::{
+    BackupOptions, BackupSummary, create_backup, plan_restore, restore_node, verify_backup,
+};
 use forklog_env::system::create_client_environment;
 use serde_json::json;
 
@@ -28,6 +30,16 @@ pub struct BackupSelection {
     /// Nodes whose part of the backup is lost or damaged; they copy their replicas from the others
     #[arg(long = "without-nodes", value_name = "NODE_ID,...", value_delimiter = ',')]
     excluded_ids: Vec<u32>,
+    /// Accept a backup whose nodes were still catching up, so that it needs `forklog cluster recover`
+    #[arg(long = "accept-data-loss")]
+    accepts_data_loss: bool,
+}
+
+impl BackupSelection {
+    fn create_options(&self) -> BackupOptions {
+        let excluded_ids = BTreeSet::from_iter(self.excluded_ids.iter().copied());
+        BackupOptions { excluded_ids, accepts_data_loss: self.accepts_data_loss }
+    }
 }
 
 #[derive(clap::Subcommand)]
@@ -110,9 +122,9 @@ pub fn run_backup(arguments: FileCommand<BackupCommand>) -> anyhow::Result<()> {
                 let size = format_size(node.byte_count);
                 output.print_result(&node, || format!("Backed up node {}: {size}.", node.node_id))
             }
-            BackupCommand::Verify(BackupSelection { directory, excluded_ids }) => {
-                let excluded_ids = BTreeSet::from_iter(excluded_ids);
-                let backup = verify_backup(&environment, &directory, &excluded_ids).await?;
+            BackupCommand::Verify(selection) => {
+                let options = selection.create_options();
+                let backup = verify_backup(&environment, &selection.directory, &options).await?;
                 output.print_result(&backup, || describe_backup(&backup) + ", and is intact.")
             }
         }
@@ -124,11 +136,10 @@ pub fn run_restore(arguments: FileCommand<RestoreCommand>) -> anyhow::Result<()>
         let (environment, mut output) = (create_client_environment(), Output::new(arguments.json));
         match arguments.command {
             RestoreCommand::Plan { backup, plan_path, keeps_credentials } => {
-                let excluded_ids = BTreeSet::from_iter(backup.excluded_ids);
                 let plan = plan_restore(
                     &environment,
                     &backup.directory,
-                    &excluded_ids,
+                    &backup.create_options(),
                     &plan_path,
                     keeps_credentials,
                 )

@@ -1,6 +1,6 @@
 //! What a host stores in its WAL, and how replay rebuilds each group's log from it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use bytes::Bytes;
@@ -95,6 +95,22 @@ pub(crate) fn decode_peer_positions(
     match postcard::from_bytes(record).ok()? {
         RecordHeader::PeerPositions { positions, wall_time_ms } => Some((positions, wall_time_ms)),
         _ => None,
+    }
+}
+
+/// Keeps in `group_ids` the replicas that exist after `record`, and recover from no loss of data.
+pub(crate) fn update_intact_groups(group_ids: &mut BTreeSet<GroupId>, record: &[u8]) {
+    match postcard::take_from_bytes(record) {
+        Ok((RecordHeader::Blobs { .. }, data)) => update_intact_groups(group_ids, data),
+        Ok((RecordHeader::Group { group_id, state, .. }, _))
+            if state.trusted_incarnation != LOST_INCARNATION =>
+        {
+            group_ids.insert(group_id);
+        }
+        Ok((RecordHeader::Group { group_id, .. } | RecordHeader::Removal { group_id }, _)) => {
+            group_ids.remove(&group_id);
+        }
+        Ok((RecordHeader::PeerPositions { .. }, _)) | Err(_) => {}
     }
 }
 

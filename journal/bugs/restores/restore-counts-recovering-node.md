@@ -1,9 +1,14 @@
-# A restore counts a recovering replica towards a majority (open)
+# A restore counted a recovering replica towards a majority
 
 **Found by** a model-written tester, also in release 0.4.0: `restore_counts_recovering_node`.
 
 **Symptom.** A backup had a replaced disk that was still catching up, and the plan left out another node. `backup verify` and the plan succeeded, and the restored shards waited for a forced recovery.
 
-**Cause.** `check_quorums` counts each manifest.
+**Cause.** `check_quorums` counted each manifest.
 
-**Fix to try.** Store the recovering groups in the manifest, and do not count them. It was not built: a refusal alone would leave no way to restore such a backup, which a forced recovery can still serve. So it needs a flag that accepts the loss.
+**Fix.** `backup create` reads from the WAL which of the node's voters are missing or recover from a loss, and lists them in the manifest. A group in which these and the omitted nodes are a majority is refused.
+That is the condition under which its recovery stalls. A forced recovery can still serve such a backup, so `--accept-data-loss` accepts it.
+
+**Test.** `replica_that_is_catching_up_does_not_count_towards_a_majority`.
+
+**Cost.** Release 0.4 cannot read a manifest that lists such a group. Its own manifests list none, and count as before. The time of a backup was not measured.

@@ -1,6 +1,6 @@
 //! What the commands restore and refuse, and their interruption.
 
-use forklog_backup::verify_backup;
+use forklog_backup::{BackupOptions, verify_backup};
 use tokio::time::timeout;
 
 use super::*;
@@ -86,6 +86,41 @@ fn node_without_a_backup_catches_up_with_the_most_recent_replica() {
 }
 
 #[test]
+fn replica_that_is_catching_up_does_not_count_towards_a_majority() {
+    run_scenario(async |scenario| {
+        let nodes = &scenario.cluster.nodes;
+        scenario.append_records(TOPIC, 0..10).await?;
+        scenario.cluster.wait_until_healthy().await?;
+        sleep(Duration::from_secs(2)).await;
+        nodes[2].host.erase_disk();
+        nodes[2].start_server()?;
+        // The erased node gets the map, and then has no peer from which it could recover.
+        let map_path = nodes[2].config.data_dir.join(forklog_api::CLUSTER_MAP_FILE_NAME);
+        timeout(TIMEOUT, async {
+            while nodes[2].host.get_disk().read_file(&map_path).is_err() {
+                sleep(Duration::from_millis(1)).await;
+            }
+        })
+        .await?;
+        nodes[..2].iter().for_each(|node| node.host.kill_process());
+        sleep(Duration::from_secs(2)).await;
+        let backup = scenario.back_up_cluster().await?;
+
+        add_plan(&nodes[0], &backup, &[]).await?;
+        let result = add_plan(&nodes[0], &backup, &[1]).await;
+        expect_error(result.map(drop), "its nodes [1, 3] are left out or were still catching up");
+        let options = BackupOptions { excluded_ids: [1].into(), accepts_data_loss: true };
+        let (backup, _) = add_plan_with(&nodes[0], &backup, &options).await?;
+        for node in nodes {
+            restore_from_plan(node, &backup).await?;
+        }
+        scenario.cluster.start_servers()?;
+        scenario.accept_data_loss().await?;
+        scenario.restart_client().check_records(TOPIC, 0..10).await
+    });
+}
+
+#[test]
 fn incomplete_or_mixed_backup_is_refused() {
     run_scenario(async |scenario| {
         let (nodes, mut rolling) = (&scenario.cluster.nodes, Backup::new());
@@ -165,9 +200,8 @@ fn damaged_backup_is_refused_and_leaves_no_directory_that_starts() {
             damage_file(&mut content);
             backup.insert(path, content.into());
             let environment = install_files(node, &backup).await?;
-            let excluded_ids = BTreeSet::new();
-            let verification =
-                verify_backup(&environment, BACKUP_DIRECTORY.as_ref(), &excluded_ids);
+            let options = BackupOptions::default();
+            let verification = verify_backup(&environment, BACKUP_DIRECTORY.as_ref(), &options);
             expect_error(verification.await, expected);
             expect_error(run_restore(&environment, node).await, expected);
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use forklog_backup::{create_backup, plan_restore, restore_node};
+use forklog_backup::{BackupOptions, create_backup, plan_restore, restore_node};
 use forklog_client::{Client, ClientConfig};
 use forklog_env::{Environment, replace_file};
 use forklog_simulator::{ClusterSettings, Node, wait_until};
@@ -69,15 +69,18 @@ async fn add_plan(
     backup: &Backup,
     excluded_ids: &[u32],
 ) -> Result<(Backup, Vec<u32>)> {
-    let environment = install_files(node, backup).await?;
     let excluded_ids = BTreeSet::from_iter(excluded_ids.iter().copied());
-    let plan = plan_restore(
-        &environment,
-        BACKUP_DIRECTORY.as_ref(),
-        &excluded_ids,
-        PLAN_PATH.as_ref(),
-        false,
-    );
+    add_plan_with(node, backup, &BackupOptions { excluded_ids, accepts_data_loss: false }).await
+}
+
+async fn add_plan_with(
+    node: &Node,
+    backup: &Backup,
+    options: &BackupOptions,
+) -> Result<(Backup, Vec<u32>)> {
+    let environment = install_files(node, backup).await?;
+    let plan =
+        plan_restore(&environment, BACKUP_DIRECTORY.as_ref(), options, PLAN_PATH.as_ref(), false);
     let node_ids = plan.await?.node_ids;
     Ok((take_files(node, &environment).await?, node_ids))
 }
