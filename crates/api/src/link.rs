@@ -16,6 +16,8 @@ pub use self::status::*;
 use crate::AdminError;
 
 pub const LINK_API_KEY: i16 = 10001;
+/// In bytes. It also limits the `error` of [`CopyStep::SetOffsetsError`].
+pub const MAX_STOP_REASON_LENGTH: usize = 500;
 
 #[wire_format(json)]
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, utoipa::ToSchema)]
@@ -128,7 +130,7 @@ pub struct LinkPosition {
     /// An earlier `source_end_offset` that the copy has not reached, and its time.
     pub pending_end: Option<(i64, i64)>,
     pub has_first_copy: bool,
-    /// Until the copy has caught up, it skips what the source has deleted.
+    /// The next report may show a loss. Without [`ReadDetails`], so may each until the copy has caught up.
     pub accepts_data_loss: bool,
     pub stop_reason: Option<String>,
     /// Responses omit it, since a link process of release 0.4 cannot decode it.
@@ -137,6 +139,9 @@ pub struct LinkPosition {
     /// Responses omit it too.
     #[tag(2)]
     pub transactions: CopiedTransactions,
+    /// See [`CopyStep::SetOffsetsError`]. Responses omit it too.
+    #[tag(3)]
+    pub offsets_error: Option<String>,
 }
 
 /// Which of a copy's records can be a part of a transaction whose other records the link lacks.
@@ -157,10 +162,12 @@ pub struct SourceCompaction {
     pub tombstone_retention_ms: Option<i64>,
     /// A record of these offsets can have been removed for a later one of them before it was copied.
     pub offsets: Range<i64>,
-    /// See [`ReadDetails::initial_horizon`].
+    /// See [`ReadDetails::initial_horizon`]. An accepted loss of tombstones raises it.
     pub initial_horizon: Option<i64>,
     /// The highest [`ReadDetails::leader_epoch`].
     pub leader_epoch: Option<i32>,
+    /// The operator has accepted the loss of the tombstones that were purged before this time.
+    pub accepted_loss_time_ms: Option<i64>,
 }
 
 #[wire_format]
@@ -232,6 +239,11 @@ pub enum CopyStep {
     /// Raises [`CopiedTransactions::whole_offset`] to the change's `expected_offset`, which can be below
     /// the copy's end. It needs [`READ_DETAILS_PROTOCOL_VERSION`].
     ConfirmTransactions = 3,
+    /// Stores in a link's first partition why its group offsets are not copied, whatever the
+    /// `expected_offset`. It needs [`READ_DETAILS_PROTOCOL_VERSION`].
+    SetOffsetsError {
+        error: Option<String>,
+    } = 4,
 }
 
 #[wire_format]

@@ -163,11 +163,11 @@ impl Cluster {
         *self.last_replay_move.lock()
     }
 
-    /// The ID that Kafka clients see. A cluster keeps it across upgrades.
+    /// The ID that Kafka clients see. A cluster keeps it across upgrades and restores.
     pub fn format_kafka_cluster_id(&self) -> String {
         let (map, cluster_id) = (self.map.load(), &self.config.cluster_id);
         match map.has_unique_id && cluster_id == NodeConfig::DEFAULT_CLUSTER_ID {
-            true => format!("{cluster_id}-{:016x}", map.cluster_uid),
+            true => format!("{cluster_id}-{:016x}", map.get_origin_uid()),
             false => cluster_id.clone(),
         }
     }

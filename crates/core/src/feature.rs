@@ -108,7 +108,7 @@ define_features! {
     PromotionAge since 7,
     /// A restore clears the replay nodes' addresses, and the map names the UID of the last claim.
     RestoreIsolation since 7,
-    /// A new or restored cluster has its UID in Kafka's cluster ID.
+    /// A new cluster has its first UID in Kafka's cluster ID.
     UniqueClusterIds since 7,
     /// A forced recovery repeats a split whose import the child's survivor lacks.
     ReopenedSplits since 7,

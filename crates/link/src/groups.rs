@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use forklog_api::{
-    CopyState, Link, LinkedGroups, LinkedOffset, LinkedPartitionId, matches_any_pattern,
+    CopyChange, CopyState, CopyStep, Link, LinkedGroups, LinkedOffset, LinkedPartitionId,
+    MAX_STOP_REASON_LENGTH, matches_any_pattern,
 };
 use forklog_client::{
     Client, ClientError, Connection, FetchOptions, GroupListing, OffsetQuery, ResponseError,
@@ -258,6 +260,25 @@ pub(crate) async fn follow_groups(clients: &Clients, link: &Link, read: OffsetRe
         sleep(POLL_INTERVAL).await;
     }
     Ok(())
+}
+
+/// Makes the link's status show `error`, or no error.
+pub(crate) async fn set_offsets_error(
+    target: &Client,
+    link: &Link,
+    error: Option<&anyhow::Error>,
+) -> Result<()> {
+    let (_, partition_id) = link.iter_partitions().next().context("the link has no partition")?;
+    let error = error.map(|error| {
+        let text = format!("{error:#}");
+        text[..text.floor_char_boundary(MAX_STOP_REASON_LENGTH)].to_owned()
+    });
+    let step = CopyStep::SetOffsetsError { error };
+    let changes =
+        vec![CopyChange { partition_id, expected_offset: 0, step, batches: Bytes::new() }];
+    let results =
+        execute_link!(target, ChangeCopies { name: link.settings.name.clone(), changes })?;
+    Ok(results.into_iter().try_for_each(|result| result.map(drop))?)
 }
 
 /// Whether a link process has read each partition since the copies were `earlier`. Until then, an

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use crate::administration::{find_link, read_protocol_version};
 use crate::copier::{CopierContext, Leaders, run_copier};
 use crate::cursor::Assignment;
 use crate::error_log::ErrorLog;
-use crate::groups::{OffsetRead, follow_groups};
+use crate::groups::{OffsetRead, follow_groups, set_offsets_error};
 use crate::source_topics::{
     follow_topics, get_tombstone_retention_ms, is_recreated, list_topic_names, read_source_metadata,
 };
@@ -32,6 +33,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(400);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
 const VERSION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The status shows the error of the group offsets after this many consecutive failed rounds.
+const MIN_REPORTED_FAILURE_COUNT: usize = 3;
 
 struct Process {
     context: Arc<CopierContext>,
@@ -78,11 +81,21 @@ pub(crate) async fn run_process(
     let (sender, receiver) = watch::channel(None);
     let topic_step = |link| async move { follow_topics(clients, &link).await.map(drop) };
     let context = &*process.context.clone();
+    let failure_count = &AtomicUsize::new(0);
     let group_step = |link| async move {
         // Below protocol version 7, the target would delete the offsets of a group that the source lacks.
         let is_current = context.accepts_details.load(Relaxed);
         let read = if is_current { OffsetRead::All } else { OffsetRead::Listed };
-        follow_groups(clients, &link, read).await
+        let result = follow_groups(clients, &link, read).await;
+        failure_count
+            .store(result.as_ref().map_or(failure_count.load(Relaxed) + 1, |()| 0), Relaxed);
+        if is_current
+            && (result.is_ok() || failure_count.load(Relaxed) >= MIN_REPORTED_FAILURE_COUNT)
+        {
+            let report = set_offsets_error(&clients.target, &link, result.as_ref().err()).await;
+            return result.and(report);
+        }
+        result
     };
     let transaction_step = |link| async move {
         match context.accepts_details.load(Relaxed) {

@@ -73,8 +73,11 @@ pub(crate) async fn read_source_metadata(
     let metadata = source.describe_topics(&list_topic_names(link)).await;
     let metadata = metadata.context("cannot read the source's metadata")?;
     let (actual, expected) = (metadata.cluster_id, &link.settings.source_cluster_id);
+    // A cluster that has replaced the source stops the partitions, as any recreated topic does.
+    let pairs = link.topics.iter().zip(&metadata.topics);
+    let found = pairs.filter_map(|(topic, found)| Some(is_recreated(topic, found.as_ref().ok()?)));
     ensure!(
-        actual == *expected,
+        actual == *expected || found.min() == Some(true),
         "the source is the cluster {actual}, but the link follows {expected}"
     );
     Ok(metadata.topics)

@@ -8,7 +8,7 @@
 
 **Fix.** A round sends whole groups in requests of about 4 MiB.
 
-**What remains.** One group above 64 MiB still fails. Only the process's log shows that rounds fail.
+**What remains.** One group above 64 MiB still fails. [The status shows that](failing-offset-rounds-only-logged.md).
 
 **Test.** `large_offsets_are_sent_in_several_requests_of_whole_groups`.
 

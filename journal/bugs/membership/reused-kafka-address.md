@@ -22,6 +22,6 @@ that sends another cluster's. An error code would make the client ask that node 
 
 ## A cluster ID for each cluster
 
-The audit of 0.4.0 found that every cluster reported the ID `forklog` by default, which disabled the check of ApiVersions 5. A cluster that forms or is restored with protocol 7 now reports `forklog-` and its UID, unless
+The audit of 0.4.0 found that every cluster reported the ID `forklog` by default, which disabled the check of ApiVersions 5. A cluster that forms with protocol 7 now reports `forklog-` and its first UID, unless
 `cluster_id` has another value. An upgraded cluster keeps its ID, since links and clients have stored it. `test_node_refuses_a_client_of_another_default_cluster` shows it.
-A link from a restored source now stops at the cluster's ID, before it compares the topics' IDs.
+[A restore keeps the ID](../links/restored-source-changes-cluster-id.md).

@@ -6,13 +6,17 @@ use utoipa::ToSchema;
 
 use super::{CopyState, LinkState};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[wire_format]
+#[derive(Clone, Debug, PartialEq, Eq, ToSchema)]
 pub struct LinkStatus {
     pub name: String,
     /// The source's bootstrap servers.
     pub source: String,
     pub state: LinkState,
     pub topics: Vec<LinkedTopicStatus>,
+    /// Why the latest attempts to copy the group offsets have failed.
+    #[tag(1)]
+    pub offsets_error: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -70,7 +70,7 @@ Examples:
     #[command(after_help = "Example:\n  forklog link resume production --accept-data-loss")]
     Resume {
         name: String,
-        /// Skip the records and tombstones that the source deleted before they were copied
+        /// Skip the records and tombstones that the source has deleted so far without their being copied
         #[arg(long = "accept-data-loss")]
         accepts_data_loss: bool,
     },

@@ -68,5 +68,7 @@ pub fn format_status(status: &LinkStatus, lists_partitions: bool) -> String {
         let (index, reason) = (partition.partition, partition.stop_reason.as_ref()?);
         Some(format!("Partition {index} of {} is stopped: {reason}\n", topic.name))
     });
-    format!("{fields}\n{table}\n{}", String::from_iter(reasons))
+    let errors = status.offsets_error.iter();
+    let errors = errors.map(|error| format!("Group offsets are not copied: {error}\n"));
+    format!("{fields}\n{table}\n{}", String::from_iter(reasons.chain(errors)))
 }

@@ -74,7 +74,7 @@ pub struct ClusterMap {
     /// Whether the latest restore has revoked the backup's credentials.
     #[tag(72)]
     pub has_revoking_restore: bool,
-    /// Whether the cluster has formed or was restored with [`Feature::UniqueClusterIds`].
+    /// Whether the cluster has formed with [`Feature::UniqueClusterIds`].
     #[tag(73)]
     pub has_unique_id: bool,
     /// The nodes that are slower than the others, and the main cause for each.

@@ -28,7 +28,6 @@ impl ClusterMap {
         revokes_credentials: bool,
     ) {
         (self.cluster_uid, self.predecessor_uids) = (cluster_uid, predecessor_uids);
-        self.has_unique_id = self.supports(Feature::UniqueClusterIds);
         self.has_revoking_restore = revokes_credentials;
         if revokes_credentials {
             for user in Arc::make_mut(&mut self.users).values_mut() {

@@ -139,14 +139,28 @@ fn check_tombstones(
             details.purged_offset
         ));
     }
-    let (retention_ms, lag_ms) =
-        (find_hole_retention(position, report)?, time_ms - position.complete_time_ms);
+    let accepted_time_ms = position.compaction.accepted_loss_time_ms.unwrap_or(i64::MIN);
+    let lag_ms = time_ms - position.complete_time_ms.max(accepted_time_ms);
+    let retention_ms = find_hole_retention(position, report)?;
     (lag_ms > retention_ms).then(|| {
         format!(
             "the copy was {lag_ms} ms behind a source with delete.retention.ms={retention_ms}, \
              so compaction may have removed tombstones that it lacks"
         )
     })
+}
+
+/// Limits `accepts_data_loss` to the losses that `report` has shown, so that a later one stops the copy.
+fn record_accepted_loss(position: &mut LinkPosition, report: &SourceReport, time_ms: i64) {
+    let Some(details) = report.details.as_ref().filter(|_| position.accepts_data_loss) else {
+        return;
+    };
+    position.accepts_data_loss = false;
+    let compaction = &mut position.compaction;
+    let purged_offset = Some(details.purged_offset).filter(|offset| *offset > 0);
+    compaction.initial_horizon = compaction.initial_horizon.max(purged_offset);
+    compaction.accepted_loss_time_ms = Some(time_ms);
+    compaction.tombstone_retention_ms = details.tombstone_retention_ms;
 }
 
 /// The copy ends at `end_offset` after the append of `report`.
@@ -277,7 +291,8 @@ impl Shard {
         let copy = self.get_copy_state(log_id, time_ms).ok();
         let is_expected = |copy: &CopyState| {
             let CopiedTransactions { end_offset, whole_offset } = copy.position.transactions;
-            let is_applicable = match step {
+            let is_applicable = match &step {
+                CopyStep::SetOffsetsError { error } => copy.position.offsets_error != *error,
                 CopyStep::ConfirmTransactions => whole_offset < end_offset.min(expected_offset),
                 _ => {
                     let is_resume = matches!(step, CopyStep::Resume { .. });
@@ -302,6 +317,7 @@ impl Shard {
                 position.accepts_data_loss = accepts_data_loss;
             }
             CopyStep::ConfirmTransactions => position.transactions.whole_offset = expected_offset,
+            CopyStep::SetOffsetsError { error } => position.offsets_error = error,
             CopyStep::Append(report) => {
                 position.stop_reason = check_recovery(&position, &report)
                     .or_else(|| check_tombstones(&position, &report, expected_offset, time_ms));
@@ -309,6 +325,7 @@ impl Shard {
                 if is_applied {
                     let end_offset = self.append_copies(log_id, batches, time_ms, on_change);
                     record_compaction(&mut position, &report, expected_offset..end_offset);
+                    record_accepted_loss(&mut position, &report, time_ms);
                     if report.details.as_ref().is_some_and(|details| details.has_transactions) {
                         position.transactions.end_offset = end_offset;
                     }

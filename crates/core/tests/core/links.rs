@@ -224,6 +224,43 @@ fn link_stops_only_at_a_purge_beyond_its_end_and_the_horizon_of_its_first_read()
 }
 
 #[test]
+fn link_stops_at_a_purge_after_an_accepted_one_although_it_has_not_caught_up() {
+    for (later_purged_offset, delay_ms, expected) in
+        [(5, 500, true), (6, 0, false), (5, 501, false)]
+    {
+        let mut shard = LinkedShard::new();
+        let apply_read = |shard: &mut LinkedShard, offset, purged_offset| {
+            let mut step = create_read(9, shard.time_ms, 500, true);
+            if let CopyStep::Append(SourceReport { details: Some(details), .. }) = &mut step {
+                (details.initial_horizon, details.purged_offset) = (Some(0), purged_offset);
+            }
+            shard.apply_step(offset, step)
+        };
+        assert_eq!(apply_read(&mut shard, 0, 0), Some(true));
+        shard.time_ms += 1000;
+        assert_eq!(apply_read(&mut shard, 1, 5), Some(false));
+        shard.apply_step(1, CopyStep::Resume { accepts_data_loss: true });
+        assert_eq!(apply_read(&mut shard, 1, 5), Some(true));
+        shard.time_ms += delay_ms;
+        let is_applied = apply_read(&mut shard, 2, later_purged_offset);
+        assert_eq!(is_applied, Some(expected), "{later_purged_offset}, {delay_ms}");
+    }
+}
+
+#[test]
+fn link_takes_a_tombstone_retention_that_was_raised_before_an_accepted_loss() {
+    let mut shard = LinkedShard::new();
+    assert_eq!(shard.apply_step(0, create_read(9, shard.time_ms, 500, true)), Some(true));
+    shard.time_ms += 1000;
+    assert_eq!(shard.apply_step(1, create_read(9, shard.time_ms, 9000, true)), Some(false));
+    shard.apply_step(1, CopyStep::Resume { accepts_data_loss: true });
+    for offset in 1..4 {
+        assert_eq!(shard.apply_step(offset, create_read(9, shard.time_ms, 9000, true)), Some(true));
+        shard.time_ms += 1000;
+    }
+}
+
+#[test]
 fn link_stops_without_its_last_record_if_no_split_explains_the_leader_epoch() {
     for (leader_epoch, lacks_last_record, split_epochs, expected) in [
         (1010, true, Some(vec![1001]), true),

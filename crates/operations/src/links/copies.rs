@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_access::{Direction, LogAccess, Principal};
 use forklog_api::{
-    CopyChange, CopyState, CopyStep, Link, LinkState, LinkedGroups, LinkedPartitionId, SourceReport,
+    CopyChange, CopyState, CopyStep, Link, LinkState, LinkedGroups, LinkedPartitionId,
+    MAX_STOP_REASON_LENGTH, SourceReport,
 };
 use forklog_cluster::protocol::{CommitLinkEntry, GetCopyStates, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, find_group_shard};
@@ -20,7 +21,6 @@ use tokio::time::timeout;
 
 /// Above the time for which a node looks for a shard's leader.
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(4);
-const MAX_STOP_REASON_LENGTH: usize = 500;
 
 fn convert_id(LinkedPartitionId { topic_id, partition }: LinkedPartitionId) -> LogId {
     LogId { owner_id: topic_id, partition }
@@ -110,8 +110,12 @@ fn validate_change(change: &CopyChange) -> Result<(CopyItem, Vec<Bytes>)> {
     }
     let is_valid = match &change.step {
         CopyStep::Append(_) => byte_count == change.batches.len(),
-        CopyStep::Stop { reason } => batches.is_empty() && reason.len() <= MAX_STOP_REASON_LENGTH,
-        CopyStep::Resume { .. } | CopyStep::ConfirmTransactions => batches.is_empty(),
+        CopyStep::Stop { reason } | CopyStep::SetOffsetsError { error: Some(reason) } => {
+            batches.is_empty() && reason.len() <= MAX_STOP_REASON_LENGTH
+        }
+        CopyStep::Resume { .. }
+        | CopyStep::ConfirmTransactions
+        | CopyStep::SetOffsetsError { error: None } => batches.is_empty(),
     };
     if !is_valid {
         return Err(RequestError::invalid_request("the change has excess bytes"));
@@ -148,7 +152,9 @@ pub(super) async fn change_copies(
         }
         let has_details = matches!(
             change.step,
-            CopyStep::Append(SourceReport { details: Some(_), .. }) | CopyStep::ConfirmTransactions
+            CopyStep::Append(SourceReport { details: Some(_), .. })
+                | CopyStep::ConfirmTransactions
+                | CopyStep::SetOffsetsError { .. }
         );
         if has_details && !cluster.supports(Feature::LinkReadDetails) {
             return Err(create_old_map_error());

@@ -70,7 +70,8 @@ fn check_settings(settings: &LinkSettings, link: Option<&Link>) -> Result<()> {
         ))),
         Some(link) if link.settings.source_cluster_id != *source_cluster_id => {
             Err(RequestError::refused(format!(
-                "the link {name} follows the cluster {}, but the source is {source_cluster_id}",
+                "the link {name} follows the cluster {}, but the source is {source_cluster_id}: \
+                 choose another name for its link, or first drop all topics of this one",
                 link.settings.source_cluster_id
             )))
         }

@@ -80,7 +80,7 @@ async fn dispatch_request(
             let class = TrafficClass::Production;
             let mut states = read_copies(cluster, class, partition_ids, READ_TIMEOUT).await;
             for state in states.iter_mut().flatten() {
-                state.position.transactions = Default::default();
+                (state.position.transactions, state.position.offsets_error) = Default::default();
             }
             LinkResponse::GetCopies(states.into_iter().map(|state| Ok(state?)).collect())
         }

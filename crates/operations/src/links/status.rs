@@ -25,15 +25,16 @@ pub(super) async fn describe_link(
     let ids = link.iter_partitions().map(|(_, id)| id).filter(|id| is_selected(*id));
     let ids = Vec::from_iter(ids);
     let is_writable = link.state == LinkState::CutOver;
-    let mut copies = read_copies(
+    let copies = read_copies(
         cluster,
         TrafficClass::Production,
         if is_writable { &[] } else { &ids },
         max_wait,
     )
-    .await
-    .into_iter();
-    let mut ids = ids.iter().peekable();
+    .await;
+    let offsets_error = copies.iter().flatten().find_map(|c| c.position.offsets_error.clone());
+    let offsets_error = offsets_error.filter(|_| link.state == LinkState::Following);
+    let (mut copies, mut ids) = (copies.into_iter(), ids.iter().peekable());
     let topics = link.topics.iter().map(|topic| {
         let topic_ids = std::iter::from_fn(|| ids.next_if(|id| id.topic_id == topic.topic_id));
         let partitions = topic_ids.map(|&LinkedPartitionId { partition, .. }| {
@@ -47,7 +48,7 @@ pub(super) async fn describe_link(
         LinkedTopicStatus::new(topic.source.name.clone(), partitions.collect())
     });
     let (name, source) = (link.settings.name.clone(), link.settings.source_address.clone());
-    LinkStatus { name, source, state: link.state, topics: topics.collect() }
+    LinkStatus { name, source, state: link.state, topics: topics.collect(), offsets_error }
 }
 
 pub(super) async fn get_status(cluster: &Cluster, link: &Link) -> LinkStatus {
@@ -74,7 +75,7 @@ fn find_report_age(map: &ClusterMap, status: &LinkedTopicStatus, now_ms: i64) ->
 }
 
 fn find_problem(map: &ClusterMap, status: &LinkStatus, now_ms: i64) -> Option<String> {
-    let LinkStatus { name, state, topics, .. } = status;
+    let LinkStatus { name, state, topics, offsets_error, .. } = status;
     let partitions = topics.iter().flat_map(|topic| &topic.partitions);
     let stopped_count = partitions.filter(|p| p.stop_reason.is_some()).count();
     let report_age_ms =
@@ -85,7 +86,7 @@ fn find_problem(map: &ClusterMap, status: &LinkStatus, now_ms: i64) -> Option<St
              offsets: see `forklog link status {name}`"
         ))
     } else if report_age_ms <= MAX_REPORT_AGE_MS {
-        None
+        Some(format!("the link {name} copies no group offsets: {}", offsets_error.as_ref()?))
     } else if *state == LinkState::Closed {
         Some(format!("the link {name} is closed: repeat `forklog link cutover {name}`"))
     } else {

@@ -1,0 +1,124 @@
+"""A link that cannot follow its source says why."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+import pytest
+
+from support.backups import back_up_cluster, restore_cluster
+from support.cluster import Cluster
+from support.links import (
+    Link,
+    commit_offsets,
+    create_topic,
+    delete_records,
+    fetch_offset,
+    open_admin,
+    open_link,
+    open_producer,
+    produce_records,
+    read_contents,
+)
+from support.waiting import TIMEOUT_S, wait_until
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_link_stops_after_its_source_is_restored_or_replaced(
+    tmp_path: Path, target: Cluster, name: str, is_restored: bool
+) -> None:
+    directory, topics = tmp_path / "source", [name, f"{name}-other"]
+    with (
+        contextlib.closing(Cluster(tmp_path, {})) as source,
+        open_link(source, target, name) as link,
+    ):
+
+        def create_topics() -> None:
+            source.initialize()
+            for topic in topics:
+                source.create_topic(topic, 1)
+                produce_records(source, topic, 1)
+
+        source.create_nodes(1)
+        source.nodes[1].update_settings(data_dir=directory / "node-1")
+        create_topics()
+        create = ["create", f"--source={source.bootstrap_servers}"]
+        link.run_command(*create, f"--topics={','.join(topics)}")
+        link.start_process()
+        link.wait_for_partitions("end_offset", [1, 1])
+
+        source.stop_nodes([1])
+        if is_restored:
+            restore_cluster(directory, back_up_cluster(directory))
+            source.restart_nodes([1])
+        else:
+            shutil.rmtree(directory)
+            create_topics()
+        link.wait_for_partitions("state", ["stopped", "stopped"])
+        assert all("another ID" in reason for reason in link.list_partitions("stop_reason"))
+
+        target.run_command("topic", "drop", name)
+        create += [f"--topics={name}", "--reuse-name"]
+        if not is_restored:
+            assert "first drop all topics" in link.get_error(*create)
+            link.kill_processes()
+            target.run_command("topic", "drop", topics[1])
+        link.run_command(*create)
+        link.start_process()
+        wait_until(lambda: "following" in link.list_partitions("state"), "the new copy")
+
+
+def test_resume_accepts_no_later_loss(link: Link) -> None:
+    source, name = link.source, link.name
+    create_topic(source, name)
+    produce_records(source, name, 10)
+    link.create()
+    link.start_process()
+    link.wait_for_partitions("end_offset", [10])
+    link.kill_processes()
+    produce_records(source, name, 10)
+    delete_records(source, name, 0, 15)
+    # The open transaction keeps the copy from catching up.
+    producer = open_producer(source, transactional_id=name, transaction_timeout_ms=600_000)
+    producer.init_transactions(TIMEOUT_S)
+    producer.begin_transaction()
+    producer.produce(name, b"open")
+    assert producer.flush(TIMEOUT_S) == 0
+    link.start_process()
+    link.wait_for_partitions("state", ["stopped"])
+    link.run_command("resume", "--accept-data-loss")
+    link.wait_for_partitions("end_offset", [20])
+
+    link.kill_processes()
+    producer.commit_transaction(TIMEOUT_S)
+    produce_records(source, name, 10)
+    wait_until(lambda: (0, 25) in read_contents(source, name), "the transaction's marker")
+    delete_records(source, name, 0, 25)
+    link.start_process()
+    wait_until(
+        lambda: (
+            link.list_partitions("state") == ["stopped"]
+            or (link.list_partitions("end_offset")[0] or 0) > 20
+        ),
+        "the link's next read",
+    )
+    assert "deleted the offsets 20 to 24" in str(link.list_partitions("stop_reason"))
+
+
+def test_status_shows_why_group_offsets_are_not_copied(link: Link) -> None:
+    source, target, name, other_topic = link.source, link.target, link.name, f"{link.name}-other"
+    for topic in (name, other_topic):
+        create_topic(source, topic)
+    produce_records(source, name, 10)
+    link.create(f"--topics={other_topic}")
+    admin = open_admin(source)
+    admin.delete_topics([other_topic])[other_topic].result()
+    commit_offsets(source, name, name, {0: 5})
+    link.start_process()
+    wait_until(lambda: link.run_command("status").get("offsets_error"), "the error", interval_s=0.2)
+    assert "Group offsets are not copied: " in target.run_text_command("link", "status", name)
+    assert any(f"the link {name} " in text for text in target.get_status()["problems"])
+
+    target.run_command("topic", "drop", other_topic)
+    wait_until(lambda: fetch_offset(target, name, name) == 5, "the offset", interval_s=0.2)
+    wait_until(lambda: not link.run_command("status").get("offsets_error"), "the error's removal")
