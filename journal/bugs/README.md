@@ -726,7 +726,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `aiokafka_assignment_never_commits_after_reset` | Open: a regression since 0.4 | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | None |  |
 | A consumer with its own assignment skips records after a restore | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore` |  |
 | `open_transaction_commits_after_recovery` | Open | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | None |  |
-| `restore_counts_recovering_node` | Open | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | [`restore_counts_recovering_node`](../../tests/known_bugs/restore_counts_recovering_node.py) |  |
+| `restore_counts_recovering_node` | Open | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | `restore_counts_recovering_node` |  |
 | `aiokafka_consumer_stalls_beside_leaderless_partition` | Open: a regression since 0.4 | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | None |  |
 | `aiokafka_sends_to_leaderless_partition` | Open: a regression since 0.4 | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | None |  |
 | `kafkajs_second_send_hides_omitted_batch` | Open | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md) | None |  |
