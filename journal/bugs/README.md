@@ -51,6 +51,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [One recursive drop stopped all forks for 10 s](forks/recursive-drop-stalls-controller.md)
 - [A fork by time passed a marker at the topic's start](forks/fork-by-time-passes-marker.md)
 - [A trim during its creation made a rerun skip input](forks/trim-passes-rerun-input.md)
+- [A later trim of the topic refused an exact fork of a fork by time](forks/later-trim-refuses-nested-fork.md)
 
 ## Groups
 
@@ -177,6 +178,9 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A cut-over accepted a group whose input the copy had deleted](links/cutover-skips-deleted-input.md)
 - [A failover used the offset of a trial](links/failover-uses-trial-offset.md)
 - [Group offsets above 64 MiB were never copied](links/large-offsets-never-copied.md)
+- [No status showed that a link copied no group offsets](links/failing-offset-rounds-only-logged.md)
+- [A link showed a restored source as following](links/restored-source-changes-cluster-id.md)
+- [A resumed link accepted later losses until it had caught up](links/resume-accepts-later-losses.md)
 
 ## Membership
 
@@ -256,6 +260,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A forced recovery repeated the producer IDs of a burst](producers/recovery-repeats-producer-id.md)
 - [A librdkafka admin client still waited for a removed controller](producers/admin-client-waits-for-removed-controller.md)
 - [A replica that was rebuilt without the controller grants no map lease](producers/rebuilt-replica-needs-controller.md)
+- [A burst of producer IDs stopped other producers](producers/burst-refuses-producer-ids.md)
 
 ## Promotion
 
@@ -288,6 +293,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [The completion of transactions overwrote, hid or split too much](promotion/finished-transactions-overwrite-conflicts.md)
 - [A repetition guessed whether a transaction had partly entered](promotion/resumed-promotion-counts-earlier-transaction.md)
 - [A resumed promotion stayed split after an append](promotion/resumed-promotion-stays-split-after-append.md)
+- [A conflict went unreported after the coordinator of a transaction's promotion died](promotion/killed-promotion-hides-conflict.md)
+- [A refused request stored a conflict that never existed](promotion/refused-promotion-stores-false-conflict.md)
 
 ## Python
 
@@ -323,7 +330,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A proxy's error counted as a success](python/python-takes-proxy-error-for-success.md)
 - [A Python program that dropped a tree of forks exited with 120](python/python-recursive-drop-fails-exit.md)
 - [A process exited with 0 if only the standard library had read a lost record's error](python/python-forwarded-error-hides-failure.md)
-- [A terminated pool's worker lost its queued records silently](python/terminated-pool-worker.md)
+- [A terminated pool's worker loses its queued records silently (open)](python/terminated-pool-worker.md)
 
 ## Reads
 
@@ -472,7 +479,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A restore did not fence a producer that had started in a burst](restores/untagged-producer-survives-restore.md)
 - [A consumer with its own assignment skips records after a restore (open)](restores/consumer-keeps-offset-across-restore.md)
 - [A drill of a backup from before a restore took production for its successor](restores/drill-takes-sibling-for-successor.md)
-- [A restore counts a recovering replica towards a majority (open)](restores/restore-counts-recovering-node.md)
+- [A restore counted a recovering replica towards a majority](restores/restore-counts-recovering-node.md)
 
 ## Reused names
 
@@ -565,9 +572,9 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 36 | 7 | 2 | 1 |
-| [Later finds](#later-finds) | 115 | 74 | 14 | 26 | 1 |
-| [Other reports](#other-reports), without a script | 16 | 10 | 4 | 2 | 0 |
-| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 20 | 16 | 32 | 13 |
+| [Later finds](#later-finds) | 121 | 87 | 18 | 15 | 1 |
+| [Other reports](#other-reports), without a script | 16 | 10 | 3 | 3 | 0 |
+| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 16 | 33 | 13 |
 
 - A row with several scripts counts once for each. The test of an open bug is an expected failure.
 - A bug is partly fixed if its symptom remains in a case that its entry names.
@@ -631,7 +638,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `usage_omits_current_base` | Fixed | [bases-taken-for-tails](compaction/bases-taken-for-tails.md) | `a_fork_that_alone_holds_the_current_base_is_charged_for_it` | None |
 | `pass_changes_timestamps_for_sarama` | Fixed | [rewritten-batches](compaction/rewritten-batches.md) | `a_base_has_no_batch_that_adds_a_delta_to_a_missing_timestamp` | None |
 | `fast_clock_cuts_fork_by_time` | Fixed | [fast-clock-sets-append-time](forks/fast-clock-sets-append-time.md) | `test_one_fast_clock_does_not_set_the_log_append_time` | None |
-| `fork_by_time_lacks_deleted_key` | Fixed | [fork-by-time-among-removed-records](forks/fork-by-time-among-removed-records.md) | `test_fork_at_a_time_before_a_transactional_tombstone_is_refused`, `test_fork_at_the_time_of_a_compacted_record_that_is_out_of_order_is_refused` | One more tombstone stays, and a timestamp for each base |
+| `fork_by_time_lacks_deleted_key` | Fixed | [fork-by-time-among-removed-records](forks/fork-by-time-among-removed-records.md) | `test_fork_at_a_time_before_a_transactional_tombstone_is_refused`, `test_fork_at_the_time_of_a_compacted_record_that_is_out_of_order_is_refused`, `test_fork_at_a_time_before_a_tombstone_that_release_0_4_has_purged_is_refused` | One more tombstone stays, and a timestamp for each base |
 | `fork_before_retention_is_empty` | Fixed | [fork-by-time-among-removed-records](forks/fork-by-time-among-removed-records.md) | `test_fork_at_a_time_among_deleted_records_is_refused` | A time just before the first record can be refused |
 | `fork_tears_transaction_in_split` | Fixed | [fork-tears-transaction-in-split](forks/fork-tears-transaction-in-split.md) | `test_fork_during_a_split_has_no_record_of_an_open_transaction` | None |
 | `consume_succeeds_without_records` | Fixed | [consume-succeeds-without-records](interfaces/consume-succeeds-without-records.md) | `test_until_end_continues_after_deleted_records_and_fails` | None |
@@ -704,32 +711,22 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `nested_fork_by_time_refused_after_later_trim` | Open: a regression since 0.4 | [fork-by-time-passes-marker](forks/fork-by-time-passes-marker.md) | None |  |
 | `link_misses_recovery_at_source_start` | Open | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | None |  |
 | `cutover_skips_input_of_reset_group` | Open | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | None |  |
 | `branch_starts_at_link_placeholder` | Open: a regression since 0.4 | [failover-skips-copied-records](links/failover-skips-copied-records.md) | None |  |
 | `link_stalls_behind_unavailable_partition` | Open: a regression since 0.4 | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | None |  |
-| `link_follows_restored_source_silently` | Open: a regression since 0.4 | [reused-kafka-address](membership/reused-kafka-address.md) | None |  |
 | `recovery_records_split_twice` | Open: a regression since 0.4 | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | None |  |
-| `agent_exhausts_producer_ids_of_others` | Open: a regression since 0.4 | [agent-delays-production-producer](producers/agent-delays-production-producer.md) | None |  |
-| `sarama_keeps_refused_producer_id` | Open: a regression since 0.4 | [agent-delays-production-producer](producers/agent-delays-production-producer.md) | None |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
 | `rebuilt_replica_needs_controller` | Open: a regression since 0.4 | [rebuilt-replica-needs-controller](producers/rebuilt-replica-needs-controller.md) | [`rebuilt_replica_needs_controller`](../../tests/known_bugs/rebuilt_replica_needs_controller.py) |  |
-| `refused_promotion_stores_false_conflict` | Open: a regression since 0.4 | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | None |  |
-| `pool_terminate_hangs_after_append` | Open: a regression since 0.4 | [terminated-pool-worker](python/terminated-pool-worker.md) | None |  |
-| `pool_loses_records_after_thread_append` | Open | [terminated-pool-worker](python/terminated-pool-worker.md) | None |  |
-| `pool_worker_dies_with_its_forked_child` | Open: a regression since 0.4 | [terminated-pool-worker](python/terminated-pool-worker.md) | None |  |
+| `pool_loses_records_after_thread_append` | Open: two attempts failed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` |  |
 | `first_size_limit_refused` | Open: a regression since 0.4 | [pins-block-production](resources/pins-block-production.md) | None |  |
 | `refusals_name_hidden_forks` | Open: a regression since 0.4 | [pins-block-production](resources/pins-block-production.md) | None |  |
 | `fork_ignores_empty_topic_retention` | Open | [pins-block-production](resources/pins-block-production.md) | None |  |
-| `aiokafka_assignment_never_commits_after_reset` | Open: a regression since 0.4 | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | None |  |
 | A consumer with its own assignment skips records after a restore | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore` |  |
 | `open_transaction_commits_after_recovery` | Open | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | None |  |
-| `restore_counts_recovering_node` | Open | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | `restore_counts_recovering_node` |  |
-| `aiokafka_consumer_stalls_beside_leaderless_partition` | Open: a regression since 0.4 | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | None |  |
-| `aiokafka_sends_to_leaderless_partition` | Open: a regression since 0.4 | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | None |  |
 | `kafkajs_second_send_hides_omitted_batch` | Open | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md) | None |  |
+| `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork` | 16 bytes for each descriptor |
 | `latest_group_rereads_recreated_topic` | Partly fixed: a regression since 0.4; one repeated read remains after a crash or a join | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `only_a_group_that_commits_gets_the_first_offset_again_after_its_members_change` | A confirmed read for each LeaveGroup |
 | `compacted_link_misses_truncation` | Partly fixed: not for a source of release 0.4 | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted` | A recovery that has lost nothing can stop a partition |
 | `large_group_offsets_never_copied` | Partly fixed: not for one group above 64 MiB | [large-offsets-never-copied](links/large-offsets-never-copied.md) | `large_offsets_are_sent_in_several_requests_of_whole_groups` | None |
@@ -739,8 +736,11 @@ The audit, also model-written, read the manual, the tests and the code.
 | `trimmed_transaction_hides_conflict`, `parent_history_hides_conflict` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_continuous_fork_has_not_seen_records_behind_a_deleted_open_transaction`, `test_continuous_fork_has_not_seen_records_behind_a_transaction_before_its_parents_history` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_hides_conflict_with_history` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_narrow_fork_conflicts_with_an_open_transaction_after_a_pass` | 32 bytes in a descriptor, and for each such transaction |
 | After a second slow link, a handover takes 19 s | Partly fixed: not if the same node was demoted in the last 30 s | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `only_slow_link_displaces_a_recovered_node_at_once_unless_it_has_just_had_its_turn` | Not measured |
+| `aiokafka_assignment_never_commits_after_reset` | Partly fixed: a regression since 0.4; only in a group that never had members | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members` | A deleted or empty group is not protected from a former member |
 | `former_member_undoes_reset_after_restart` | Partly fixed: not if the offset is deleted, missing in the backup, set by aiokafka or committed since | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | A confirmed read for such a commit, and 13 bytes for a mark |
+| `restore_counts_recovering_node` | Partly fixed: not for a backup that release 0.4 has made | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | `replica_that_is_catching_up_does_not_count_towards_a_majority` | Such a backup needs `--accept-data-loss`, and release 0.4 cannot read its manifest |
 | `manifest_keeps_dropped_partitions` | Partly fixed: not for a manifest of which a fork has inherited a part | [manifest-keeps-dropped-partitions](security/manifest-keeps-dropped-partitions.md) | `a_dropped_partition_leaves_the_objects_of_a_pinned_manifest` | The pinned history of a dropped topic is copied |
+| `aiokafka_commits_without_expired_batch` | Partly fixed: not for a first batch after an abort, if the coordinator was unavailable too | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_does_not_commit_without_an_expired_batch` | Reads before each commit; an election fails a transaction that takes over 20 s |
 | `split_batch_fails_commit_with_api_version` | Partly fixed: only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch` | None |
 | `pinned_api_version_fails_after_abort` | Partly fixed: a regression since 0.4; only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch` | None |
 | kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Proven unfixable | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
@@ -751,6 +751,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `fork_by_time_passes_marker_at_start` | Fixed | [fork-by-time-passes-marker](forks/fork-by-time-passes-marker.md) | `test_fork_at_a_time_before_a_retained_marker_is_refused`, `test_fork_of_a_fork_at_a_time_among_deleted_records_is_refused` | One lookup |
 | `fork_loses_partitioner_with_topic` | Fixed | [fork-loses-partitioner-with-topic](forks/fork-loses-partitioner-with-topic.md) | `test_keyed_retry_in_a_fork_outlives_the_partitioner_of_its_topic` | Two more commits; new appends must name a partitioner |
 | `insertion_at_start_of_compacted_topic_never_ends` | Fixed | [insertion-into-empty-compacted-fork](forks/insertion-into-empty-compacted-fork.md) | `test_fork_at_the_start_of_a_compacted_partition_takes_an_insertion` | None |
+| A wide rerun could exceed the limit of copied offsets | Fixed | [trim-passes-rerun-input](forks/trim-passes-rerun-input.md) | `unread_inputs_can_exceed_the_limit_of_copied_offsets` | A larger command |
 | An agent's members kept each other in the unresolved scope | Fixed | [agent-members-stay-unresolved](groups/agent-members-stay-unresolved.md) | `members_of_an_agent_leave_the_unresolved_scope_once_their_name_exists` | None |
 | `former_member_cannot_commit_after_election` | Fixed | [former-member-cannot-commit-after-election](groups/former-member-cannot-commit-after-election.md) | `former_member_with_its_own_assignment_commits_after_a_failover` | The rule for former members applies only to aiokafka |
 | `replaced_member_fences_successor` | Fixed | [replaced-member-fences-successor](groups/replaced-member-fences-successor.md) | `replaced_static_member_is_fenced_after_a_failover` | A static member's ID is 41 bytes longer |
@@ -763,14 +764,19 @@ The audit, also model-written, read the manual, the tests and the code.
 | `failover_uses_offset_of_dropped_group` | Fixed | [absent-offsets](links/absent-offsets.md) | `test_failover_uses_no_offset_from_before_a_group_restarted`, `test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped` | A failover needs `--keep-offsets` for such a group |
 | `added_topic_lacks_output_of_copied_offset` | Fixed | [added-topic-lacks-output](links/added-topic-lacks-output.md) | `test_failover_refuses_offsets_whose_outputs_an_added_topic_can_lack` | Such a failover needs `--keep-offsets` |
 | `cutover_accepts_trimmed_group_offset` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | An abandoned group needs `--keep-offsets` |
+| No status showed that a link copied no group offsets | Fixed | [failing-offset-rounds-only-logged](links/failing-offset-rounds-only-logged.md) | `test_status_shows_why_group_offsets_are_not_copied` | One entry for each round |
 | `failover_skips_copied_records` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_failover_starts_a_group_in_each_partition_without_a_copied_offset` | A failover needs the target's group coordinators |
 | `failover_skips_topic_without_offset` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset` | Each round describes the source's active groups |
 | `failover_uses_trial_offset` | Fixed | [failover-uses-trial-offset](links/failover-uses-trial-offset.md) | `test_cutover_refuses_an_offset_that_only_the_target_has` | A group that runs on the copy needs `--keep-offsets` |
+| `link_follows_restored_source_silently` | Fixed | [restored-source-changes-cluster-id](links/restored-source-changes-cluster-id.md) | `test_link_stops_after_its_source_is_restored_or_replaced` | A drill has its original's Kafka cluster ID |
+| A resumed link accepted later losses | Fixed | [resume-accepts-later-losses](links/resume-accepts-later-losses.md) | `test_resume_accepts_no_later_loss` | A copy with holes can stop again while it catches up |
 | A replay node reported a repacked object as missing | Fixed | [repacked-object-reported-missing](object-store/repacked-object-reported-missing.md) | `a_replay_node_reads_a_chunk_that_was_repacked_after_it_was_listed` | None |
 | `restart_loop_stalls_store_move` | Fixed | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | `a_move_allows_each_restart_unless_a_node_is_down_or_has_an_outdated_copy` | `--check` passes during a move |
 | `store_copy_reported_complete` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `a_truncated_object_counts_as_missing` | After a move, the status is `degraded` during a leader's first sweep |
 | `failing_sweep_hides_lost_object` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `failing_sweeps_are_a_problem` | None |
 | `agent_delays_production_producer` | Fixed | [agent-delays-production-producer](producers/agent-delays-production-producer.md) | `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production` | Agents get at most half of a shard's producer IDs |
+| `agent_exhausts_producer_ids_of_others` | Fixed | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `test_burst_of_an_agent_gets_all_its_ids` | A request beyond the limit waits for a later second |
+| `sarama_keeps_refused_producer_id` | Fixed | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `test_burst_of_an_agent_gets_all_its_ids` | A request beyond the limit waits for a later second |
 | A forced recovery repeated the producer IDs of a burst | Fixed | [recovery-repeats-producer-id](producers/recovery-repeats-producer-id.md) | [`test_recovered_producer_ids.py`](../../tests/operations/test_recovered_producer_ids.py) | A shard starts at most 1,152 producers a second |
 | `concurrent_promotions_split_transaction` | Fixed | [concurrent-promotions-split-transaction](promotion/concurrent-promotions-split-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
 | `pass_blocks_promotion_with_history`, `dropped_ancestor_blocks_promotion` | Fixed | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
@@ -778,6 +784,9 @@ The audit, also model-written, read the manual, the tests and the code.
 | `pass_turns_seen_record_into_conflict` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_inherited_record_behind_a_cut_is_no_conflict_after_a_pass` | The cut range is read twice |
 | `earlier_transaction_counts_as_cut` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_earlier_transaction_of_a_cut_producer_is_no_conflict_in_an_edited_parent` | The cut range is read twice |
 | `repeated_promotion_hides_overwritten_conflict` | Fixed | [finished-transactions-overwrite-conflicts](promotion/finished-transactions-overwrite-conflicts.md), [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `each_repetition_reports_the_conflict_that_a_transaction_has_followed` | The repeated report lacks the keys |
+| A conflict went unreported after a promotion's coordinator died, or the parent gained partitions | Fixed | [killed-promotion-hides-conflict](promotion/killed-promotion-hides-conflict.md) | `overwrite_of_a_killed_coordinator_is_reported_although_the_fork_has_later_records`, `conflict_in_a_partition_that_is_added_during_a_split_is_reported` | One more catalog entry for such a promotion |
+| A dry run did not say that a request would finish a split transaction | Fixed | [killed-promotion-hides-conflict](promotion/killed-promotion-hides-conflict.md) | `dry_run_tells_that_a_request_finishes_a_split_transaction` | None |
+| `refused_promotion_stores_false_conflict` | Fixed | [refused-promotion-stores-false-conflict](promotion/refused-promotion-stores-false-conflict.md) | `refused_concurrent_request_is_no_conflict` | None |
 | `resumed_promotion_counts_earlier_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `resumed_promotion_overwrites_nothing_for_the_transaction_of_an_earlier_one` | One more query of the catalog for each promotion |
 | `promotion_overwrites_without_split_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `resumed_promotion_overwrites_nothing_for_the_transaction_of_an_earlier_one` | One more query of the catalog for each promotion |
 | `retried_promotion_splits_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
@@ -786,6 +795,8 @@ The audit, also model-written, read the manual, the tests and the code.
 | A refused `Fork.drop()` hid the records that it had discarded | Fixed | [python-refused-drop-hides-records](python/python-refused-drop-hides-records.md) | `test_refused_drop_keeps_the_failures_of_its_fork` | None |
 | `python_replay_hides_recreation` | Fixed | [python-replay-hides-recreation](python/python-replay-hides-recreation.md) | `test_replay_does_not_end_at_the_end_of_a_recreated_topic` | One request |
 | `python_append_ignores_proxy_error` | Fixed | [python-takes-proxy-error-for-success](python/python-takes-proxy-error-for-success.md) | `test_response_of_a_proxy_is_no_success` | None |
+| `pool_terminate_hangs_after_append` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_terminates_a_worker_that_holds_the_interpreter_lock` | A terminated pool's worker loses its queued records again |
+| `pool_worker_dies_with_its_forked_child` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | None: the handler is gone | A terminated pool's worker loses its queued records again |
 | `diff_after_promotion_invents_records` | Fixed | [diff-after-promotion-invents-records](reads/diff-after-promotion-invents-records.md) | `test_continuous_fork_equals_its_busy_parent_after_a_promotion` | 8 bytes in each prefix |
 | `query_join_of_subqueries_times_out` | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `joins_on_moved_expressions_have_an_index` | A join can copy its rows |
 | Subqueries with `NATURAL` or `json_type` exceeded the memory limit | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `natural_join_of_named_aggregates_is_split`, `subquery_with_json_type_keeps_no_valid_document` | None |
@@ -809,9 +820,11 @@ The audit, also model-written, read the manual, the tests and the code.
 | `recovery_keeps_branch_connection` | Fixed | [recovery-keeps-branch-connection](security/recovery-keeps-branch-connection.md) | `test_recovery_closes_the_connections_of_a_branch` | None |
 | `security_files_lost_after_power_loss` | Fixed | [security-init-syncs-no-directory](security/security-init-syncs-no-directory.md) | [`test_durable_files.py`](../../tests/security/test_durable_files.py) | A few syncs |
 | The simulator's workload left a topic behind | Fixed | [workload-leaves-a-topic](testing/workload-leaves-a-topic.md) | None: seed 714192 | None |
-| `aiokafka_commits_without_expired_batch` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_producer_is_told_of_no_partition_without_a_leader` | The producer waits for a leader |
+| `aiokafka_consumer_stalls_beside_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
+| `aiokafka_sends_to_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `corrupt_batch_is_missing_from_commit` | Fixed | [commit-lacks-corrupt-batch](transactions/commit-lacks-corrupt-batch.md) | `test_batch_that_is_damaged_in_transit_is_repeated` | A batch that is always corrupt is retried |
 | `kafkajs_commits_without_moved_partition` | Fixed | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit; an election fails a transaction of several partitions |
+| After an abort, a reconnection made kafkajs commit keyed records twice | Fixed | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a reconnection fails a transaction in a topic with several partitions |
 | `kafkajs_stops_after_abort_and_lost_response` | Fixed | [kafkajs-stops-after-lost-response](transactions/kafkajs-stops-after-lost-response.md) | `test_lost_response_after_an_abort_fails_no_transaction` | None |
 | `recovery_repeats_transaction_epoch` | Fixed | [recovery-repeats-epoch](transactions/recovery-repeats-epoch.md) | `first_epoch_after_a_forced_recovery_takes_a_new_producer_id` | Not measured |
 
@@ -830,7 +843,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | The manual contradicted itself, its help texts or its defaults in 43 places | Partly fixed: its entry has the state of each | [manual-contradictions](testing/manual-contradictions.md) | None | None |
 | A trim during its creation made a rerun skip input | Fixed | [trim-passes-rerun-input](forks/trim-passes-rerun-input.md) | `rerun_has_its_input_without_a_copied_offset_or_is_refused` | One offset for each partition in the command |
 | `consume --until-end` succeeded after a recreation | Fixed | [consume-ends-on-recreated-topic](interfaces/consume-ends-on-recreated-topic.md) | `test_recreation_before_the_first_fetch_fails_the_command` | None |
-| A terminated pool's worker lost its queued records | Partly fixed: not if it handles signals itself, or appends only outside its main thread | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_terminated_workers_deliver_or_print_their_records` | `terminate()` waits for the queued records |
+| A terminated pool's worker loses its queued records | Open: two attempts failed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` |  |
 | Python exited with 0 if only the standard library had read a lost record's error | Fixed | [python-forwarded-error-hides-failure](python/python-forwarded-error-hides-failure.md) | `test_unseen_failure_sets_the_exit_status` | An error that asyncio only returns gives the status 120 |
 | A read of a chunk from a peer had 5 s | Partly fixed: not behind many short responses | [chunk-read-times-out-on-slow-link](replication/chunk-read-times-out-on-slow-link.md) | `a_chunk_may_outlast_the_call_timeout` | None |
 | A pause was reported as stalled I/O | Fixed | [pause-counts-as-stalled-io](replication/pause-counts-as-stalled-io.md) | `only_a_slow_operation_is_a_stall` | None |
@@ -904,7 +917,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Without a controller voter, kafka-python and aiokafka stall | Open | [aiokafka-needs-controller](reads/aiokafka-needs-controller.md) | [`aiokafka_needs_controller_voter`](../../tests/known_bugs/aiokafka_needs_controller_voter.py) |  |
 | Written forks of 2,000 partitions exceed a small node's limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_forks_exceed_memory`](../../tests/known_bugs/wide_forks_exceed_memory.py) |  |
 | A corrupt checkpoint stops a one-node cluster | Partly fixed: not if the node stops before it has found the damage | [one-node-loses-checkpoint](replication/one-node-loses-checkpoint.md) | `only_node_writes_its_corrupt_checkpoints_again` | The encoding holds the replication thread |
-| A follower whose reserve is taken stays full | Fixed | [pins-block-production](resources/pins-block-production.md) | `follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage` | Until its installation, a forced recovery from that follower lacks the freed chunks |
+| A follower whose reserve is taken stays full | Open: its fix was undone | [pins-block-production](resources/pins-block-production.md) | `follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage` |  |
 | With two live nodes, a clock that was ahead pauses retention | Partly fixed: each change of leader restarts the wait | [fast-clock-pauses-retention](replication/fast-clock-pauses-retention.md) | `records_that_a_fast_clock_has_dated_expire_and_never_early` | One lookup for each log and pass |
 | A promotion without limits never ends while new keys arrive | Partly fixed: the report has the limits to send | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | [`new_keys_restart_promotion_check`](../../tests/known_bugs/new_keys_restart_promotion_check.py) | Not measured |
 | A static member that has moved to another fork is fenced | Fixed | [moved-member-keeps-fork-scope](groups/moved-member-keeps-fork-scope.md) | `member_leaves_the_scope_with_which_it_shares_no_fork` | The member gives up its partitions once |
