@@ -9,7 +9,7 @@ use forklog_kafka::protocol::ResponseError;
 pub const MAX_NAMED_FORK_COUNT: u32 = 5;
 
 /// Returns a remark in parentheses, or nothing.
-pub fn describe_largest_forks(usages: &[ForkUsage]) -> String {
+fn describe_largest_forks(usages: &[ForkUsage]) -> String {
     match Vec::from_iter(usages.iter().map(|usage| usage.name.as_str())).join(", ") {
         names if names.is_empty() => names,
         names => format!(" (largest first: {names})"),
@@ -22,7 +22,8 @@ pub fn explain_disk_use(disk: &DiskReport, largest_forks: &[ForkUsage]) -> Strin
         return "forks hold at most 1% of it; shorten retention or add space".into();
     }
     format!(
-        "forks hold {} of its {} MiB{}; drop forks, shorten retention or add space",
+        "forks hold {} of its {} MiB{}; drop forks (see `forklog fork usage`), shorten retention \
+         or add space",
         disk.fork_held_bytes.div_ceil(1 << 20),
         disk.limit_bytes.div_ceil(1 << 20),
         describe_largest_forks(largest_forks)
@@ -83,10 +84,8 @@ pub fn check_replica_capacity(
         .or(full_replicas().nth(tolerated_count))
     {
         Some(node_id) => {
-            let largest_forks = cluster.gossip.largest_forks.load();
-            // An agent may not learn the names of the others' forks.
-            let named_forks = if class == TrafficClass::Fork { &[] } else { &largest_forks[..] };
-            let cause = explain_disk_use(&view.live_nodes[node_id].disk, named_forks);
+            // The producer may not be allowed to see the forks' names.
+            let cause = explain_disk_use(&view.live_nodes[node_id].disk, &[]);
             let message = format!("the disk of node {node_id} is full: {cause}");
             Err(RequestError::new(ResponseError::KafkaStorageError, message))
         }

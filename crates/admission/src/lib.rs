@@ -17,7 +17,7 @@ pub use self::backlog::ReplayBacklogs;
 pub use self::call_meter::CallMeter;
 pub use self::capacity::{
     MAX_NAMED_FORK_COUNT, check_fork_memory, check_replica_capacity, create_pin_budget_error,
-    describe_largest_forks, explain_disk_use,
+    explain_disk_use,
 };
 pub use self::memory::{
     ByteBudget, BytePermit, CacheUsage, Component, ConnectionMemory, ElasticCaches,

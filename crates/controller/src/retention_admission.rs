@@ -1,19 +1,13 @@
 //! Refuses a topic or a higher retention that would fit on the disks only without what forks pin.
 //! No fork is dropped to make room, so production would be refused once it had filled the rest.
 
-use forklog_admission::{MAX_NAMED_FORK_COUNT, describe_largest_forks};
 use forklog_cluster::protocol::DiskForecast;
 use forklog_cluster::{DiskReport, RequestError, Result};
-use forklog_core::catalog::{CatalogCommand, ClusterMap, ForkScope, TopicConfig};
+use forklog_core::catalog::{CatalogCommand, ClusterMap, TopicConfig};
 use forklog_core::{NodeId, TopicId};
 use forklog_kafka::protocol::ResponseError;
-use tokio::time::timeout;
 
 use crate::controller::Controller;
-use crate::usage::list_usage;
-
-/// The refusal names no fork if their measurement takes longer.
-const MEASUREMENT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// A topic as a command leaves it.
 struct ChangedTopic<'a> {
@@ -37,7 +31,11 @@ fn find_changed_topic<'a>(
             (None, *partition_count, config)
         }
         CatalogCommand::AlterTopic { topic_id, config, .. } => {
-            (Some(*topic_id), map.get_topic_by_id(*topic_id)?.placement.partition_count, config)
+            let topic = map.get_topic_by_id(*topic_id)?;
+            if !config.is_retention_raised(&topic.config) {
+                return None;
+            }
+            (Some(*topic_id), topic.placement.partition_count, config)
         }
         CatalogCommand::AddPartitions { topic_id, partition_count, .. } => {
             (Some(*topic_id), *partition_count, &map.get_topic_by_id(*topic_id)?.config)
@@ -98,7 +96,7 @@ impl<'a> NodeSpace<'a> {
             let limit_bytes = self.estimate_present_limit(topic_id).unwrap_or(0);
             let retained_bytes = get_retained_bytes(topic_id);
             configured_bytes += limit_bytes.saturating_sub(retained_bytes.unwrap_or(0));
-            // A node forecasts only the topics that have records.
+            // The forecast can be older than the topic.
             forecast_bytes += if retained_bytes.is_none() { limit_bytes } else { 0 };
         }
         let estimates = [configured_bytes, forecast_bytes];
@@ -127,21 +125,14 @@ impl Controller {
         )
     }
 
-    pub(crate) async fn admit_retention(&self, command: &CatalogCommand) -> Result<()> {
+    /// The error names no fork, since the principal may not be allowed to see it.
+    pub(crate) fn admit_retention(&self, command: &CatalogCommand) -> Result<()> {
         let Some((node_id, pin_bytes)) = self.find_pinned_node(command) else { return Ok(()) };
-        let usages = list_usage(
-            &self.replica,
-            self.usage.clone(),
-            ForkScope::All,
-            None,
-            MAX_NAMED_FORK_COUNT,
-        );
-        let usages = timeout(MEASUREMENT_TIMEOUT, usages).await.ok().and_then(Result::ok);
         let message = format!(
             "this retention fits on the disk of node {node_id} only without the {} MiB that forks \
-             pin or can pin{}. Drop forks, choose a lower retention, or add disk space",
+             pin or can pin. Drop forks (see `forklog fork usage`), choose a lower retention, or \
+             add disk space",
             pin_bytes.div_ceil(1 << 20),
-            describe_largest_forks(&usages.unwrap_or_default()),
         );
         Err(RequestError::new(ResponseError::PolicyViolation, message))
     }

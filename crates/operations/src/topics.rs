@@ -153,12 +153,7 @@ pub async fn create_topic(
 
 /// Whether a limit of `config` is below that of `earlier`, and none is above.
 fn is_retention_lowered(earlier: &TopicConfig, config: &TopicConfig) -> bool {
-    let get_limits = |config: &TopicConfig| {
-        let time_limit = config.get_retention_ms().unwrap_or(i64::MAX);
-        (time_limit, config.get_retention_bytes().unwrap_or(u64::MAX))
-    };
-    let (earlier, limits) = (get_limits(earlier), get_limits(config));
-    limits != earlier && limits.0 <= earlier.0 && limits.1 <= earlier.1
+    earlier.is_retention_raised(config) && !config.is_retention_raised(earlier)
 }
 
 /// With `is_incremental`, configs that are not named keep their values.

@@ -52,6 +52,7 @@ struct ShardSample {
     held_bytes: u64,
     /// The other batches that no segment has yet.
     unsealed_tail_bytes: u64,
+    incomplete_base_bytes: u64,
     catalog_index: u64,
     topics: Vec<TopicSample>,
 }
@@ -85,6 +86,7 @@ fn sample_shard(shard: &Shard, map: &ClusterMap) -> ShardSample {
         unsealed_bytes,
         held_bytes,
         unsealed_tail_bytes,
+        incomplete_base_bytes: shard.count_incomplete_base_bytes(),
         catalog_index,
         topics,
     }
@@ -99,18 +101,23 @@ struct DiskMeter {
     excess_bytes: u64,
     /// The forecast's `held_bytes` omit these.
     unsealed_tail_bytes: u64,
+    incomplete_base_bytes: u64,
 }
 
 impl DiskMeter {
     fn add_samples(
         &mut self,
         samples: &[(ShardId, ShardSample)],
+        map: &ClusterMap,
         directory: &DirectorySize,
         forked_ids: &[TopicId],
     ) {
         self.unsealed_tail_bytes = samples.iter().map(|(_, s)| s.unsealed_tail_bytes).sum();
+        self.incomplete_base_bytes = samples.iter().map(|(_, s)| s.incomplete_base_bytes).sum();
         let previous_counts = std::mem::take(&mut self.appended_bytes);
-        self.topics.values_mut().for_each(|usage| (usage.retained_bytes, usage.log_count) = (0, 0));
+        for usage in self.topics.values_mut() {
+            (usage.retained_bytes, usage.log_count, usage.partition_count) = (0, 0, 0);
+        }
         for (shard_id, sample) in samples {
             for &TopicSample { topic_id, log_count, retained_bytes, appended_bytes } in
                 &sample.topics
@@ -129,7 +136,15 @@ impl DiskMeter {
                 self.appended_bytes.insert(key, appended_bytes);
             }
         }
-        self.topics.retain(|_, usage| usage.log_count > 0);
+        for topic in map.iter_topics().filter(|topic| topic.config.get_retention_bytes().is_some())
+        {
+            let partitions = samples.iter().flat_map(|&(shard_id, _)| {
+                map.shard_table.iter_partitions(topic.placement, shard_id, 0..u32::MAX)
+            });
+            let usage = self.topics.entry(topic.placement.root_id).or_default();
+            usage.partition_count = partitions.count() as u64;
+        }
+        self.topics.retain(|_, usage| usage.log_count > 0 || usage.partition_count > 0);
     }
 
     /// Also returns the used bytes.
@@ -144,7 +159,7 @@ impl DiskMeter {
         let sample = move |machine: &mut ShardMachine| sample_shard(&machine.shard, &sampled_map);
         let submitted_bytes = service.files.submitted_bytes.load(Ordering::Relaxed);
         let samples = service.access_local_shards(sample).await;
-        self.add_samples(&samples, directory, forked_ids);
+        self.add_samples(&samples, &map, directory, forked_ids);
         let (router, now) = (&service.router, Instant::now());
         let (mut used_bytes, mut held_bytes) = (router.sum_statistic(|host| &host.wal_bytes), 0);
         let unsealed_bytes: u64 = samples.iter().map(|(_, sample)| sample.unsealed_bytes).sum();
@@ -229,10 +244,12 @@ fn publish_report(
     service.cluster.gossip.report_changed.notify_one();
 }
 
-/// Whether only the copies of pending splits exhaust the pin budget. Their end frees as much space.
-async fn is_exhausted_by_splits(
+/// Whether only the copies of pending splits and of compaction passes exhaust the pin budget. Their
+/// end frees as much space.
+async fn is_exhausted_by_copies(
     service: &ShardService,
     forecast: &DiskForecast,
+    incomplete_base_bytes: u64,
     forked_ids: &[TopicId],
 ) -> bool {
     let (map, mut forecast) = (service.cluster.map.load_full(), forecast.clone());
@@ -240,6 +257,8 @@ async fn is_exhausted_by_splits(
     if forecast.free_bytes <= LOW_SPACE_FACTOR * get_reserve_bytes(forecast.limit_bytes) {
         return false;
     }
+    forecast.free_bytes += incomplete_base_bytes;
+    forecast.held_bytes = forecast.held_bytes.saturating_sub(incomplete_base_bytes);
     for (parent_id, split) in &map.topology.pending_splits {
         if service.router.get_status().contains_key(parent_id) {
             forecast.free_bytes +=
@@ -338,7 +357,13 @@ pub(crate) async fn measure_disk(service: Arc<ShardService>) {
                 let byte_counts = (used_bytes, meter.unsealed_tail_bytes);
                 publish_report(&service, &forecast, byte_counts, &trend, &forked_ids.load());
                 if !service.disk_report.load().is_over_fork_budget
-                    || is_exhausted_by_splits(&service, &forecast, &forked_ids.load_full()).await
+                    || is_exhausted_by_copies(
+                        &service,
+                        &forecast,
+                        meter.incomplete_base_bytes,
+                        &forked_ids.load_full(),
+                    )
+                    .await
                 {
                     meter.excess_bytes = 0;
                 }

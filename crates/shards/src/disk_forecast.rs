@@ -46,6 +46,8 @@ struct PeakSize {
 pub(crate) struct TopicUsage {
     pub retained_bytes: u64,
     pub log_count: u64,
+    /// With those that have no log yet. It is counted only for a topic with `retention.bytes`.
+    pub partition_count: u64,
     /// Since this node started.
     pub appended_bytes: u64,
     recent_rate: RateMeter,
@@ -90,12 +92,13 @@ impl TopicUsage {
             let rate = self.sustained_rate.measure_rate(now, self.appended_bytes, window);
             (rate * retention.as_secs_f64()) as u64
         });
-        let bytes_by_size =
-            config.get_retention_bytes().map(|bytes| bytes.saturating_mul(self.log_count));
-        let limits = [
-            bytes_by_time.filter(|&bytes| bytes > 0),
-            bytes_by_size.filter(|&bytes| bytes <= limit_bytes),
-        ];
+        // If the limits of all partitions exceed the disk, those of the written ones still count.
+        let bytes_by_size = config.get_retention_bytes().and_then(|bytes| {
+            let log_counts = [self.partition_count.max(self.log_count), self.log_count];
+            let sizes = log_counts.map(|log_count| bytes.saturating_mul(log_count));
+            sizes.into_iter().find(|&bytes| bytes <= limit_bytes)
+        });
+        let limits = [bytes_by_time.filter(|&bytes| bytes > 0), bytes_by_size];
         limits.into_iter().flatten().min().map_or(self.retained_bytes, |bytes| {
             let undeleted_bytes = (recent_rate * DELETION_DELAY.as_secs_f64()) as u64;
             (bytes.min(limit_bytes) + undeleted_bytes).max(self.retained_bytes)

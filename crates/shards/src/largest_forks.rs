@@ -1,4 +1,4 @@
-//! Keeps the names of the largest forks at hand, so that the refusal of an append needs no controller.
+//! Keeps the names of the largest forks at hand, for an administrator's status without the controller.
 
 use std::sync::Arc;
 use std::time::Duration;

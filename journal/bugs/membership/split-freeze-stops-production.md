@@ -38,3 +38,17 @@ Abandoning a split above some number of tails was rejected: a cluster with many 
 
 **Expected failure.** The script took 6 GB, and now has 120 forks instead of 500, on nodes of 1 GiB. In one run with 228,840 tails, moved partitions waited 4.4 s and commits 5.1 s, against 0.2 and 0.4 s in its control.
 A scenario with a few thousand tails and slow simulated links did not show the delay, for an unknown reason.
+
+## A forced recovery recorded an announced split twice
+
+**Found by** a model-written tester: `recovery_records_split_twice`. It was a regression of the announcements.
+
+**Symptom.** After `cluster recover`, the groups that had stayed in a split's parent got `NOT_COORDINATOR` for good, while the status was healthy.
+
+**Cause.** A lagging catalog adopts the map of the recovering node, which had the announced split in its table. `FinishSplit` then added it again, so the table counted more splits than the parent.
+
+**Fix.** The catalog adopts that map without its announced splits. Only protocol version 7 has any, so older entries replay as before.
+
+**Test.** `recovery_from_a_map_with_an_announced_split_records_the_split_once`.
+
+**Cost.** One copy of the map for each recovery.

@@ -6,19 +6,30 @@
 
 **Cause.** The pin budget was checked only at a fork's creation.
 
-**Fix.** The controller refuses a new topic, a higher retention or further partitions if the full retention of all topics would fit on a node only without what forks pin or can pin, and names the largest forks.
+**Fix.** The controller refuses a new topic, a higher retention or further partitions if the full retention of all topics would fit on a node only without what forks pin or can pin.
 `retention.bytes` counts in full. A higher `retention.ms` scales what the topic retains. Limits that exceed the disk even without forks are accepted as before, since they say nothing about the need.
 
-While a disk is short of space, the status and the refusal of an append name the node, what forks hold there, and the five largest forks. Each node fetches those names before its disk is full, so the refusal needs no controller.
-An agent's refusal has no names, and a status only those that its principal can see.
+While a disk is short of space, the status names the node, what forks hold there, and the five largest forks that its principal can see.
 
 **What remains.** Ingest can rise after a fork was admitted, and a node can receive a lost node's replicas. The disk then cannot hold both production's retention and the fork's prefix. A server can only refuse appends, delete
 records within their retention, or take from a fork what it has shown and acknowledged. It refuses. No admission prevents this, except one that refuses every fork of a topic without `retention.bytes`, since no rate is bounded.
 `severed_fork_leaves_space_for_ingest_that_rises_later` stays an expected failure.
 
-**Tests.** `retention_that_fits_only_without_a_fork_is_refused`, `status_and_refusal_name_the_fork_that_fills_the_disk`.
+**Tests.** `retention_that_fits_only_without_a_fork_is_refused`, `only_the_status_names_the_fork_that_fills_the_disk`.
 
 **Cost.** While forks hold space on a disk that is short of it, a node measures all forks every 15 s. Not measured.
+
+## What a test of the fix found
+
+A model-written tester found these three. The first two were regressions.
+
+| Script | Symptom and cause | Fix | Test |
+| --- | --- | --- | --- |
+| `refusals_name_hidden_forks` | The refusals of a topic and of an append told a service the names of others' forks. They checked the traffic class, or nothing. | Neither names a fork. Both refer to `forklog fork usage`, which filters by principal. | The two above |
+| `first_size_limit_refused` | A topic's first `retention.bytes`, or one lowered from above the disk's size, was refused as growth. The estimate of the earlier limit was the present size. | A change that raises neither limit is admitted. | `lower_retention_is_accepted_although_it_fits_only_without_a_fork` |
+| `fork_ignores_empty_topic_retention` | With the second topic created before the fork and still empty, the fork was admitted, and production stopped later. A node forecast only partitions with records, also in 0.4.0. | `retention.bytes` counts for all of a node's partitions. If that sum exceeds the disk, the written ones count, as before. | `fork_leaves_space_for_the_retention_of_partitions_without_records` |
+
+The last fix has a cost: an empty topic's `retention.bytes` now takes the forks' headroom, so it can refuse forks and stop continuous ones, as the topic's first records would have.
 
 ## A follower without its reserve
 

@@ -11,3 +11,17 @@
 **Test.** `copies_of_a_split_stop_no_continuous_fork`.
 
 **Cost.** New forks and appends to forks are still refused while the copies take the headroom.
+
+## A compaction's pending base
+
+**Found by** reading the code for the same mistake.
+
+**Symptom.** A pass over a large compacted topic stopped the continuous forks of another topic for good.
+
+**Cause.** The base that it writes took the forks' headroom, and counted as held by forks, although its completion frees the input.
+
+**Fix.** Appends do not count towards a stop while the budget would have room without the incomplete bases, under the same condition as for a split's copies.
+
+**Test.** `a_pending_base_stops_no_continuous_fork`.
+
+**Cost.** Not measured. For the seconds between a pass's completion and the deletion of its input, appends count again, as they do while retention's deletions are pending.

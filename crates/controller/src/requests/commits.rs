@@ -38,7 +38,7 @@ impl Controller {
         if matches!(command, CatalogCommand::Audited { .. }) {
             return Err(RequestError::not_leader("the node's cluster map is outdated; retry"));
         }
-        self.admit_retention(&command).await?;
+        self.admit_retention(&command)?;
         if !new_forks.is_empty() {
             self.pin_budget.admit_forks(cluster, new_forks)?;
             self.quotas.admit_creation(cluster, &self.admission, new_forks)?;

@@ -181,7 +181,8 @@ impl Catalog {
         for fork_id in shadowed.copied().collect::<Vec<_>>() {
             self.drop_fork(fork_id);
         }
-        self.map = map;
+        // `map` is a node's. `FinishSplit` would add an announced split a second time.
+        self.map = Arc::new(map.without_announced_splits());
         self.convert_tombstones();
         self.get_map_mut();
         self.recount_quota_usages();

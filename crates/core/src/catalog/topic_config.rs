@@ -66,6 +66,20 @@ impl TopicConfig {
         self.retention_bytes.filter(|_| self.has_retention())?.try_into().ok()
     }
 
+    /// `retention.ms` and `retention.bytes`. An absent limit is the highest value.
+    fn get_retention_limits(&self) -> (i64, u64) {
+        (
+            self.get_retention_ms().unwrap_or(i64::MAX),
+            self.get_retention_bytes().unwrap_or(u64::MAX),
+        )
+    }
+
+    /// Whether `retention.ms` or `retention.bytes` is higher than in `earlier`.
+    pub fn is_retention_raised(&self, earlier: &Self) -> bool {
+        let (limits, earlier) = (self.get_retention_limits(), earlier.get_retention_limits());
+        limits.0 > earlier.0 || limits.1 > earlier.1
+    }
+
     /// Returns `None` if local copies stay for as long as the topic retains their records.
     pub fn get_local_retention_ms(&self, node: &NodeConfig) -> Option<i64> {
         Some(self.local_retention_ms.unwrap_or(node.local_retention_ms)).filter(|&limit| limit >= 0)

@@ -246,6 +246,17 @@ impl Shard {
             + base_log_id.map_or(0, |id| self.count_pending_bytes_from(id, log.start_offset))
     }
 
+    /// The bytes that no object holds of the bases that compaction passes are writing or have abandoned.
+    pub fn count_incomplete_base_bytes(&self) -> u64 {
+        let log_ids = (self.iter_compactions())
+            .filter_map(|(log_id, state)| state.pending?.get_log_id(log_id.partition));
+        let count_bytes = |log_id| {
+            self.count_pending_bytes_from(log_id, 0)
+                + self.get_log(log_id).map_or(0, |log| log.count_unsealed_bytes())
+        };
+        log_ids.map(count_bytes).sum()
+    }
+
     fn count_pending_bytes_from(&self, log_id: LogId, start_offset: i64) -> u64 {
         let offset = match self.objects.fence.epoch {
             0 => Some(0),

@@ -202,6 +202,23 @@ fn recovery_of_an_empty_catalog_continues_above_the_ids_of_a_restored_cluster() 
 }
 
 #[test]
+fn recovery_from_a_map_with_an_announced_split_records_the_split_once() {
+    use forklog_core::membership::TopologyCommand::{FinishSplit, StartSplit};
+
+    let (mut cluster, parent_id) = (Cluster::new(), 0);
+    cluster.commit(CatalogCommand::RaiseProtocolVersion { version: 7 }).unwrap();
+    cluster.create_topic("orders", 8);
+    cluster.commit(CatalogCommand::Topology(StartSplit { parent_id, first_partition: 0 })).unwrap();
+    let (seen_index, map) = (cluster.catalog.get_index(), cluster.catalog.get_map());
+    let split = map.topology.pending_splits[&parent_id];
+    let map = map.with_announced_split(parent_id, split).unwrap().into();
+    let mut recovered = Cluster::new();
+    recovered.commit(CatalogCommand::SkipLostEntries { seen_index, map }).unwrap();
+    recovered.commit(CatalogCommand::Topology(FinishSplit { parent_id, split })).unwrap();
+    assert_eq!(recovered.catalog.get_map().shard_table.get_splits(parent_id), [split]);
+}
+
+#[test]
 fn log_gets_no_epoch_of_a_live_log_or_of_its_predecessor_after_the_ids_wrap() {
     const EPOCH_COUNT: u64 = 1 << 30;
     let mut cluster = Cluster::new();

@@ -81,6 +81,30 @@ fn a_pass_yields_while_the_store_takes_no_upload() {
 }
 
 #[test]
+fn a_pending_base_stops_no_continuous_fork() {
+    run_scenario_with(&create_limited_settings(), async |scenario| {
+        scenario.client.create_topic("table", 1, &[]).await?;
+        scenario.append_distinct_keys("table", 0..21_000).await?;
+        scenario.append_records(TOPIC, 0..10_000).await?;
+        sleep(Duration::from_secs(5)).await;
+        scenario.create_continuous_fork(FORK, TOPIC).await?;
+        scenario.enable_compaction("table").await?;
+        let node = scenario.cluster.get_node(1);
+        let wait_for_exhaustion = async {
+            while !node.get_cluster_status().await?.problems.concat().contains("pin budget") {
+                sleep(Duration::from_millis(10)).await;
+            }
+            anyhow::Ok(())
+        };
+        timeout(TIMEOUT, wait_for_exhaustion).await??;
+        scenario.append_records(TOPIC, 10_000..12_400).await?;
+        scenario.cluster.wait_until_healthy().await?;
+        scenario.append_records(TOPIC, 12_400..12_410).await?;
+        scenario.check_records(FORK, 0..12_410).await
+    });
+}
+
+#[test]
 fn a_split_that_does_not_fit_is_abandoned_and_can_be_repeated() {
     run_scenario_with(&create_limited_settings(), async |scenario| {
         scenario.append_distinct_keys(TOPIC, 0..RECORD_COUNT).await?;

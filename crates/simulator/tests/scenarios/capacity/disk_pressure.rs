@@ -249,7 +249,7 @@ fn severed_fork_leaves_space_for_ingest_that_rises_later() {
 }
 
 #[test]
-fn status_and_refusal_name_the_fork_that_fills_the_disk() {
+fn only_the_status_names_the_fork_that_fills_the_disk() {
     run_with_disk_limit(async |scenario| {
         let list_problems = async || {
             let problems = scenario.cluster.get_node(1).get_cluster_status().await?.problems;
@@ -263,7 +263,10 @@ fn status_and_refusal_name_the_fork_that_fills_the_disk() {
             Ok(())
         };
         let error = format!("{:#}", run_under_load(scenario, 60, watch_status).await.unwrap_err());
-        ensure!(error.contains("is full: forks hold") && error.contains(FORK), "{error}");
+        ensure!(
+            error.contains("is full: forks hold") && !error.contains("largest first"),
+            "{error}"
+        );
         ensure!(has_warning.get(), "no status has named {FORK} before the disk was full");
         // Retention would free some space now and then.
         scenario.set_topic_config("retention.ms", -1).await?;
@@ -286,7 +289,7 @@ fn retention_that_fits_only_without_a_fork_is_refused() {
         };
         let check_refusal = |result: Result<()>| {
             let error = result.unwrap_err().to_string();
-            assert!(error.contains("only without") && error.contains(FORK), "{error}");
+            assert!(error.contains("only without") && !error.contains("largest first"), "{error}");
         };
         run_under_load(scenario, 13, async |_| Ok(())).await?;
         sleep(Duration::from_secs(5)).await;
@@ -303,6 +306,36 @@ fn retention_that_fits_only_without_a_fork_is_refused() {
         scenario.client.delete_topic(FORK).await?;
         wait_until(TIMEOUT, async || create_topic("second", 1_000_000).await).await
     });
+}
+
+#[test]
+fn lower_retention_is_accepted_although_it_fits_only_without_a_fork() {
+    run_with_disk_limit(async |scenario| {
+        run_under_load(scenario, 13, async |_| Ok(())).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        for retention_bytes in [3_000_000, 1 << 40, 3_000_000] {
+            sleep(Duration::from_secs(5)).await;
+            scenario.set_topic_config("retention.bytes", retention_bytes).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn fork_leaves_space_for_the_retention_of_partitions_without_records() {
+    for (partition_count, record_count) in [(1, 0), (4, 1)] {
+        run_with_disk_limit(async |scenario| {
+            let configs = [("retention.bytes".into(), (2_000_000 / partition_count).to_string())];
+            scenario.client.create_topic("sensors", partition_count, &configs).await?;
+            scenario.append_records("sensors", 0..record_count).await?;
+            run_under_load(scenario, 13, async |_| Ok(())).await?;
+            sleep(Duration::from_secs(5)).await;
+            let error = scenario.create_fork(FORK, TOPIC).await.unwrap_err();
+            ensure!(error.to_string().contains("pin budget"), "{error}");
+            scenario.client.delete_topic("sensors").await?;
+            wait_until(TIMEOUT, async || scenario.create_fork(FORK, TOPIC).await).await
+        });
+    }
 }
 
 #[test]
