@@ -11,9 +11,16 @@
 
 While a disk is short of space, the status names the node, what forks hold there, and the five largest forks that its principal can see.
 
-**What remains.** Ingest can rise after a fork was admitted, and a node can receive a lost node's replicas. The disk then cannot hold both production's retention and the fork's prefix. A server can only refuse appends, delete
-records within their retention, or take from a fork what it has shown and acknowledged. It refuses. No admission prevents this, except one that refuses every fork of a topic without `retention.bytes`, since no rate is bounded.
-`severed_fork_leaves_space_for_ingest_that_rises_later` stays an expected failure.
+**What remains.** The bug is open for rising ingest, for a topic without `retention.bytes` or with a limit above the disk, which is accepted unchecked, and for a node that receives a lost node's replicas.
+The disk then cannot hold both production's retention and the fork's prefix, and appends are refused. `severed_fork_leaves_space_for_ingest_that_rises_later` stays an expected failure.
+
+**A rejected proof.** The argument was that a server can only refuse appends, delete records within their retention, or take from a fork what it has shown, and that no admission prevents this, except one that
+refuses every fork of a topic without `retention.bytes`. A model-written tester rejected it:
+
+- `fork_ignores_empty_topic_retention` stopped production with `retention.bytes` on all topics, and an admission prevents that.
+- The exception is itself a fix by refusal, so this is a choice of cost and no impossibility. It is also too narrow: any other topic without a size limit can fill the disk.
+- It says nothing about a received replica. Its size is known before the move, so the controller could delay the move, or the admission could keep room for one lost node. Neither is built.
+- It holds only for an unbounded rate into a topic without `retention.bytes`, after a fork was admitted.
 
 **Tests.** `retention_that_fits_only_without_a_fork_is_refused`, `only_the_status_names_the_fork_that_fills_the_disk`.
 
@@ -28,6 +35,9 @@ A model-written tester found these three. The first two were regressions.
 | `refusals_name_hidden_forks` | The refusals of a topic and of an append told a service the names of others' forks. They checked the traffic class, or nothing. | Neither names a fork. Both refer to `forklog fork usage`, which filters by principal. | The two above |
 | `first_size_limit_refused` | A topic's first `retention.bytes`, or one lowered from above the disk's size, was refused as growth. The estimate of the earlier limit was the present size. | A change that raises neither limit is admitted. | `lower_retention_is_accepted_although_it_fits_only_without_a_fork` |
 | `fork_ignores_empty_topic_retention` | With the second topic created before the fork and still empty, the fork was admitted, and production stopped later. A node forecast only partitions with records, also in 0.4.0. | `retention.bytes` counts for all of a node's partitions. If that sum exceeds the disk, the written ones count, as before. | `fork_leaves_space_for_the_retention_of_partitions_without_records` |
+
+librdkafka, Java, kafka-python, aiokafka and kafkajs all report the `POLICY_VIOLATION` of CreateTopics, AlterConfigs and CreatePartitions at once. Two leads are open, each seen once:
+`validate_only` accepts a topic that the real request refuses, and a new topic's `retention.bytes` counts in full even with a `retention.ms` of 1 s.
 
 The last fix has a cost: an empty topic's `retention.bytes` now takes the forks' headroom, so it can refuse forks and stop continuous ones, as the topic's first records would have.
 
