@@ -6,7 +6,7 @@ import queue
 import socket
 import subprocess
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import pytest
@@ -306,3 +306,50 @@ class TestMovedLeader:
         values = [value for _, _, value, _ in read_contents(cluster, name).values()]
         expected_counts = [len(partitions)] if results == ["ok", "ok"] else [0, len(partitions)]
         assert values.count(b"second") in expected_counts, results
+
+
+@pytest.mark.parametrize(
+    "has_earlier_batch",
+    # The loss needs the new leader's answer before kafkajs's first retry.
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=False, reason="docs/known-issues.md")),
+    ],
+)
+class TestSecondSend:
+    @pytest.fixture
+    def cluster(self, tmp_path: Path) -> Iterator[Cluster]:
+        with run_cluster(tmp_path, ["initial_shard_count=4"], node_count=4) as cluster:
+            yield cluster
+
+    def test_second_send_hides_no_omitted_batch(
+        self, cluster: Cluster, name: str, run_steps: RunSteps, has_earlier_batch: bool
+    ) -> None:
+        """The leader moves between two transactions, so all stored batches are of one term."""
+
+        def format_send(value: str, partitions: Iterable[int]) -> str:
+            messages = [{"key": "key", "value": value, "partition": index} for index in partitions]
+            return f"transaction.send({{ topic, messages: {json.dumps(messages)} }})"
+
+        def get_leader_ids() -> dict[int, int]:
+            partitions = wait_until(lambda: raw.list_known_partitions(name), "the partitions")
+            return {item.partition_index: item.leader_id for item in partitions}
+
+        cluster.create_topic(name, 4)
+        cluster.wait_until_healthy()
+        with contextlib.closing(RawClient(cluster)) as raw:
+            request = FindCoordinatorRequest(version=3, key=name, key_type=1)
+            coordinator_id = retry_request(lambda: raw.connect_node().call(request)).node_id
+            leader_ids = get_leader_ids()
+            moved = max(leader_ids, key=lambda index: leader_ids[index] != coordinator_id)
+            for index in leader_ids:
+                if has_earlier_batch or index != moved:
+                    run_steps("begin()", format_send("first", [index]), "transaction.commit()")
+            cluster.run_command("cluster", "drain", str(leader_ids[moved]))
+            wait_until(lambda: leader_ids[moved] not in get_leader_ids().values(), "the handover")
+        sends = [format_send(value, leader_ids) for value in ["second", "third"]]
+        results = run_steps("begin()", *sends, "transaction.commit()")
+        start_producer(cluster, name)
+        contents = read_contents(cluster, name).items()
+        partitions = {index for (index, _), fields in contents if b"second" in fields}
+        assert partitions == set(leader_ids) or (not partitions and results[-1] != "ok"), results

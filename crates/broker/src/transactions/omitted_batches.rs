@@ -2,8 +2,8 @@
 //!
 //! kafkajs omits a batch only from a send to several nodes, whose partition has a new leader by the retry.
 //! No node need have seen that batch. But its partition was added, and so it either has no batch in
-//! the transaction, or got its first one from an earlier leader. The same holds for a batch that aiokafka
-//! has failed while its partition had no leader, unless a later batch shows the gap.
+//! the transaction, or got its first one from an earlier leader, or through another node than the
+//! producer's previous one. aiokafka fails a batch only while its partition has no leader.
 
 use std::collections::{BTreeMap, BTreeSet};
 

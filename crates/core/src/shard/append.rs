@@ -247,6 +247,7 @@ impl Shard {
         if header.is_transactional {
             self.check_open_transaction(item, &header)?;
             self.confirm_session(item, produced)?;
+            self.record_node_change(item, produced);
         }
         if item.is_lookup() {
             let appended = self.look_up_batch(item.log_id, produced)?;

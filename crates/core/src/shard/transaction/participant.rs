@@ -8,6 +8,7 @@ use forklog_kafka::records::{BatchHeader, GAP_TIMESTAMP, StoredBatch, create_mar
 use super::aborts::LastAbort;
 use super::{Outcome, Participant, Transaction, TransactionId};
 use crate::shard::append::create_batch;
+use crate::shard::producer::ProducedBatch;
 use crate::shard::{
     AppendError, AppendItem, Appended, FollowedLogs, SessionId, Shard, ShardOutput,
 };
@@ -40,6 +41,9 @@ pub struct OpenTransaction {
     /// That batch has a timeout, and skips sequences after an abort. Any other gap is refused.
     #[tag(192)]
     has_gap: bool,
+    /// See [`Shard::record_node_change`].
+    #[tag(193)]
+    has_changed_node: bool,
 }
 
 impl OpenTransaction {
@@ -60,7 +64,8 @@ impl Shard {
     }
 
     /// Whether the open transaction `id` has a batch in the log and no expired one, unless the log is
-    /// dropped. With `requires_one_term`, its first batch must be of `term` of this shard.
+    /// dropped. With `requires_one_term`, its first batch must be of `term` of this shard, and
+    /// through the node of the producer's previous batch.
     pub fn has_transaction_batch(
         &self,
         (log_id, id): (LogId, TransactionId),
@@ -72,7 +77,7 @@ impl Shard {
                 open.first_leadership.is_some_and(|first| first != (self.shard_id, term as i32));
             open.transaction.id == id
                 && open.first_offset.is_some()
-                && !(requires_one_term && has_new_leader)
+                && !(requires_one_term && (has_new_leader || open.has_changed_node))
                 && !open.may_lack_expired_batch(has_new_leader, now_ms)
         };
         self.is_closed(log_id.owner_id)
@@ -131,6 +136,7 @@ impl Shard {
                 first_leadership: None,
                 batch_timeout_ms: None,
                 has_gap: false,
+                has_changed_node: false,
             };
             self.transactions.open.insert(key, open);
         }
@@ -224,6 +230,20 @@ impl Shard {
                 == (header.producer_epoch, item.transaction_key_digest)
         };
         open.filter(is_match).map(drop).ok_or(AppendError::NoOpenTransaction)
+    }
+
+    /// With [`AppendItem::presumes_session`], records that another node has answered the producer's
+    /// previous batch. The client can have sent that node one more, and omitted it from the retry.
+    pub(in crate::shard) fn record_node_change(
+        &mut self,
+        item: &AppendItem,
+        produced: ProducedBatch,
+    ) {
+        let log = self.get_log(item.log_id).filter(|_| item.presumes_session);
+        if log.is_some_and(|log| log.get_state().producers.has_changed_node(produced)) {
+            let open = self.transactions.open.get_mut(&(item.log_id, produced.header.producer_id));
+            open.expect("the transaction is open").has_changed_node = true;
+        }
     }
 
     /// Fails for the retry of a batch that an earlier transaction has stored, and may have aborted.
