@@ -481,10 +481,9 @@ impl GroupStore {
         }
         self.is_restored_uid_changed = true;
         // Members can have joined an idle group after the backup.
-        let groups = self
-            .groups
-            .iter()
-            .filter(|(_, group)| group.has_members() || (marks_offsets && group.has_had_members()));
+        let groups = self.groups.iter().filter(|(_, group)| {
+            group.has_members() || (marks_offsets && !group.header.protocol_type.is_empty())
+        });
         for key in Vec::from_iter(groups.map(|(key, _)| key.clone())) {
             self.mark_changed(&key);
             self.update_group(&key, |group| {

@@ -119,10 +119,6 @@ impl StoredGroup {
                 || self.consumers.values().any(is_subscribed))
     }
 
-    pub(crate) fn has_had_members(&self) -> bool {
-        !self.header.protocol_type.is_empty()
-    }
-
     pub(crate) fn record_deletion(&mut self, topic_id: u64, name: &str) {
         // A repetition can follow the removal of the topic's offsets.
         let has_committed = self.offsets.iter_partitions(topic_id).next().is_some()

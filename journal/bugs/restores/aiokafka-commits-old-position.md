@@ -15,11 +15,9 @@ partition refused the client for good (`former_member_cannot_commit`, by a model
 
 From protocol 7, an offset has a mark if a client other than aiokafka has set it without a generation, or if a restore has found it in a group that has had members.
 aiokafka's commit without a generation cannot replace it on a connection that has not fetched the group's offsets. The next accepted commit clears the mark.
-The mark counts only in a group that has had members. It first counted in any, so a consumer with its own assignment could never commit after a reset and a restart of the nodes
-(`aiokafka_assignment_never_commits_after_reset`, by a model-written tester; `aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members`).
 A mark for the whole group was rejected by reasoning: another library that commits other partitions would refuse aiokafka after each reconnection.
 
-**What remains** needs that lost connection too. The offset has no mark if it was deleted, if the backup lacks it, if aiokafka has reset it, or if a member has committed since the reset. A group that was deleted, or was left without any offset, has no record of its members.
+**What remains** needs that lost connection too. The offset has no mark if it was deleted, if the backup lacks it, if aiokafka has reset it, or if a member has committed since the reset.
 The commit then equals that of an aiokafka consumer with its own assignment after a reconnection. Refusing both would stop such a consumer for good, since it never fetches its offsets again.
 
 Two wider rules were not built. Refusing all such commits after a restore until a member has joined also refuses the reset with a stock tool, just when it is needed.
@@ -28,6 +26,12 @@ Refusing by client ID and host refuses an admin client that has its library's de
 **Tests.** `test_running_aiokafka_member_continues_from_the_restored_offset`, `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection`, `former_member_on_a_new_connection_replaces_no_reset_or_restored_offset` and `test_replay_node_remembers_that_its_client_has_lost_its_membership`.
 
 **Cost.** An evicted aiokafka member gets the records since its last commit again. A former aiokafka member that assigns its own partitions at explicit offsets must fetch the group's offsets before it commits.
-So must an aiokafka consumer with its own assignment whose first commit after a reset is on a new connection, if its group has had members. Its commits on such a connection take a confirmed read, and a mark takes 13 bytes on disk. Not measured.
+So must an aiokafka consumer with its own assignment whose first commit after a reset is on a new connection. Its commits on such a connection take a confirmed read, and a mark takes 13 bytes on disk. Not measured.
 
 The rule first applied to all clients, which [refused their own assignments](../groups/former-member-cannot-commit-after-election.md).
+
+**Open:** `aiokafka_assignment_never_commits_after_reset`, by a model-written tester. A consumer with its own assignment fetches a reset offset, and reconnects before its first commit. All its commits then fail, since it never fetches again.
+`aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members` shows it, and is expected to fail.
+
+**Failed attempt.** The mark counted only in a group that has had members. But the store forgets a group that its members leave without offsets, so such a member undid a reset again, which skips records.
+Storing aiokafka's fetch with the mark should fix both, and needs a new command. That was not built.

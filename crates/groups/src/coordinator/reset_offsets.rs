@@ -28,8 +28,7 @@ pub(super) async fn check_reset_offsets<B: GroupBackend>(
     if !is_aiokafka_commit(context) || context.connection_flags.has_fetched_offsets(&key.group_id) {
         return Ok(());
     }
-    let group = shard.read_group(key.clone()).await?.group;
-    let Some(group) = group.filter(|group| group.has_had_members()) else { return Ok(()) };
+    let Some(group) = shard.read_group(key.clone()).await?.group else { return Ok(()) };
     for (topic, resolution) in request.topics.iter().zip(resolutions) {
         let Ok(Some(log)) = resolution else { continue };
         for partition in &topic.partitions {

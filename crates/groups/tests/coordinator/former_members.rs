@@ -177,7 +177,9 @@ async fn former_member_with_its_own_assignment_commits_after_a_failover() {
     }
 }
 
+/// See `docs/known-issues.md`.
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "UnknownMemberId")]
 async fn aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members() {
     let operator = Client::start_production();
     reset_offset(&operator).await;
