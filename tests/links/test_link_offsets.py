@@ -1,7 +1,9 @@
 """The group offsets that a link keeps, raises and reports as conflicts."""
 
+import contextlib
+
 import pytest
-from confluent_kafka import TopicPartition
+from confluent_kafka import Consumer, TopicPartition
 
 from support.cluster import Cluster
 from support.links import (
@@ -157,8 +159,8 @@ def test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped(lin
     admin = open_admin(source)
     for deletion in admin.delete_consumer_groups([dropped_id, moved_id]).values():
         deletion.result()
-    # The second round has begun after the deletions, and follows all commits of the first.
-    for offset in (1, 2):
+    # The second round has begun after the deletions, and the third follows all its commits.
+    for offset in (1, 2, 3):
         commit_offsets(source, name, name, {0: offset})
         wait_for_offset(link, name, offset)
     error = link.get_error("cutover", "--accept-data-loss")
@@ -169,7 +171,10 @@ def test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped(lin
     assert offsets == [None, 4]
 
 
-def test_cutover_refuses_a_group_whose_input_only_the_source_still_has(link: Link) -> None:
+@pytest.mark.parametrize("source_start", [0, 4])
+def test_cutover_refuses_a_group_whose_input_only_the_source_still_has(
+    link: Link, source_start: int
+) -> None:
     source, name = link.source, link.name
     create_topic(source, name)
     produce_records(source, name, 10)
@@ -177,6 +182,7 @@ def test_cutover_refuses_a_group_whose_input_only_the_source_still_has(link: Lin
     link.create()
     link.start_process()
     link.wait_for_equal_contents()
+    delete_records(source, name, 0, source_start)
     delete_records(link.target, name, 0, 6)
     assert f'["{name}"] have not read offsets' in link.get_error("cutover")
     link.run_command("cutover", f"--keep-offsets={name}")
@@ -194,6 +200,18 @@ def test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset(
     with open_consumer(source, name) as consumer:
         consumer.subscribe([name])
         wait_until(lambda: consumer.poll(0.1) or consumer.assignment(), "an assignment")
-        wait_for_offset(link, name, 0)
+        admin = open_admin(link.target)
+
+        def has_placeholder() -> bool:
+            return name in [group.group_id for group in admin.list_consumer_groups().result().valid]
+
+        wait_until(has_placeholder, "the placeholder", interval_s=0.2)
+    assert fetch_offset(link.target, name, name) is None
+    branch = link.target.run_command(
+        "branch", "create", f"{name}-trial", f"--topics={name}", f"--copy-groups={name}"
+    )
+    config = branch["kafka_config"] | {"group.id": name}
+    with contextlib.closing(Consumer(config)) as consumer:
+        assert consumer.committed([TopicPartition(name, 0)], TIMEOUT_S)[0].offset < 0
     link.run_command("cutover", *options)
     assert [fetch_offset(link.target, name, name, index) for index in (0, 1)] == [expected] * 2

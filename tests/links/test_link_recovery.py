@@ -4,10 +4,13 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
+
 from support.cluster import Cluster, run_cluster
-from support.links import create_topic, open_link, produce_records, read_contents
+from support.links import create_topic, open_link, open_producer, produce_records, read_contents
+from support.recovery import choose_shard_majority, recover_shards
 from support.releases import get_release_binary
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 
 PARTITIONS = range(3)
 
@@ -25,12 +28,7 @@ def test_paused_link_stops_after_a_forced_recovery_of_its_source(
         link.create()
         source.wait_until_healthy()
         # The link reads the replay node, which keeps its connections if the controller is intact.
-        status = source.get_status()
-        voter_ids = set(status["controller_replicas"])
-        shards = (set(shard["replicas"]) for shard in status["shards"])
-        replica_ids = max(shards, key=lambda node_ids: len(node_ids - voter_ids))
-        lost_ids = sorted(replica_ids - voter_ids)[:2]
-        [survivor_id] = replica_ids.difference(lost_ids)
+        lost_ids, survivor_id = choose_shard_majority(source)
         source.kill_nodes([survivor_id])
         produce_records(source, name, 10, PARTITIONS)
         process = link.start_process()
@@ -40,14 +38,7 @@ def test_paused_link_stops_after_a_forced_recovery_of_its_source(
         time.sleep(1)
         source.kill_nodes(lost_ids)
         source.start_nodes([survivor_id])
-        options = [f"--lost-nodes={lost_ids[0]},{lost_ids[1]}", "--accept-data-loss"]
-        options += [f"--survivors={i}" for i in source.storage_nodes if i not in lost_ids]
-
-        def try_recovery() -> bool:
-            result = source.attempt_command("cluster", "recover", *options, node_ids=[survivor_id])
-            return result.returncode == 0
-
-        wait_until(try_recovery, "the recovery", interval_s=0.5)
+        recover_shards(source, lost_ids, survivor_id)
         produce_records(source, name, 30, PARTITIONS)
         contents = read_contents(source, name)
         states = [
@@ -112,3 +103,38 @@ def test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted(
         link.start_process()
         link.wait_for_partitions("state", ["stopped"])
         assert "forced recovery" in link.list_partitions("stop_reason")[0]
+
+
+@pytest.mark.parametrize("release", [None, "0.4"])
+def test_unavailable_shard_of_the_source_stops_only_its_own_partitions(
+    tmp_path: Path, target: Cluster, name: str, release: str | None
+) -> None:
+    binary, partitions = release and get_release_binary(release), range(6)
+    settings = [f"initial_shard_count={len(partitions)}"]
+    with (
+        run_cluster(tmp_path, settings, binary=binary, node_count=6) as source,
+        open_link(source, target, name) as link,
+    ):
+        create_topic(source, name, len(partitions))
+        source.wait_until_healthy()
+        # The marker of a transaction is a hole.
+        producer = open_producer(source, transactional_id=name)
+        producer.init_transactions(TIMEOUT_S)
+        producer.begin_transaction()
+        for partition in partitions:
+            producer.produce(name, b"aborted", partition=partition)
+        assert producer.flush(TIMEOUT_S) == 0
+        producer.abort_transaction(TIMEOUT_S)
+        produce_records(source, name, 1, partitions)
+        link.create()
+        lost_ids, _ = choose_shard_majority(source)
+        shards = source.get_status()["shards"]
+        available_count = sum(not set(shard["replicas"]).issuperset(lost_ids) for shard in shards)
+        assert available_count > 0
+        source.kill_nodes(lost_ids)
+        link.start_process()
+
+        def has_available_partitions() -> bool:
+            return link.list_partitions("end_offset").count(3) >= available_count
+
+        wait_until(has_available_partitions, "the available partitions", interval_s=0.2)

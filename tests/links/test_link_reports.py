@@ -3,11 +3,12 @@
 import contextlib
 import re
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from confluent_kafka.admin import ConfigResource
 
-from support.cluster import Cluster
+from support.cluster import Cluster, run_cluster
 from support.links import (
     Link,
     create_topic,
@@ -18,6 +19,7 @@ from support.links import (
     read_contents,
 )
 from support.proxy import KafkaProxy
+from support.releases import get_release_binary
 from support.tcp_proxy import Link as ProxyLink
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -82,10 +84,7 @@ def test_local_retention_outlasts_a_change_of_the_source_policy(link: Link) -> N
     assert read_config("retention.ms") == "7200000"
 
 
-@pytest.mark.parametrize("later_policy", ["compact", "delete"])
-def test_partition_stops_if_the_source_has_purged_a_key_with_new_configs(
-    link: Link, later_policy: str
-) -> None:
+def check_stop_after_purge(link: Link, later_policy: str) -> None:
     create_topic(link.source, link.name)
     write_keys(link, ("deleted", "1"), ("kept", "1"))
     link.create()
@@ -99,6 +98,23 @@ def test_partition_stops_if_the_source_has_purged_a_key_with_new_configs(
     link.start_process()
     link.wait_for_partitions("state", ["stopped"])
     assert "tombstones" in link.list_partitions("stop_reason")[0]
+
+
+@pytest.mark.parametrize("later_policy", ["compact", "delete"])
+def test_partition_stops_if_the_source_has_purged_a_key_with_new_configs(
+    link: Link, later_policy: str
+) -> None:
+    check_stop_after_purge(link, later_policy)
+
+
+def test_partition_stops_by_the_new_configs_of_a_source_that_reports_no_purge(
+    tmp_path: Path, target: Cluster, name: str
+) -> None:
+    with (
+        run_cluster(tmp_path, binary=get_release_binary("0.4"), node_count=1) as source,
+        open_link(source, target, name) as link,
+    ):
+        check_stop_after_purge(link, "compact")
 
 
 @pytest.mark.parametrize("later_policy", ["compact", "delete"])

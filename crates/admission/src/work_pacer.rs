@@ -84,6 +84,7 @@ impl ForkWork {
             | RecoverCluster { .. } => Self::CatalogChange,
             // These ask every shard, or walk many forks on the controller's thread.
             DescribeTopic { .. }
+            | DescribePartitions { .. }
             | DescribeFork { .. }
             | DiffContent(_)
             | QueryRecords(_)

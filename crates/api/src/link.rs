@@ -327,6 +327,11 @@ pub enum LinkRequest {
         name: String,
         group_ids: Vec<String>,
     } = 9,
+    /// For a failover: turns the placeholders of `group_ids` into copied offsets. The link must be closed.
+    ActivatePlaceholders {
+        name: String,
+        group_ids: Vec<String>,
+    } = 20,
 }
 
 /// Each variant answers the [`LinkRequest`] variant of the same name.
@@ -344,4 +349,5 @@ pub enum LinkResponse {
     ChangeCopies(Vec<Result<bool, AdminError>>) = 7,
     CopyOffsets(Vec<String>) = 8,
     ListAbsentGroups(Vec<String>) = 9,
+    ActivatePlaceholders(()) = 20,
 }

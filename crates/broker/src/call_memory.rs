@@ -37,6 +37,7 @@ pub(crate) fn estimate_admin_bytes(request: &AdminRequest) -> usize {
         DiffContent(request) => request.max_bytes as usize,
         DiffFork(request) => request.max_bytes as usize,
         DescribeTopic { .. }
+        | DescribePartitions { .. }
         | DescribeFork { .. }
         | GetForkUsage { .. }
         | GetGroupLag { .. }

@@ -20,11 +20,13 @@ pub fn find_participant_shard(map: &ClusterMap, participant: &Participant) -> Op
 
 pub fn get_transaction_error_code(error: TransactionError) -> ResponseError {
     match error {
-        TransactionError::UnknownProducer => ResponseError::InvalidProducerIdMapping,
+        // librdkafka can abort after this code, but not after INVALID_TXN_STATE.
+        TransactionError::UnknownProducer | TransactionError::Recovered => {
+            ResponseError::InvalidProducerIdMapping
+        }
         TransactionError::Fenced => ResponseError::InvalidProducerEpoch,
         TransactionError::NoTransaction
         | TransactionError::OtherOutcome
-        | TransactionError::Recovered
         | TransactionError::RefusedBatch => ResponseError::InvalidTxnState,
         TransactionError::Unconfirmed { .. } | TransactionError::NoProducerId => {
             ResponseError::CoordinatorLoadInProgress

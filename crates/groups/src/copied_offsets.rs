@@ -8,8 +8,9 @@ use crate::{CommittedOffset, GroupCommand, GroupKey, GroupStore, PartitionId};
 const COPIED_EPOCH: i32 = i32::MIN;
 /// Marks a copied offset of a topic in which the source no longer shows its group an offset.
 const ABSENT_EPOCH: i32 = i32::MIN + 1;
-/// Marks the offset for a failover of a group that consumes a topic without an offset.
-const PLACEHOLDER_EPOCH: i32 = i32::MIN + 2;
+/// Marks the offset for a failover of a group that consumes a topic without an offset. Only
+/// this module reads such an offset.
+pub(crate) const PLACEHOLDER_EPOCH: i32 = i32::MIN + 2;
 
 impl CommittedOffset {
     pub fn create_copy(offset: i64, metadata: String, is_placeholder: bool) -> Self {
@@ -20,6 +21,10 @@ impl CommittedOffset {
     /// The epoch that clients see.
     pub(crate) fn get_visible_epoch(&self) -> i32 {
         if self.is_copy() { -1 } else { self.leader_epoch }
+    }
+
+    pub(crate) fn is_placeholder(&self) -> bool {
+        self.leader_epoch == PLACEHOLDER_EPOCH
     }
 
     fn is_copy(&self) -> bool {
@@ -49,11 +54,11 @@ impl GroupStore {
         let listed_topic_ids = BTreeSet::from_iter(offsets.keys().map(|id| id.topic_id));
         let (mut has_conflict, mut partitions) = (false, Vec::new());
         if let Some(group) = self.get_group(&key) {
-            for (id, offset) in group.iter_offsets().filter(|(id, _)| is_linked(id)) {
+            for (id, offset) in group.offsets.iter_offsets().filter(|(id, _)| is_linked(id)) {
                 let stored = group.offsets.get_offset(id);
                 let is_clients = stored.as_ref().is_some_and(|stored| !stored.is_copy());
                 let is_deletable = !is_clients && listed_topic_ids.contains(&id.topic_id);
-                if stored.as_ref().is_some_and(|stored| stored.leader_epoch == PLACEHOLDER_EPOCH) {
+                if stored.as_ref().is_some_and(CommittedOffset::is_placeholder) {
                     let is_obsolete = (is_final || is_deletable) && !offsets.contains_key(&id);
                     partitions.extend(is_obsolete.then_some(id));
                 } else if keeps_absent_offsets && !offsets.contains_key(&id) && !is_deletable {
@@ -78,11 +83,25 @@ impl GroupStore {
         has_conflict
     }
 
+    /// Turns the placeholders that a production group has in `topic_ids`, which ascend, into copied offsets.
+    pub fn activate_placeholders(&mut self, group_id: String, topic_ids: &[u64], now_ms: i64) {
+        let key = GroupKey { namespace: String::new(), group_id };
+        let Some(group) = self.get_group(&key) else { return };
+        let offsets = Vec::from_iter(group.offsets.iter_offsets().filter_map(|(id, _)| {
+            topic_ids.binary_search(&id.topic_id).ok()?;
+            let stored = group.offsets.get_offset(id).filter(CommittedOffset::is_placeholder)?;
+            Some((id, CommittedOffset { leader_epoch: COPIED_EPOCH, ..stored }))
+        }));
+        if !offsets.is_empty() {
+            self.apply(GroupCommand::CommitOffsets { key, offsets }, now_ms);
+        }
+    }
+
     /// Whether a production group has an offset in `topic_ids`, which ascend, that is a client's or is marked
     /// as absent. The source's group can then be at an earlier one.
     pub fn has_absent_offsets(&self, group_id: String, topic_ids: &[u64]) -> bool {
         self.get_group(&GroupKey { namespace: String::new(), group_id }).is_some_and(|group| {
-            let ids = group.iter_offsets().map(|(id, _)| id);
+            let ids = group.offsets.iter_offsets().map(|(id, _)| id);
             ids.filter(|id| topic_ids.binary_search(&id.topic_id).is_ok())
                 .filter_map(|id| group.offsets.get_offset(id))
                 .any(|offset| !offset.is_copy() || offset.leader_epoch == ABSENT_EPOCH)

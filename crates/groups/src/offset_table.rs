@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::copied_offsets::PLACEHOLDER_EPOCH;
 use crate::{CommittedOffset, PartitionId};
 
 const PARTITIONS_PER_PAGE: u32 = 1 << u8::BITS;
@@ -118,6 +119,13 @@ impl OffsetTable {
 
     pub fn iter_offsets(&self) -> impl Iterator<Item = (PartitionId, i64)> {
         self.pages.iter().flat_map(iter_page_offsets)
+    }
+
+    /// Omits the placeholders of links.
+    pub fn iter_committed_offsets(&self) -> impl Iterator<Item = (PartitionId, i64)> {
+        let entries = self.pages.values().flat_map(|page| &page.entries);
+        let pairs = self.iter_offsets().zip(entries);
+        pairs.filter(|(_, entry)| entry.leader_epoch != PLACEHOLDER_EPOCH).map(|(offset, _)| offset)
     }
 
     pub fn iter_partitions(&self, topic_id: u64) -> impl Iterator<Item = PartitionId> {

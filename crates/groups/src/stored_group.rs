@@ -10,7 +10,10 @@ use serde::Serialize;
 use crate::limits::MAX_DELETED_TOPICS_PER_GROUP;
 use crate::offset_table::OffsetTable;
 use crate::store::OFFSET_RETENTION_MS;
-use crate::{ConsumerRecord, GroupKey, Membership, PartitionId, ResolvedLog, Scope, Silences};
+use crate::{
+    CommittedOffset, ConsumerRecord, GroupKey, Membership, PartitionId, ResolvedLog, Scope,
+    Silences,
+};
 
 /// The scope and the member ID of a member that uses the consumer protocol.
 type ConsumerId = (Scope, String);
@@ -88,16 +91,21 @@ impl StoredGroup {
         (!self.has_members()).then_some(self.header.idle_since_ms.saturating_add(retention_ms))
     }
 
+    /// Omits a link's placeholder, as [`Self::iter_offsets`] does.
+    pub(crate) fn find_committed(&self, partition: PartitionId) -> Option<CommittedOffset> {
+        self.offsets.get_offset(partition).filter(|committed| !committed.is_placeholder())
+    }
+
     pub fn iter_offsets(&self) -> impl Iterator<Item = (PartitionId, i64)> {
-        self.offsets.iter_offsets()
+        self.offsets.iter_committed_offsets()
     }
 
     pub fn find_offset(&self, partition: PartitionId) -> Option<i64> {
-        self.offsets.get_offset(partition).map(|committed| committed.offset)
+        self.find_committed(partition).map(|committed| committed.offset)
     }
 
     pub fn find_metadata(&self, partition: PartitionId) -> Option<String> {
-        self.offsets.get_offset(partition).map(|committed| committed.metadata)
+        self.find_committed(partition).map(|committed| committed.metadata)
     }
 
     /// The store keeps no empty group.

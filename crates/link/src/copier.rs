@@ -1,7 +1,7 @@
 //! Copies the partitions that have one source leader and one target leader. It fetches the next
 //! batches while the previous ones commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -233,8 +233,12 @@ impl Copier {
     ) {
         let get_name = |&index: &usize| self.cursors[index].assignment.partition.topic.to_string();
         let names = Vec::from_iter(indexes.iter().map(get_name));
-        let source = &self.context.clients.source;
-        let results = read_compactions(source, names.iter().cloned().collect()).await;
+        let mut topics = BTreeMap::<_, BTreeSet<_>>::new();
+        for (&index, name) in indexes.iter().zip(&names) {
+            let partition = self.cursors[index].assignment.id.partition;
+            topics.entry(name.clone()).or_default().insert(partition);
+        }
+        let results = read_compactions(&self.context.clients.source, topics).await;
         for (index, name) in indexes.into_iter().zip(names) {
             match &results[&name] {
                 Ok(compaction) => update(self, index, compaction),

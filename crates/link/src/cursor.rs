@@ -218,7 +218,7 @@ impl Cursor {
         }
         if offsets.start > self.fetch_offset {
             self.fetch_offset = offsets.start;
-            self.lacks_last_record = offsets.start < self.end_offset;
+            self.lacks_last_record = offsets.start <= self.end_offset;
             self.phase = match offsets.start < self.end_offset {
                 true => Phase::Verifying { expected_record: None },
                 false => Phase::Copying,

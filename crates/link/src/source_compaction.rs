@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forklog_api::{FORK_PROMOTE_ENABLE, PartitionOffsets, SourceReport, execute_admin};
-use forklog_client::{Client, Result};
+use forklog_api::{
+    AdminErrorKind, FORK_PROMOTE_ENABLE, PartitionOffsets, SourceReport, execute_admin,
+};
+use forklog_client::{Client, ClientError, Result};
 use futures::StreamExt;
 
 use crate::groups::CONCURRENT_REQUEST_COUNT;
@@ -12,12 +14,12 @@ use crate::source_topics::{get_tombstone_retention_ms, select_configs};
 pub(crate) struct TopicCompaction {
     tombstone_retention_ms: Option<i64>,
     /// Only a forklog source describes its partitions.
-    partitions: Option<Vec<PartitionOffsets>>,
+    partitions: BTreeMap<u32, PartitionOffsets>,
 }
 
 impl TopicCompaction {
     pub fn find_partition(&self, partition: u32) -> Option<&PartitionOffsets> {
-        self.partitions.as_ref()?.get(partition as usize)
+        self.partitions.get(&partition)
     }
 
     /// `report` is of an earlier fetch from `offset`.
@@ -45,22 +47,58 @@ impl TopicCompaction {
     }
 }
 
-async fn read_compaction(source: &Client, name: &str) -> Result<TopicCompaction> {
+/// Release 0.4 describes only whole topics. While a partition has no leader, the result is empty, so
+/// each hole counts as compacted. It makes one attempt, since a later one can find that state.
+async fn describe_whole_topic(source: &Client, name: &str) -> Result<Vec<PartitionOffsets>> {
+    source.invalidate_topic_metadata(name);
+    let metadata = source.get_topic_metadata(name).await?;
+    let leaders =
+        (0..metadata.partitions.len() as i32).map(|index| metadata.get_leader(index).ok());
+    let Some(&[node_id, ..]) = leaders.collect::<Option<Vec<_>>>().as_deref() else {
+        return Ok(Vec::new());
+    };
+    let request = AdminRequest::DescribeTopic { name: name.into() };
+    match source.get_connection(node_id).await?.execute_admin(&request).await? {
+        AdminResponse::DescribeTopic(description) => Ok(description.partitions),
+        _ => Err(ClientError::MalformedResponse("it is no description of a topic".into())),
+    }
+}
+
+async fn describe_partitions(
+    source: &Client,
+    name: &str,
+    partitions: BTreeSet<u32>,
+) -> Result<Vec<PartitionOffsets>> {
+    match execute_admin!(source, DescribePartitions { name: name.into(), partitions }) {
+        Err(ClientError::Admin(error)) if error.kind == AdminErrorKind::InvalidArgument => {
+            describe_whole_topic(source, name).await
+        }
+        result => result,
+    }
+}
+
+async fn read_compaction(
+    source: &Client,
+    name: &str,
+    indexes: BTreeSet<u32>,
+) -> Result<TopicCompaction> {
     let configs = source.describe_configs(name).await?;
     let partitions = match configs.contains_key(FORK_PROMOTE_ENABLE) {
-        true => Some(execute_admin!(source, DescribeTopic { name: name.into() })?.partitions),
-        false => None,
+        true => describe_partitions(source, name, indexes).await?,
+        false => Vec::new(),
     };
+    let partitions = partitions.into_iter().map(|offsets| (offsets.partition, offsets)).collect();
     let tombstone_retention_ms = get_tombstone_retention_ms(&select_configs(configs));
     Ok(TopicCompaction { tombstone_retention_ms, partitions })
 }
 
+/// `topics` has the partitions to describe, by the name of their topic.
 pub(crate) async fn read_compactions(
     source: &Client,
-    topic_names: BTreeSet<String>,
+    topics: BTreeMap<String, BTreeSet<u32>>,
 ) -> BTreeMap<String, Result<TopicCompaction>> {
-    let reads = Vec::from_iter(topic_names.into_iter().map(|name| async move {
-        let result = read_compaction(source, &name).await;
+    let reads = Vec::from_iter(topics.into_iter().map(|(name, indexes)| async move {
+        let result = read_compaction(source, &name, indexes).await;
         (name, result)
     }));
     futures::stream::iter(reads).buffered(CONCURRENT_REQUEST_COUNT).collect().await
@@ -76,9 +114,9 @@ mod tests {
     fn hole_counts_as_compacted_unless_a_forklog_source_has_not_passed_it() {
         let offsets = PartitionOffsets { compaction_horizon: 5, ..PartitionOffsets::default() };
         for (partitions, offset, expected) in [
-            (None, 7, (true, 9)),
-            (Some(vec![offsets.clone()]), 4, (true, 5)),
-            (Some(vec![offsets]), 5, (false, 9)),
+            (BTreeMap::new(), 7, (true, 9)),
+            ([(0, offsets.clone())].into(), 4, (true, 5)),
+            ([(0, offsets)].into(), 5, (false, 9)),
         ] {
             let details =
                 Some(ReadDetails { stable_offset: 9, has_holes: true, ..ReadDetails::default() });

@@ -4,12 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use forklog_api::{Link, LinkedGroups, LinkedOffset, LinkedPartitionId, matches_any_pattern};
+use forklog_api::{
+    Link, LinkedGroups, LinkedOffset, LinkedPartitionId, READ_DETAILS_PROTOCOL_VERSION,
+    matches_any_pattern,
+};
 use forklog_client::{Client, GroupListing, OffsetQuery, TopicPartition};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::Clients;
-use crate::administration::read_copies;
+use crate::administration::{read_copies, read_protocol_version};
 use crate::groups::{CONCURRENT_REQUEST_COUNT, fetch_offsets, list_consumed_topics, send_offsets};
 
 fn create_start_queries(link: &Link) -> Vec<(TopicPartition, OffsetQuery)> {
@@ -107,7 +110,7 @@ pub(crate) async fn check_deleted_input(
     for (group_id, offsets) in groups {
         for LinkedOffset { partition_id: id, offset, .. } in offsets {
             if let Some((source_start, &start)) = source_starts.get(id).zip(starts.get(id))
-                && (source_start.offset..start).contains(offset)
+                && source_start.offset.max(*offset) < start
             {
                 *offset = start;
                 group_ids.insert(group_id);
@@ -136,9 +139,14 @@ pub(crate) async fn add_start_offsets(
     commit_starts(target, link, source_groups.keys().cloned().collect(), list_partitions).await
 }
 
-/// For a failover, which cannot ask the source: covers each topic in which a group has an offset.
+/// For a failover, which cannot ask the source: covers each topic in which a group has an offset
+/// or a placeholder.
 pub(crate) async fn complete_group_offsets(target: &Client, link: &Link) -> Result<()> {
     let group_ids = list_target_groups(target, link).await?;
+    if read_protocol_version(target).await? >= READ_DETAILS_PROTOCOL_VERSION {
+        let (name, group_ids) = (link.settings.name.clone(), group_ids.clone());
+        execute_link!(target, ActivatePlaceholders { name, group_ids })?;
+    }
     let list_partitions = |_: &str, offsets: &[LinkedOffset]| {
         let topic_ids =
             BTreeSet::from_iter(offsets.iter().map(|offset| offset.partition_id.topic_id));

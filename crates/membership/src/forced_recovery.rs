@@ -8,7 +8,7 @@ use std::time::Duration;
 use forklog_api::{RecoveredGroup, RecoveryRequest};
 use forklog_cluster::protocol::{
     ForceController, ForceSoleVoter, GetControllerCommitIndex, GetMap, GetReplicaSummaries,
-    GetSeenCounters, SeenCounters,
+    GetSeenCounters, RecordForcedRecovery, SeenCounters,
 };
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, publish_map, query_replica_health,
@@ -20,7 +20,7 @@ use forklog_core::membership::{
     Assignment, Group, TERM_AND_VERSION_STEP, TopologyCommand, TopologyError,
 };
 use forklog_core::shard::find_last_owner_id;
-use forklog_core::{LogId, NodeId, ShardId, TopicId, encode};
+use forklog_core::{Feature, LogId, NodeId, ShardId, TopicId, encode};
 use forklog_replication::{
     GroupId, Host, Priority, ReplicaError, ReplicaSummary, StateMachine, SuffixReplacement,
 };
@@ -332,6 +332,31 @@ async fn wait_for_replicas(
     }
 }
 
+/// Prevents the commit of each open transaction that can lose a part. A stopped shard accepts no
+/// write, so a later transaction loses none. `intact_shard_ids` ascend, so a split's parent is first.
+async fn record_recovery(
+    cluster: &Cluster,
+    intact_shard_ids: Vec<ShardId>,
+    stopped_shard_ids: Vec<ShardId>,
+) -> Result<()> {
+    if stopped_shard_ids.is_empty() || !cluster.supports(Feature::TransactionGuards) {
+        return Ok(());
+    }
+    for shard_id in intact_shard_ids {
+        let request =
+            RecordForcedRecovery { shard_id, stopped_shard_ids: stopped_shard_ids.clone() };
+        let call = cluster.call_shard_leader(TrafficClass::Production, shard_id, request);
+        call.await.map_err(|error| {
+            RequestError::refused(format!(
+                "shard {shard_id} needs no recovery, but cannot record it in its open transactions \
+                 ({}); run the command again once it has a leader",
+                error.message
+            ))
+        })?;
+    }
+    Ok(())
+}
+
 /// Adds to `new_shards` those that have lost their majority before the creation of any remaining replica.
 async fn recover_existing_groups(
     membership: &Membership,
@@ -354,7 +379,7 @@ async fn recover_existing_groups(
     let stalled_replicas = list_stalled_replicas(cluster, &survivors).await?;
     let seen_counters = list_seen_counters(cluster, &map, lost_ids).await?;
     let highest_term = survivors.values().flatten().map(|(_, s)| s.term).max().unwrap_or(0);
-    let (mut groups, mut requests) = (Vec::new(), Vec::new());
+    let (mut groups, mut requests, mut intact_shard_ids) = (Vec::new(), Vec::new(), Vec::new());
     let (mut is_controller_forced, mut controller_ids) = (false, Vec::new());
     for (group, assignment) in map.topology.iter_groups() {
         let survivors = survivors.remove(&group).unwrap_or_default();
@@ -382,6 +407,7 @@ async fn recover_existing_groups(
                 || survivors.iter().any(|(_, other)| other.configuration.version >= forced_version);
         }
         let Some((survivor_id, summary)) = survivor else {
+            intact_shard_ids.extend(group.get_shard_id());
             continue;
         };
         let shard_id = group.get_shard_id();
@@ -426,6 +452,9 @@ async fn recover_existing_groups(
         let command = CatalogCommand::Topology(TopologyCommand::SkipUsedIds { last_id });
         commit_command(cluster, TrafficClass::Production, command).await?.result?;
     }
+    let stopped_ids = forced_groups.iter().filter_map(|group| group.shard_id);
+    let stopped_ids = stopped_ids.chain(new_shards.iter().filter_map(|group| group.get_shard_id()));
+    record_recovery(cluster, intact_shard_ids, stopped_ids.collect()).await?;
     reopen_splits(cluster, &forced_groups).await?;
     for (group, request) in pending {
         let shard_id = group.shard_id.expect("only the first group is the controller");

@@ -32,6 +32,7 @@ impl ShardService {
                 GetTransactionStatuses => transactions::read_statuses,
                 GetCoordinatorState => transactions::read_state,
                 ListCoordinatorStates => transactions::list_states,
+                RecordForcedRecovery => transactions::record_forced_recovery,
                 HasStagedOffsets => transactions::has_staged_offsets,
                 HasTransactionBatches => transactions::has_transaction_batches,
                 DescribeProducers => transactions::describe_producers,

@@ -6,7 +6,9 @@
 
 **Cause.** The cut-over compared only end offsets.
 
-**Fix.** It fails if a group's offset is at or above the source's start, and below the copy's. A group in `--keep-offsets` gets the copy's start instead.
+**Fix.** It fails if both a group's offset and the source's start are below the copy's start. A group in `--keep-offsets` gets the copy's start instead.
+
+A first version accepted an offset below both starts, although the group would read the source from its start (`cutover_skips_input_of_reset_group`, by a model-written tester).
 
 **Test.** `test_cutover_refuses_a_group_whose_input_only_the_source_still_has`.
 

@@ -22,11 +22,15 @@ A parent serves the partitions of a queued split, so a split is not reopened if 
 A first version of the test kept the survivor's disk full for 20 s. That node freed the segments that its leader had released, so the reopened split could not copy them, and never finished. That is not fixed.
 
 **Transactions.** A transaction that the coordinator's survivor had as open could commit afterwards, without the records that were lost. The coordinator now stores the term
-in which it started, and accepts only an abort after a forced recovery's step.
+in which it started, and accepts only an abort after a forced recovery's step. [An intact coordinator](open-transaction-commits-after-recovery.md) needed another fix.
 
 A transaction that was decided before the recovery can still be kept in part, and by reasoning no recovery can prevent that. Let it have one record in an intact shard, and one that only lost replicas had.
 All of it cannot be kept, since the second record exists nowhere. None of it cannot be shown either: readers and forks have seen the first. And once it is complete, no shard has its
 participants, so the survivors' disks equal those after a transaction of the first record alone, which must be kept.
+
+A model-written tester, who had not written that proof, accepted it for complete transactions: the two histories leave equal disks, and refusing both means refusing every recovery.
+It does not cover a decided transaction whose markers are pending. An intact coordinator still has its participants, so the recovery could at least report it, and does not.
+It says nothing about restores either.
 
 **Test.** `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent`, which asserted the loss before,
 `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor` and `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`.

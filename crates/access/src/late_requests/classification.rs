@@ -56,6 +56,7 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
         | ClusterStatus
         | ListTopics { .. }
         | DescribeTopic { .. }
+        | DescribePartitions { .. }
         | DescribeAppendConfigs { .. }
         | GetThroughput { .. }
         | GetTraffic { .. }

@@ -21,6 +21,8 @@ mod topics;
 mod traffic;
 mod users;
 
+use std::collections::BTreeSet;
+
 use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +93,11 @@ pub enum AdminRequest {
     /// Returns the offsets of a topic or fork.
     DescribeTopic {
         name: String,
+    },
+    /// Like `DescribeTopic`, but it needs only the shards of `partitions`. Release 0.4 refuses it.
+    DescribePartitions {
+        name: String,
+        partitions: BTreeSet<u32>,
     },
     /// Returns the configs that a producer must follow. Like an append, it needs no controller.
     DescribeAppendConfigs {
@@ -227,6 +234,7 @@ pub enum AdminResponse {
     ClaimObjects(()),
     ListTopics(TopicPage),
     DescribeTopic(TopicDescription),
+    DescribePartitions(Vec<PartitionOffsets>),
     DescribeAppendConfigs(AppendConfigs),
     GetThroughput(ThroughputReport),
     GetTraffic(TrafficHistory),

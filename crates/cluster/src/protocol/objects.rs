@@ -16,7 +16,7 @@ pub struct ObjectStatus {
     pub obstacle: Option<String>,
     pub last_error: Option<String>,
     pub progress: UploadProgress,
-    /// It needs `Feature::RestoreIsolation`.
+    /// `None` also if the node has a fault that the move does not explain. It needs `Feature::RestoreIsolation`.
     #[tag(70)]
     pub move_step: Option<MoveStep>,
 }

@@ -82,6 +82,9 @@ define_requests! {
             split_count: usize,
             namespace: String,
         } -> Vec<(String, CoordinatorSummary)> = 104;
+        /// Prevents the commit of the shard's open transactions that have a participant in one of
+        /// `stopped_shard_ids`. It needs `Feature::TransactionGuards`.
+        RecordForcedRecovery { shard_id: ShardId, stopped_shard_ids: Vec<ShardId> } -> () = 247;
         DescribeProducers { class: TrafficClass, log: LogParticipant } -> Vec<ProducerDescription> = 105;
         /// Whether the producer's open transaction has offsets of the group. The answer can be outdated.
         HasStagedOffsets { shard_id: ShardId, class: TrafficClass, key: GroupKey, producer_id: i64 } -> bool = 106;

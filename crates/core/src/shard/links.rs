@@ -49,6 +49,9 @@ pub enum LinkChange {
     /// Changes nothing. See [`GroupStore::has_absent_offsets`](forklog_groups::GroupStore::has_absent_offsets).
     /// It needs [`crate::Feature::LinkReadDetails`].
     FindAbsentOffsets { topic_ids: Vec<TopicId>, group_ids: Vec<String> } = 3,
+    /// See [`GroupStore::activate_placeholders`](forklog_groups::GroupStore::activate_placeholders).
+    /// It needs [`crate::Feature::LinkReadDetails`].
+    ActivatePlaceholders { topic_ids: Vec<TopicId>, group_ids: Vec<String> } = 10,
 }
 
 #[wire_format]
@@ -222,7 +225,8 @@ impl Shard {
                 self.check_partition(item.log_id.owner_id, item.log_id.partition)
             }),
             LinkChange::GroupOffsets { groups, .. } => groups.keys().try_for_each(check_group),
-            LinkChange::FindAbsentOffsets { group_ids, .. } => {
+            LinkChange::FindAbsentOffsets { group_ids, .. }
+            | LinkChange::ActivatePlaceholders { group_ids, .. } => {
                 group_ids.iter().try_for_each(check_group)
             }
             LinkChange::Fence { split_count } => self.check_split_count(*split_count),
@@ -272,6 +276,12 @@ impl Shard {
             LinkChange::FindAbsentOffsets { topic_ids, group_ids } => Vec::from_iter(
                 group_ids.into_iter().map(|id| self.groups.has_absent_offsets(id, &topic_ids)),
             ),
+            LinkChange::ActivatePlaceholders { topic_ids, group_ids } => {
+                for group_id in group_ids {
+                    self.groups.activate_placeholders(group_id, &topic_ids, time_ms);
+                }
+                Vec::new()
+            }
             LinkChange::Fence { .. } => {
                 self.changes.set(&Key::LinkFence(&link_name), &epoch);
                 self.link_fences.insert(link_name, epoch);

@@ -316,7 +316,7 @@ impl<B: GroupBackend> Coordinator<B> {
                     let partition =
                         PartitionId { topic_id: log?.topic.id, index: u32::try_from(index).ok()? };
                     let offset = group
-                        .and_then(|group| group.offsets.get_offset(partition))
+                        .and_then(|group| group.find_committed(partition))
                         .or_else(|| initial_offsets.get(&partition).cloned())
                         .or_else(|| first_offset.clone());
                     Some((offset, unstable_partitions.contains(&partition)))
@@ -343,7 +343,7 @@ impl<B: GroupBackend> Coordinator<B> {
     ) -> KafkaResult<BTreeMap<PartitionId, CommittedOffset>> {
         let is_selected = |partition| {
             is_requested(partition)
-                && group.is_none_or(|group| group.offsets.get_offset(partition).is_none())
+                && group.is_none_or(|group| group.find_committed(partition).is_none())
         };
         let offsets = self.dependencies.backend.get_initial_offsets(
             &context.principal,
@@ -371,9 +371,11 @@ impl<B: GroupBackend> Coordinator<B> {
         let mut offsets = self
             .get_initial_offsets(context, &group_id, committed.as_deref(), |_| true, false)
             .await?;
-        let committed = &committed.unwrap_or_default().offsets;
+        let committed = committed.unwrap_or_default();
         offsets.extend(
-            committed.iter_offsets().filter_map(|(id, _)| Some((id, committed.get_offset(id)?))),
+            committed
+                .iter_offsets()
+                .filter_map(|(id, _)| Some((id, committed.find_committed(id)?))),
         );
         let mut offsets_by_topic: BTreeMap<u64, Vec<_>> = BTreeMap::new();
         for (partition, committed) in offsets {

@@ -75,6 +75,17 @@ fn accepts_a_last_record_that_compaction_or_retention_has_removed() {
 }
 
 #[test]
+fn reports_the_absence_of_the_last_record_if_the_source_starts_at_the_end_of_the_copy() {
+    let mut cursor = load_cursor(None);
+    assert_eq!(cursor.handle_source_range(8..9, true), Action::None);
+    let action = cursor.handle_fetch(&create_response(&[create_plain_batch(8..9, &[8], b"key")]));
+    let Ok(Action::Change(CopyChange { step: CopyStep::Append(report), .. })) = action else {
+        panic!("expected an append, but got {action:?}");
+    };
+    assert!(report.details.unwrap().lacks_last_record);
+}
+
+#[test]
 fn stops_after_truncation_or_retention() {
     assert_stop(load_cursor(None).handle_source_range(0..4, false), "truncated to offset 4");
     assert_stop(load_cursor(None).handle_source_range(10..12, true), "offsets 8 to 9");

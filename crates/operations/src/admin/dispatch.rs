@@ -11,7 +11,7 @@ use super::cluster::get_cluster_status;
 use super::fork_lifecycle::{create_or_find_fork, drop_fork, drop_fork_tree};
 use super::membership::{confirm_disks, recover_cluster, set_node_state, split_shard};
 use super::object_store::{claim_objects, move_store};
-use super::topics::{describe_append_configs, describe_topic, list_topics};
+use super::topics::{describe_append_configs, describe_partitions, describe_topic, list_topics};
 use super::users::{
     accept_fork, alter_user, create_user, describe_user, drop_user, list_users, reset_password,
     share_fork,
@@ -36,6 +36,7 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
         AdminRequest::ClusterStatus
             | AdminRequest::ListTopics { .. }
             | AdminRequest::DescribeTopic { .. }
+            | AdminRequest::DescribePartitions { .. }
             | AdminRequest::DescribeAppendConfigs { .. }
             | AdminRequest::GetTraffic { .. }
             | AdminRequest::ReadRecords(_)
@@ -141,6 +142,9 @@ async fn dispatch_request(
         }
         AdminRequest::DescribeAppendConfigs { name } => AdminResponse::DescribeAppendConfigs(
             describe_append_configs(access, principal, &name).await?,
+        ),
+        AdminRequest::DescribePartitions { name, partitions } => AdminResponse::DescribePartitions(
+            describe_partitions(access, principal, &name, partitions).await?,
         ),
         AdminRequest::DescribeTopic { name } => {
             AdminResponse::DescribeTopic(describe_topic(access, principal, name).await?)

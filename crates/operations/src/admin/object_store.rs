@@ -59,7 +59,11 @@ pub(crate) async fn describe_object_store(
     let queries = view.live_nodes.keys().map(|&id| timeout(QUERY_TIMEOUT, query_node(id)));
     let (statuses, problem_lists): (Vec<_>, Vec<_>) =
         join_all(queries).await.into_iter().flatten().flatten().unzip();
-    let steps = Vec::from_iter(statuses.iter().map(|(_, status)| status.move_step));
+    // A move delays only the nodes for which it is an obstacle.
+    let steps = Vec::from_iter(statuses.iter().map(|(_, status)| {
+        let is_explained = status.obstacle.is_some() || explain_node(cluster, status).is_empty();
+        status.move_step.filter(|_| is_explained)
+    }));
     let is_moving = steps.contains(&Some(MoveStep::AwaitsRestart)) && !steps.contains(&None);
     let (mut total, mut affected) = (ObjectStoreStatus::default(), BTreeMap::new());
     for (node_id, status) in statuses {

@@ -1,9 +1,12 @@
 //! Lists and describes topics.
 
+use std::collections::BTreeSet;
+
 use forklog_access::{LogAccess, Permission, Principal};
-use forklog_api::{AppendConfigs, TopicDescription, TopicPage, TopicSummary};
-use forklog_cluster::Result;
+use forklog_api::{AppendConfigs, PartitionOffsets, TopicDescription, TopicPage, TopicSummary};
 use forklog_cluster::protocol::PointRequest;
+use forklog_cluster::{RequestError, Result};
+use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 
 use crate::forks::query_prefixes;
@@ -54,16 +57,14 @@ pub(crate) async fn describe_append_configs(
     })
 }
 
-pub(crate) async fn describe_topic(
+async fn read_partitions(
     access: &LogAccess,
     principal: &Principal,
-    name: String,
-) -> Result<TopicDescription> {
-    let target = access.names.resolve_request_target(principal, &name, Permission::Inspect).await?;
-    let partition_count = target.get_placement().partition_count;
-    let (indexes, point) = (0..partition_count, PointRequest::ResolvedEnd);
-    let contents = query_prefixes(access, principal, &target, indexes, point).await?;
-    let record_count = contents.iter().map(|(_, prefix)| prefix.end - prefix.start).sum();
+    target: &Target,
+    indexes: impl IntoIterator<Item = u32>,
+) -> Result<Vec<PartitionOffsets>> {
+    let point = PointRequest::ResolvedEnd;
+    let contents = query_prefixes(access, principal, target, indexes, point).await?;
     let (map, placement) = (access.cluster.map.load(), target.get_placement());
     let partitions = contents.into_iter().map(describe_partition).map(|mut offsets| {
         let table = &map.shard_table;
@@ -73,7 +74,33 @@ pub(crate) async fn describe_topic(
         offsets.split_epochs = Some(epochs.collect());
         offsets
     });
-    let (topic_id, is_fork, partitions) = (target.get_id(), target.is_fork(), partitions.collect());
+    Ok(partitions.collect())
+}
+
+pub(crate) async fn describe_partitions(
+    access: &LogAccess,
+    principal: &Principal,
+    name: &str,
+    indexes: BTreeSet<u32>,
+) -> Result<Vec<PartitionOffsets>> {
+    let target = access.names.resolve_request_target(principal, name, Permission::Inspect).await?;
+    if let Some(index) = indexes.range(target.get_placement().partition_count..).next() {
+        let message = format!("{name} has no partition {index}");
+        return Err(RequestError::new(ResponseError::UnknownTopicOrPartition, message));
+    }
+    read_partitions(access, principal, &target, indexes).await
+}
+
+pub(crate) async fn describe_topic(
+    access: &LogAccess,
+    principal: &Principal,
+    name: String,
+) -> Result<TopicDescription> {
+    let target = access.names.resolve_request_target(principal, &name, Permission::Inspect).await?;
+    let partition_count = target.get_placement().partition_count;
+    let partitions = read_partitions(access, principal, &target, 0..partition_count).await?;
+    let record_count = partitions.iter().map(|p| p.end_offset - p.start_offset).sum();
+    let (map, topic_id, is_fork) = (access.cluster.map.load(), target.get_id(), target.is_fork());
     Ok(TopicDescription {
         name,
         topic_id,

@@ -74,9 +74,11 @@ pub(crate) async fn prepare_linked_forks<F: Future<Output = Result<Vec<PreparedF
         while !has_whole_transactions(&positions, &positions) {
             if Instant::now() >= deadline {
                 return Err(RequestError::refused(
-                    "the end of a linked topic can have a part of a transaction of its source; repeat \
-                     the request while the link runs and its source's transactions pause, or choose \
-                     a continuous fork, a time or offsets",
+                    "the end of a linked topic can have a part of a transaction of its source: the link \
+                     is stopped or lags, or the source has had a running or open transaction in any \
+                     topic of the link; repeat the request while `forklog link run` runs and all \
+                     those transactions pause for 2 s, or create a continuous fork, or a fork at a \
+                     time or at offsets",
                 ));
             }
             sleep(POLL_INTERVAL).await;

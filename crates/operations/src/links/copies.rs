@@ -222,6 +222,20 @@ pub(super) async fn list_absent_groups(
     commit_to_groups(cluster, link, group_ids.iter(), create_change).await
 }
 
+pub(super) async fn activate_placeholders(
+    cluster: &Cluster,
+    link: &Link,
+    group_ids: &[String],
+) -> Result<()> {
+    cluster.require_feature(Feature::LinkReadDetails, "an activation of placeholders")?;
+    if link.state != LinkState::Closed {
+        return Err(RequestError::refused("the link changed during its failover; repeat it"));
+    }
+    let create_change =
+        |topic_ids, group_ids| LinkChange::ActivatePlaceholders { topic_ids, group_ids };
+    commit_to_groups(cluster, link, group_ids.iter(), create_change).await.map(drop)
+}
+
 /// Commits one change in each shard of `group_ids`, and returns the groups whose flags it has set.
 /// `create_change` takes the link's topics and the shard's groups, in the order of `group_ids`.
 async fn commit_to_groups(

@@ -93,6 +93,12 @@ async fn dispatch_request(
         LinkRequest::CopyOffsets { name, epoch, groups } => LinkResponse::CopyOffsets(
             copies::copy_offsets(cluster, &*find_link(cluster, name)?, *epoch, groups).await?,
         ),
+        LinkRequest::ActivatePlaceholders { name, group_ids } => {
+            LinkResponse::ActivatePlaceholders(
+                copies::activate_placeholders(cluster, &*find_link(cluster, name)?, group_ids)
+                    .await?,
+            )
+        }
         LinkRequest::ListAbsentGroups { name, group_ids } => LinkResponse::ListAbsentGroups(
             copies::list_absent_groups(cluster, &*find_link(cluster, name)?, group_ids).await?,
         ),

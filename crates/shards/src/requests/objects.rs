@@ -7,13 +7,19 @@ use forklog_cluster::protocol::{
 };
 
 use crate::service::ShardService;
-use crate::tiering::{get_object_status, list_object_problems, request_move_check};
+use crate::tiering::{
+    get_object_status, list_object_faults, list_object_problems, request_move_check,
+};
 
 pub(super) async fn get_status(
     service: &ShardService,
     _: GetObjectStatus,
 ) -> ResponseTo<GetObjectStatus> {
-    Ok(get_object_status(service.tiering.as_deref()))
+    let mut status = get_object_status(service.tiering.as_deref());
+    if status.obstacle.is_none() && !list_object_faults(service).is_empty() {
+        status.move_step = None;
+    }
+    Ok(status)
 }
 
 pub(super) async fn list_problems(

@@ -97,8 +97,27 @@ pub(crate) fn get_object_status(tiering: Option<&Tiering>) -> ObjectStatus {
     }
 }
 
-/// Describes what the node keeps until an operator acts.
+/// Adds to [`list_object_faults`] the sweeps that follow each move of the store.
 pub(crate) fn list_object_problems(service: &ShardService) -> Vec<String> {
+    let Some(tiering) = &service.tiering else { return Vec::new() };
+    let (led_ids, mut problems) = (service.list_led_shards(), list_object_faults(service));
+    let map = service.cluster.map.load();
+    if map.object_store.as_ref().is_some_and(|binding| binding.last_move.is_some()) {
+        let missing_counts = tiering.missing_counts.lock();
+        let unswept_count = led_ids.iter().filter(|id| !missing_counts.contains_key(id)).count();
+        problems.extend((unswept_count > 0).then(|| {
+            format!(
+                "{unswept_count} shards that node {} leads have not compared their objects with the \
+                 moved object store yet, which needs the permission to list it; keep the old prefix",
+                service.cluster.config.node_id
+            )
+        }));
+    }
+    problems
+}
+
+/// Describes what the node keeps until an operator acts.
+pub(crate) fn list_object_faults(service: &ShardService) -> Vec<String> {
     let Some(tiering) = &service.tiering else { return Vec::new() };
     let (led_ids, mut kept_objects) = (service.list_led_shards(), tiering.kept_objects.lock());
     kept_objects.retain(|shard_id, (object_count, first_epoch)| {
@@ -113,18 +132,6 @@ pub(crate) fn list_object_problems(service: &ShardService) -> Vec<String> {
              claim-objects` to delete them"
         )
     }));
-    let map = service.cluster.map.load();
-    if map.object_store.as_ref().is_some_and(|binding| binding.last_move.is_some()) {
-        let missing_counts = tiering.missing_counts.lock();
-        let unswept_count = led_ids.iter().filter(|id| !missing_counts.contains_key(id)).count();
-        problems.extend((unswept_count > 0).then(|| {
-            format!(
-                "{unswept_count} shards that node {} leads have not compared their objects with the \
-                 moved object store yet, which needs the permission to list it; keep the old prefix",
-                service.cluster.config.node_id
-            )
-        }));
-    }
     let failing_count = tiering.failing_sweeps.lock().len();
     problems.extend((failing_count > 0).then(|| {
         format!(

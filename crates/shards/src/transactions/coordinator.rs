@@ -28,7 +28,7 @@ pub(super) fn get_class<'a>(
 }
 
 /// Queues `command` before it returns.
-fn propose_command(
+pub(super) fn propose_command(
     service: &ShardService,
     (shard_id, key): (ShardId, &TransactionKey),
     command: CoordinatorCommand,

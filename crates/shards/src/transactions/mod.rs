@@ -6,6 +6,7 @@ mod delivery;
 mod history;
 mod metrics;
 mod participant;
+mod recovery;
 mod timeouts;
 
 pub(crate) use self::coordinator::{
@@ -16,4 +17,5 @@ pub(crate) use self::metrics::TransactionMetrics;
 pub(crate) use self::participant::{
     commit_commands, describe_producers, has_staged_offsets, has_transaction_batches,
 };
+pub(crate) use self::recovery::record_forced_recovery;
 pub(crate) use self::timeouts::finish_overdue_transactions;

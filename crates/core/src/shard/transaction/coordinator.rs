@@ -72,6 +72,11 @@ pub enum CoordinatorCommand {
     RecordRefusal {
         producer: ProducerEpoch,
     } = 5,
+    /// A forced recovery of a participant follows, so the transaction must not commit, unless it is
+    /// decided. Needs [`crate::Feature::TransactionGuards`].
+    RecordRecovery {
+        id: TransactionId,
+    } = 10,
 }
 
 /// See [`super::TransactionCommand::Coordinate`].
@@ -95,6 +100,8 @@ pub struct LatestTransaction {
     /// The shard's term when it started. It is 0 before protocol 7.
     #[tag(238)]
     start_term: u64,
+    #[tag(247)]
+    has_recovered_participant: bool,
 }
 
 impl LatestTransaction {
@@ -179,6 +186,8 @@ impl CoordinatorState {
             };
         };
         let number = current.transaction.id.number;
+        let is_recovered = current.has_recovered_participant
+            || current.start_term > 0 && term >= current.start_term + TERM_AND_VERSION_STEP;
         match (current.outcome, target) {
             // A forced recovery has lost the transaction.
             (_, EndTarget::Number(Some(seen))) if seen > number => {
@@ -191,11 +200,7 @@ impl CoordinatorState {
             (None, _) if current.has_refused_batch && outcome == Outcome::Committed => {
                 Err(TransactionError::RefusedBatch)
             }
-            (None, _)
-                if outcome == Outcome::Committed
-                    && current.start_term > 0
-                    && term >= current.start_term + TERM_AND_VERSION_STEP =>
-            {
+            (None, _) if is_recovered && outcome == Outcome::Committed => {
                 Err(TransactionError::Recovered)
             }
             _ => Ok(()),
@@ -313,6 +318,11 @@ impl Shard {
                     latest.participants = Arc::default();
                 }
             }
+            CoordinatorCommand::RecordRecovery { id } => {
+                if let Some(latest) = state.latest.as_mut().filter(|l| l.transaction.id == id) {
+                    latest.has_recovered_participant = true;
+                }
+            }
             CoordinatorCommand::RecordRefusal { producer } => {
                 state.check_producer(producer)?;
                 let open = state.latest.as_mut().filter(|latest| latest.outcome.is_none());
@@ -398,6 +408,7 @@ impl Shard {
                     participants,
                     outcome: None,
                     has_refused_batch: false,
+                    has_recovered_participant: false,
                     start_term: if has_guards { term } else { 0 },
                 }
             }

@@ -187,3 +187,25 @@ fn a_move_allows_each_restart_unless_a_node_is_down_or_has_an_outdated_copy() {
         scenario.wait_until_uploaded().await
     });
 }
+
+#[test]
+fn a_node_with_the_url_of_a_finished_move_hides_no_lag_of_the_others() {
+    run_store_scenario(async |scenario| {
+        let nodes = &scenario.cluster.nodes;
+        scenario.append_evicted_records(0..300).await?;
+        scenario.move_store(NEW_URL).await?;
+        scenario.copy_prefix(OBJECT_STORE_URL, NEW_URL);
+        scenario.restart_each_node(NEW_URL).await?;
+        scenario.wait_until_uploaded().await?;
+        restart_with_url(&nodes[0], Some(OBJECT_STORE_URL))?;
+        sleep(Duration::from_secs(10)).await;
+        let faults = ObjectStoreFaults { throttles_uploads: true, ..ObjectStoreFaults::default() };
+        scenario.get_store().set_faults(faults);
+        scenario.append_records(TOPIC, 300..600).await?;
+        sleep(Duration::from_secs(200)).await;
+        let status = nodes[2].get_cluster_status().await?;
+        ensure!(status.health == Health::Degraded, "{:?}", status.problems);
+        ensure!(!status.awaits_restarts, "{:?}", status.problems);
+        Ok(())
+    });
+}

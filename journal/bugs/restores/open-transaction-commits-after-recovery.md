@@ -1,0 +1,26 @@
+# A transaction that was open during a forced recovery committed without its lost record
+
+**Found by** a model-written tester, also in release 0.4.0: `open_transaction_commits_after_recovery`.
+
+**Symptom.** The coordinator's shard was intact, and a participant's was recovered. A commit after the recovery succeeded with 5 of 6 records.
+
+**Cause.** The coordinator compared only its own term, which shows only its own recovery.
+
+**Fix.** Before it forces any shard, the recovery asks the leader of each intact shard to mark its open transactions that have a participant in a stopped one (`RecordRecovery`).
+They can then only be aborted. A stopped shard accepts no write, so a later transaction loses nothing, and no second pass is needed.
+
+**The error code.** Five stock clients committed an open transaction after a recovery of three nodes, and then tried to abort it and run another. None committed the first.
+
+| Client | `INVALID_TXN_STATE` | `INVALID_PRODUCER_ID_MAPPING`, which is now sent |
+| --- | --- | --- |
+| librdkafka | Fatal | It aborts, and commits the next transaction |
+| Java, kafka-python, aiokafka, kafkajs | The producer is unusable | The same |
+
+Six of seven kafka-python producers did not return from the commit with either code, as in its known issue of a coordinator that refuses a connection.
+
+**What remains.** A cluster below protocol version 7 marks nothing. By reading, a transaction that an unfinished split moves to a recovered shard depends on that shard's term,
+which can be less than a step above the parent's term at its start.
+
+**Test.** `test_transaction_with_a_recovered_participant_can_only_be_aborted`.
+
+**Cost.** A recovery needs a leader in each intact shard, and sends one request to each. Such a transaction is refused also if the survivor has lost nothing. Not measured.
