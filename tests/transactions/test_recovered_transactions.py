@@ -9,7 +9,7 @@ from support.cluster import run_cluster
 from support.links import read_contents
 from support.recovery import choose_shard_majority, recover_shards
 from support.transactions import start_producer
-from support.waiting import TIMEOUT_S
+from support.waiting import TIMEOUT_S, wait_until
 
 SHARD_COUNT = 6
 
@@ -39,5 +39,11 @@ def test_transaction_with_a_recovered_participant_can_only_be_aborted(tmp_path: 
             assert not error.retriable(), error
             write_partitions(successor := start_producer(cluster, f"payer-{index}"), b"later")
             successor.commit_transaction(TIMEOUT_S)
-        values = [value for _, _, value, _ in read_contents(cluster, "ledger").values()]
+
+        def read_values() -> list[bytes | None]:
+            """A participant can have a transaction open that its recovered coordinator has lost."""
+            values = [value for _, _, value, _ in read_contents(cluster, "ledger").values()]
+            return values if values.count(b"later") >= SHARD_COUNT * len(producers) else []
+
+        values = wait_until(read_values, "the later transactions", interval_s=0.2)
         assert values == [b"later"] * SHARD_COUNT * len(producers)

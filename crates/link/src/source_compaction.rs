@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_api::{
-    AdminErrorKind, FORK_PROMOTE_ENABLE, PartitionOffsets, SourceReport, execute_admin,
+    AdminErrorKind, AdminRequest, AdminResponse, FORK_PROMOTE_ENABLE, PartitionOffsets,
+    SourceReport, execute_admin,
 };
 use forklog_client::{Client, ClientError, Result};
 use futures::StreamExt;
