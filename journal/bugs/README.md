@@ -181,6 +181,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [No status showed that a link copied no group offsets](links/failing-offset-rounds-only-logged.md)
 - [A link showed a restored source as following](links/restored-source-changes-cluster-id.md)
 - [A resumed link accepted later losses until it had caught up](links/resume-accepts-later-losses.md)
+- [One unavailable shard of a source stopped a link's other partitions](links/unavailable-shard-stalls-link.md)
 
 ## Membership
 
@@ -438,6 +439,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A flush counted twice, and production was refused](resources/flush-counted-twice.md)
 - [A split's temporary copies stopped all continuous forks](resources/split-stops-continuous-forks.md)
 - [Wide fetches took several times the memory limit](resources/wide-fetches-exceed-memory.md)
+- [Idle wide fetches slow down other wide consumers (open)](resources/wide-pollers-slow-consumers.md)
 
 ## Restores
 
@@ -480,6 +482,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A consumer with its own assignment skips records after a restore (open)](restores/consumer-keeps-offset-across-restore.md)
 - [A drill of a backup from before a restore took production for its successor](restores/drill-takes-sibling-for-successor.md)
 - [A restore counted a recovering replica towards a majority](restores/restore-counts-recovering-node.md)
+- [A transaction that was open during a forced recovery committed without its lost record](restores/open-transaction-commits-after-recovery.md)
 
 ## Reused names
 
@@ -561,6 +564,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A split batch failed kafka-python's commit with an old `api_version`](transactions/split-batch-fails-commit-with-api-version.md)
 - [aiokafka committed without the batch of a partition that had no leader](transactions/aiokafka-commits-without-expired-batch.md)
 - [kafkajs committed without a partition whose leader had moved](transactions/kafkajs-commits-without-moved-partition.md)
+- [A second send of kafkajs hid an omitted batch](transactions/kafkajs-second-send-hides-omitted-batch.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -572,7 +576,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 36 | 7 | 2 | 1 |
-| [Later finds](#later-finds) | 121 | 87 | 18 | 15 | 1 |
+| [Later finds](#later-finds) | 125 | 96 | 20 | 8 | 1 |
 | [Other reports](#other-reports), without a script | 16 | 10 | 3 | 3 | 0 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 16 | 33 | 13 |
 
@@ -672,7 +676,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
 | `saturated_link_blocks_elections` | Partly fixed: a failover takes up to 9 s on links of 25 Mbit/s or less | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover` | About 27 probes a second to each peer; under overload, a shard has its slower follower's rate |
 | `wide_shard_exhausts_memory` | Partly fixed: summaries still grow until retention, at a quarter of the rate | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `any_number_of_logs_with_many_chunks_makes_no_checkpoint_due`, `a_small_chunk_takes_at_most_16_bytes` | A lookup decodes up to 128 summaries |
-| `pins_block_production` | Partly fixed: not for rising ingest or a lost node's replicas; a tester rejected the proof for those | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_refusal_name_the_fork_that_fills_the_disk` | A new topic or a higher retention can be refused |
+| `pins_block_production` | Partly fixed: not for rising ingest, a topic without an effective size limit, or a lost node's replicas; a tester rejected the proof | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `only_the_status_names_the_fork_that_fills_the_disk` | A new topic or a higher retention can be refused |
 | `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction` | One more peer call through a replay node |
 | `kafkajs_cannot_commit_after_reconnection` | Partly fixed: not after the coordinator has moved | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_commit_succeeds_on_a_new_connection` | Not measured |
 | `copy_on_fork_fences_production` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
@@ -711,21 +715,14 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `link_misses_recovery_at_source_start` | Open | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | None |  |
-| `cutover_skips_input_of_reset_group` | Open | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | None |  |
-| `branch_starts_at_link_placeholder` | Open: a regression since 0.4 | [failover-skips-copied-records](links/failover-skips-copied-records.md) | None |  |
-| `link_stalls_behind_unavailable_partition` | Open: a regression since 0.4 | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | None |  |
-| `recovery_records_split_twice` | Open: a regression since 0.4 | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | None |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
 | `rebuilt_replica_needs_controller` | Open: a regression since 0.4 | [rebuilt-replica-needs-controller](producers/rebuilt-replica-needs-controller.md) | [`rebuilt_replica_needs_controller`](../../tests/known_bugs/rebuilt_replica_needs_controller.py) |  |
 | `pool_loses_records_after_thread_append` | Open: two attempts failed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` |  |
-| `first_size_limit_refused` | Open: a regression since 0.4 | [pins-block-production](resources/pins-block-production.md) | None |  |
-| `refusals_name_hidden_forks` | Open: a regression since 0.4 | [pins-block-production](resources/pins-block-production.md) | None |  |
-| `fork_ignores_empty_topic_retention` | Open | [pins-block-production](resources/pins-block-production.md) | None |  |
+| `slow_follower_stops_commits` | Open: a regression since 0.4 | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | None |  |
+| `wide_pollers_slow_consumers` | Open: a regression since 0.4 | [wide-pollers-slow-consumers](resources/wide-pollers-slow-consumers.md) | [`wide_pollers_slow_consumers`](../../tests/known_bugs/wide_pollers_slow_consumers.py) |  |
+| `aiokafka_assignment_never_commits_after_reset` | Open: a regression since 0.4, whose fix was undone | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members`, [`aiokafka_assignment_never_commits_after_reset`](../../tests/known_bugs/aiokafka_assignment_never_commits_after_reset.py) |  |
 | A consumer with its own assignment skips records after a restore | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore` |  |
-| `open_transaction_commits_after_recovery` | Open | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | None |  |
-| `kafkajs_second_send_hides_omitted_batch` | Open | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md) | None |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork` | 16 bytes for each descriptor |
 | `latest_group_rereads_recreated_topic` | Partly fixed: a regression since 0.4; one repeated read remains after a crash or a join | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `only_a_group_that_commits_gets_the_first_offset_again_after_its_members_change` | A confirmed read for each LeaveGroup |
 | `compacted_link_misses_truncation` | Partly fixed: not for a source of release 0.4 | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted` | A recovery that has lost nothing can stop a partition |
@@ -736,11 +733,13 @@ The audit, also model-written, read the manual, the tests and the code.
 | `trimmed_transaction_hides_conflict`, `parent_history_hides_conflict` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_continuous_fork_has_not_seen_records_behind_a_deleted_open_transaction`, `test_continuous_fork_has_not_seen_records_behind_a_transaction_before_its_parents_history` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_hides_conflict_with_history` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_narrow_fork_conflicts_with_an_open_transaction_after_a_pass` | 32 bytes in a descriptor, and for each such transaction |
 | After a second slow link, a handover takes 19 s | Partly fixed: not if the same node was demoted in the last 30 s | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `only_slow_link_displaces_a_recovered_node_at_once_unless_it_has_just_had_its_turn` | Not measured |
-| `aiokafka_assignment_never_commits_after_reset` | Partly fixed: a regression since 0.4; only in a group that never had members | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members` | A deleted or empty group is not protected from a former member |
 | `former_member_undoes_reset_after_restart` | Partly fixed: not if the offset is deleted, missing in the backup, set by aiokafka or committed since | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | A confirmed read for such a commit, and 13 bytes for a mark |
+| `open_transaction_commits_after_recovery` | Partly fixed: by reading, not for one that an unfinished split moves to a recovered shard | [open-transaction-commits-after-recovery](restores/open-transaction-commits-after-recovery.md) | `test_transaction_with_a_recovered_participant_can_only_be_aborted` | A recovery needs a leader in each intact shard |
 | `restore_counts_recovering_node` | Partly fixed: not for a backup that release 0.4 has made | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | `replica_that_is_catching_up_does_not_count_towards_a_majority` | Such a backup needs `--accept-data-loss`, and release 0.4 cannot read its manifest |
 | `manifest_keeps_dropped_partitions` | Partly fixed: not for a manifest of which a fork has inherited a part | [manifest-keeps-dropped-partitions](security/manifest-keeps-dropped-partitions.md) | `a_dropped_partition_leaves_the_objects_of_a_pinned_manifest` | The pinned history of a dropped topic is copied |
 | `aiokafka_commits_without_expired_batch` | Partly fixed: not for a first batch after an abort, if the coordinator was unavailable too | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_does_not_commit_without_an_expired_batch` | Reads before each commit; an election fails a transaction that takes over 20 s |
+| `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit; an election fails a transaction of several partitions |
+| `kafkajs_second_send_hides_omitted_batch` | Partly fixed: not for the producer's first batch in that partition, an archived producer, or a move away and back | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_second_send_hides_no_omitted_batch` | After a move, the next transaction of several partitions fails |
 | `split_batch_fails_commit_with_api_version` | Partly fixed: only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch` | None |
 | `pinned_api_version_fails_after_abort` | Partly fixed: a regression since 0.4; only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch` | None |
 | kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Proven unfixable | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
@@ -763,15 +762,21 @@ The audit, also model-written, read the manual, the tests and the code.
 | `keyed_retry_refused_after_growth` | Fixed | [retry-refused-before-lookup](interfaces/retry-refused-before-lookup.md) | [`test_append_retries.py`](../../tests/http_api/test_append_retries.py) | A topic's first partitioner counts as a change |
 | `failover_uses_offset_of_dropped_group` | Fixed | [absent-offsets](links/absent-offsets.md) | `test_failover_uses_no_offset_from_before_a_group_restarted`, `test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped` | A failover needs `--keep-offsets` for such a group |
 | `added_topic_lacks_output_of_copied_offset` | Fixed | [added-topic-lacks-output](links/added-topic-lacks-output.md) | `test_failover_refuses_offsets_whose_outputs_an_added_topic_can_lack` | Such a failover needs `--keep-offsets` |
+| `link_misses_recovery_at_source_start` | Fixed | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `reports_the_absence_of_the_last_record_if_the_source_starts_at_the_end_of_the_copy` | A recovery that has lost nothing can stop a partition |
+| `cutover_skips_input_of_reset_group` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | More cut-overs need `--keep-offsets` |
 | `cutover_accepts_trimmed_group_offset` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | An abandoned group needs `--keep-offsets` |
 | No status showed that a link copied no group offsets | Fixed | [failing-offset-rounds-only-logged](links/failing-offset-rounds-only-logged.md) | `test_status_shows_why_group_offsets_are_not_copied` | One entry for each round |
+| `branch_starts_at_link_placeholder` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset` | The group is listed without offsets |
 | `failover_skips_copied_records` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_failover_starts_a_group_in_each_partition_without_a_copied_offset` | A failover needs the target's group coordinators |
 | `failover_skips_topic_without_offset` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset` | Each round describes the source's active groups |
 | `failover_uses_trial_offset` | Fixed | [failover-uses-trial-offset](links/failover-uses-trial-offset.md) | `test_cutover_refuses_an_offset_that_only_the_target_has` | A group that runs on the copy needs `--keep-offsets` |
 | `link_follows_restored_source_silently` | Fixed | [restored-source-changes-cluster-id](links/restored-source-changes-cluster-id.md) | `test_link_stops_after_its_source_is_restored_or_replaced` | A drill has its original's Kafka cluster ID |
 | A resumed link accepted later losses | Fixed | [resume-accepts-later-losses](links/resume-accepts-later-losses.md) | `test_resume_accepts_no_later_loss` | A copy with holes can stop again while it catches up |
+| `link_stalls_behind_unavailable_partition` | Fixed | [unavailable-shard-stalls-link](links/unavailable-shard-stalls-link.md) | `test_unavailable_shard_of_the_source_stops_only_its_own_partitions` | A hole that a 0.4 source serves meanwhile counts as compacted |
+| `recovery_records_split_twice` | Fixed | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `recovery_from_a_map_with_an_announced_split_records_the_split_once` | One copy of the map for each recovery |
 | A replay node reported a repacked object as missing | Fixed | [repacked-object-reported-missing](object-store/repacked-object-reported-missing.md) | `a_replay_node_reads_a_chunk_that_was_repacked_after_it_was_listed` | None |
 | `restart_loop_stalls_store_move` | Fixed | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | `a_move_allows_each_restart_unless_a_node_is_down_or_has_an_outdated_copy` | `--check` passes during a move |
+| After an old move, `cluster status --check` ignored the store's other problems | Fixed | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | `a_node_with_the_url_of_a_finished_move_hides_no_lag_of_the_others` | None |
 | `store_copy_reported_complete` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `a_truncated_object_counts_as_missing` | After a move, the status is `degraded` during a leader's first sweep |
 | `failing_sweep_hides_lost_object` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `failing_sweeps_are_a_problem` | None |
 | `agent_delays_production_producer` | Fixed | [agent-delays-production-producer](producers/agent-delays-production-producer.md) | `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production` | Agents get at most half of a shard's producer IDs |
@@ -809,7 +814,11 @@ The audit, also model-written, read the manual, the tests and the code.
 | `replay_node_shows_reopened_split_empty` | Fixed | [reopened-split-looks-empty](replay-nodes/reopened-split-looks-empty.md) | `a_shard_that_awaits_its_import_refuses_a_sync` | Not measured |
 | `slow_inbound_link_keeps_leadership` | Fixed | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `node_whose_inbound_link_is_too_slow_stops_leading` | Responses are sent twice while a window is full |
 | A flush counted twice, and production was refused | Fixed | [flush-counted-twice](resources/flush-counted-twice.md) | `stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows` | A sum for each segment |
+| `first_size_limit_refused` | Fixed | [pins-block-production](resources/pins-block-production.md) | `lower_retention_is_accepted_although_it_fits_only_without_a_fork` | None |
+| `refusals_name_hidden_forks` | Fixed | [pins-block-production](resources/pins-block-production.md) | `only_the_status_names_the_fork_that_fills_the_disk` | A refusal names no fork, also for an administrator |
+| `fork_ignores_empty_topic_retention` | Fixed | [pins-block-production](resources/pins-block-production.md) | `fork_leaves_space_for_the_retention_of_partitions_without_records` | An empty topic's `retention.bytes` takes the forks' headroom |
 | `split_stops_continuous_forks` | Fixed | [split-stops-continuous-forks](resources/split-stops-continuous-forks.md) | `copies_of_a_split_stop_no_continuous_fork` | New forks are still refused during the copies |
+| A compaction's pending base stopped continuous forks | Fixed | [split-stops-continuous-forks](resources/split-stops-continuous-forks.md) | `a_pending_base_stops_no_continuous_fork` | Not measured |
 | `former_member_cannot_commit` | Fixed | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `member_that_has_left_commits_after_a_change_of_other_offsets` | None |
 | `drill_of_older_backup_exits` | Fixed | [drill-takes-sibling-for-successor](restores/drill-takes-sibling-for-successor.md) | `test_drill_of_a_backup_from_before_a_restore_runs_beside_its_original` | A node with only outdated addresses can miss a later restore |
 | `drill_on_bucket_copy_stops_original_node` | Fixed | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `test_move_to_the_prefix_of_a_drill_stops_no_node` | None |
@@ -823,7 +832,6 @@ The audit, also model-written, read the manual, the tests and the code.
 | `aiokafka_consumer_stalls_beside_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `aiokafka_sends_to_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `corrupt_batch_is_missing_from_commit` | Fixed | [commit-lacks-corrupt-batch](transactions/commit-lacks-corrupt-batch.md) | `test_batch_that_is_damaged_in_transit_is_repeated` | A batch that is always corrupt is retried |
-| `kafkajs_commits_without_moved_partition` | Fixed | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit; an election fails a transaction of several partitions |
 | After an abort, a reconnection made kafkajs commit keyed records twice | Fixed | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a reconnection fails a transaction in a topic with several partitions |
 | `kafkajs_stops_after_abort_and_lost_response` | Fixed | [kafkajs-stops-after-lost-response](transactions/kafkajs-stops-after-lost-response.md) | `test_lost_response_after_an_abort_fails_no_transaction` | None |
 | `recovery_repeats_transaction_epoch` | Fixed | [recovery-repeats-epoch](transactions/recovery-repeats-epoch.md) | `first_epoch_after_a_forced_recovery_takes_a_new_producer_id` | Not measured |
@@ -908,7 +916,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Wide fetches and other work without a budget exceed the memory limit | Partly fixed: for wide fetches | [wide-fetches-exceed-memory](resources/wide-fetches-exceed-memory.md), [memory-without-budget](resources/memory-without-budget.md) | [`test_wide_fetches.py`](../../tests/isolation/test_wide_fetches.py) | Above 131,072 fetched partitions for each 256 MiB, consumers take turns |
 | A power loss in a late WAL write makes intact disks suspect | Open | [late-write-distrusts-disk](replication/late-write-distrusts-disk.md) | [`change_times.rs`](../../crates/simulator/tests/scenarios/change_times.rs) |  |
 | A `chown` after a crash makes an intact disk suspect | Open | [chown-distrusts-disk](replication/chown-distrusts-disk.md) | [`chown_distrusts_disk`](../../tests/known_bugs/chown_distrusts_disk.py) |  |
-| Forks' pins fill the disk, and production is refused | Partly fixed: not for rising ingest or a lost node's replicas; a tester rejected the proof for those | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_refusal_name_the_fork_that_fills_the_disk` | A new topic or a higher retention can be refused |
+| Forks' pins fill the disk, and production is refused | Partly fixed: not for rising ingest, a topic without an effective size limit, or a lost node's replicas; a tester rejected the proof | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `only_the_status_names_the_fork_that_fills_the_disk` | A new topic or a higher retention can be refused |
 | librdkafka's `abort_transaction` blocks until the transaction's timeout | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_delayed_requests.py`](../../tests/transactions/test_delayed_requests.py) |  |
 | Its `send_offsets_to_transaction` hangs | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
 | That call fails with `_DESTROY_BROKER` | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
@@ -921,7 +929,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | With two live nodes, a clock that was ahead pauses retention | Partly fixed: each change of leader restarts the wait | [fast-clock-pauses-retention](replication/fast-clock-pauses-retention.md) | `records_that_a_fast_clock_has_dated_expire_and_never_early` | One lookup for each log and pass |
 | A promotion without limits never ends while new keys arrive | Partly fixed: the report has the limits to send | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | [`new_keys_restart_promotion_check`](../../tests/known_bugs/new_keys_restart_promotion_check.py) | Not measured |
 | A static member that has moved to another fork is fenced | Fixed | [moved-member-keeps-fork-scope](groups/moved-member-keeps-fork-scope.md) | `member_leaves_the_scope_with_which_it_shares_no_fork` | The member gives up its partitions once |
-| A large batch on a slow link delays other requests | Open: its proof is unchecked, and omits the other partitions of the shard | [large-batch-deposes-leaders](replication/large-batch-deposes-leaders.md) | [`large_batch_delays_other_shards`](../../tests/known_bugs/large_batch_delays_other_shards.py) |  |
+| A large batch on a slow link delays other requests | Open: for the shard's other partitions. It is proven unfixable for one connection or partition | [large-batch-deposes-leaders](replication/large-batch-deposes-leaders.md) | [`large_batch_delays_other_shards`](../../tests/known_bugs/large_batch_delays_other_shards.py) |  |
 | A start with small blobs takes 30 s | Fixed | [start-reads-each-blob](replication/start-reads-each-blob.md) | `adjacent_blobs_take_one_read` | A start reads gaps of up to 256 KiB |
 | A fork by time among postdated records needs the store | Open | [fork-by-time-outlier](forks/fork-by-time-outlier.md) | [`postdated_fork_needs_store`](../../tests/known_bugs/postdated_fork_needs_store.py) |  |
 | A trim by release 0.2 refuses the check `keys` | Open | [selective-fork-never-promoted](promotion/selective-fork-never-promoted.md) | [`old_trim_refuses_promotion`](../../tests/known_bugs/old_trim_refuses_promotion.py) |  |

@@ -16,7 +16,7 @@ election, for at most 60 s after its leader's last message, and a leader counts 
 
 ## Later requests still wait: `large_batch_delays_other_shards`
 
-A proof that no server can avoid it. Nobody but its author has checked it yet.
+A proof that no server can avoid it. A model-written tester confirmed it for one connection and for one partition. The delay of the shard's other partitions stays open, without a test.
 
 1. A batch of B bytes has no quorum before B / R seconds on links of rate R, so its success cannot be reported earlier.
 2. Kafka's protocol requires a connection's responses in the order of its requests. So a later request's response cannot precede that one, even if its own records are stored.
