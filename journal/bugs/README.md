@@ -674,7 +674,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `fork_tails_prolong_split` | Open | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | [`fork_tails_prolong_split`](../../tests/known_bugs/fork_tails_prolong_split.py) |  |
 | `rack_consumer_stalls_on_silent_node` | Partly fixed: not with one partition on each leader; a tester rejected the proof for that | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_leader_keeps_one_of_several_partitions_that_one_follower_would_get`, `test_consumer_with_one_partition_on_each_leader_keeps_two_nodes` | One partition on each leader can cross racks |
 | `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
-| `saturated_link_blocks_elections` | Partly fixed: a failover takes up to 9 s on links of 25 Mbit/s or less | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover` | About 27 probes a second to each peer; under overload, a shard has its slower follower's rate |
+| `saturated_link_blocks_elections` | Partly fixed: a failover still waits for a follower that has fallen behind | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover` | About 27 probes a second to each peer |
 | `wide_shard_exhausts_memory` | Partly fixed: summaries still grow until retention, at a quarter of the rate | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `any_number_of_logs_with_many_chunks_makes_no_checkpoint_due`, `a_small_chunk_takes_at_most_16_bytes` | A lookup decodes up to 128 summaries |
 | `pins_block_production` | Partly fixed: not for rising ingest, a topic without an effective size limit, or a lost node's replicas; a tester rejected the proof | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `only_the_status_names_the_fork_that_fills_the_disk` | A new topic or a higher retention can be refused |
 | `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction` | One more peer call through a replay node |
@@ -719,7 +719,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
 | `rebuilt_replica_needs_controller` | Open: a regression since 0.4 | [rebuilt-replica-needs-controller](producers/rebuilt-replica-needs-controller.md) | [`rebuilt_replica_needs_controller`](../../tests/known_bugs/rebuilt_replica_needs_controller.py) |  |
 | `pool_loses_records_after_thread_append` | Open: two attempts failed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` |  |
-| `slow_follower_stops_commits` | Open: a regression since 0.4 | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | None |  |
+| `slow_follower_stops_commits` | Fixed | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `one_slow_follower_delays_no_commit_after_the_round_trip_has_risen` | A failover on saturated links again waits for a lagging follower |
 | `wide_pollers_slow_consumers` | Open: a regression since 0.4 | [wide-pollers-slow-consumers](resources/wide-pollers-slow-consumers.md) | [`wide_pollers_slow_consumers`](../../tests/known_bugs/wide_pollers_slow_consumers.py) |  |
 | `aiokafka_assignment_never_commits_after_reset` | Open: a regression since 0.4, whose fix was undone | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members`, [`aiokafka_assignment_never_commits_after_reset`](../../tests/known_bugs/aiokafka_assignment_never_commits_after_reset.py) |  |
 | A consumer with its own assignment skips records after a restore | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore` |  |
@@ -912,7 +912,7 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| After a zone's loss on saturated links, shards took no append for 88 s | Partly fixed: a failover takes up to 9 s on links of 25 Mbit/s or less | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover` | About 27 probes a second to each peer; under overload, a shard has its slower follower's rate |
+| After a zone's loss on saturated links, shards took no append for 88 s | Partly fixed: a failover still waits for a follower that has fallen behind | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover` | About 27 probes a second to each peer |
 | Wide fetches and other work without a budget exceed the memory limit | Partly fixed: for wide fetches | [wide-fetches-exceed-memory](resources/wide-fetches-exceed-memory.md), [memory-without-budget](resources/memory-without-budget.md) | [`test_wide_fetches.py`](../../tests/isolation/test_wide_fetches.py) | Above 131,072 fetched partitions for each 256 MiB, consumers take turns |
 | A power loss in a late WAL write makes intact disks suspect | Open | [late-write-distrusts-disk](replication/late-write-distrusts-disk.md) | [`change_times.rs`](../../crates/simulator/tests/scenarios/change_times.rs) |  |
 | A `chown` after a crash makes an intact disk suspect | Open | [chown-distrusts-disk](replication/chown-distrusts-disk.md) | [`chown_distrusts_disk`](../../tests/known_bugs/chown_distrusts_disk.py) |  |

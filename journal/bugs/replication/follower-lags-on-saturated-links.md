@@ -7,16 +7,24 @@
 **Cause.** A commit needs one follower. Once the other was out of sync, it counted as catching up and yielded to production, so its lag grew for as long as the overload lasted.
 After a failure, the shard needed that follower. A new leader also waited behind a batch of 1 MB for each round trip, and shared its link equally with the node's working shards.
 
-**Fix.**
+**Partly fixed.** A follower on the slower of two saturated links still falls behind, and a failover still waits for it. Two changes remain:
 
-- A voter that was caught up within 16 election timeouts, and waits for its link, keeps its full window. Appends to the followers that are ahead pause until it has caught up.
-- They pause only while every heartbeat to them has a queueing delay. So one slow follower delays no commit, and neither does a node that returns.
-- For up to 5 election timeouts, a node's congested shards pause while a new leader's first commit waits for the network.
+- A voter that was caught up within 16 election timeouts, and waits for its link, keeps its full window.
 - Responses and a new leader's first entry also take the bulk lane while the window is full.
+
+**Failed: pausing appends** (`e4ce2198`). Appends to the followers that were ahead paused until a lagging voter had caught up. For up to 5 election timeouts, a node's shards also paused while a new leader's first commit waited for the network.
+Both pauses required a queueing delay in every heartbeat to the followers that were ahead, so that one slow follower would delay no commit.
+
+A model-written tester disproved that with `slow_follower_stops_commits`. One follower's link dropped to 2 Mbit/s, and the other's delay rose by 20 ms. The shard committed nothing for 9.6 s in 3 of 3 runs, where release 0.4 took at most 0.1 s.
+At 5 Mbit/s the pauses repeated, and took 21 of 25 s. The delay was measured against a minimum that never rises, so a longer route counted as congestion for good. So did traffic that a pause does not reduce, such as consumers' reads.
+
+The pause for a first commit used the same condition, so one shard that needed a slow follower could stop the node's other shards. That follows from the code, and was not reproduced. Both pauses were deleted.
 
 **Rejected,** by reasoning. Holding proposals back instead: they would not count against the write cache. Waiting for every lagging voter: a node's return would stop production.
 
 ## Measurements
+
+**The figures "with the pauses" do not describe the current code.** It was not measured, and may be as slow as the earlier build.
 
 `benchmarks/measure_rack_loss.py`: 12 nodes in three racks, 24 shards, and four librdkafka producers on their defaults, which offer 1.5 times what the links carry. A rack loses its links and processes.
 Each figure is the longest time for which one of the 24 shards acknowledged nothing, with the number of shards above 5 s in parentheses. Each run lost another rack.
@@ -24,7 +32,7 @@ Each figure is the longest time for which one of the 24 shards acknowledged noth
 The host had 32 cores and a **load average of 175 to 271,** and ran two or three of these clusters at once, with their data in tmpfs. The builds alternated, except for the last row, where they ran together.
 The earlier one is `11c0c551`, optimized. The later one has optimization level 1, and lacks only the order of a demoted voter.
 
-| Links | Overload before the loss | Before the fix, s | With the fix, s |
+| Links | Overload before the loss | Earlier build, s | With the pauses, s |
 | --- | --- | --- | --- |
 | 50 Mbit/s outbound | 20 s | 4.7, 1.4, 1.0 | 1.0, 1.7, 1.3 |
 | 50 Mbit/s in both directions | 20 s | 7.8 (3), 4.1, 4.8 | 4.0, 3.4, 1.1 |
@@ -33,13 +41,13 @@ The earlier one is `11c0c551`, optimized. The later one has optimization level 1
 
 No acknowledged record was missing or repeated in any run. At 50 Mbit/s, every shard also acknowledged a record that was sent after the loss within 2.1 s. At 10 Mbit/s that took up to 10.2 s.
 
-**The goal of 5 s is met at 50 Mbit/s, and missed at 25 and 10.** There the producers' batches reach 1 MB, which is 0.8 s of a whole link of 10 Mbit/s, and shards had gaps of up to 4.8 s before the loss.
+With the pauses, the goal of 5 s was met at 50 Mbit/s, and missed at 25 and 10. There the producers' batches reach 1 MB, which is 0.8 s of a whole link of 10 Mbit/s, and shards had gaps of up to 4.8 s before the loss.
 A follower can still lack a batch or two, and a frame that has begun must end first. Replicating a batch in pieces would shorten both, and was not built.
 
 Without the pause for a first commit and the copy of the first entry, 5 of the 8 shards that lost their leader took over 5 s at 10 Mbit/s. With both, 1 did (one run each).
 An earlier version of the script ran its producers as threads. Their probes then started up to 4.6 s late, which gave gaps of up to 9.5 s at 50 Mbit/s.
 
-**Tests.** `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, `paused_group_delays_no_other_and_resumes_in_order`. The pause for a first commit has only the measurement.
+**Tests.** `one_slow_follower_delays_no_commit_after_the_round_trip_has_risen`, whose appends took 9.5 s with the pauses. Without them, the longest gap of `slow_follower_stops_commits` was 0.1 s.
+`follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover` is an expected failure: its appends take 17 s.
 
-**Cost.** Under overload, a shard takes what its slower follower receives. At 50 Mbit/s outbound, the cluster acknowledged 28.9 to 32.8 MB/s instead of 31.6 to 33.3, and elsewhere within 3% on average.
-If a follower is slow while the other's path is congested too, commits can pause for up to 16 election timeouts.
+**Cost.** Not measured for the changes that remain.

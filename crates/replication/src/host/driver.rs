@@ -334,7 +334,6 @@ impl<M: StateMachine> Replicas<M> {
         self.context.is_leadership_disabled = self.is_shutting_down || self.context.is_disk_stalled;
         self.context.heartbeat_phase = (self.context.heartbeat_phase + 1) % TICKS_PER_HEARTBEAT;
         self.context.catch_up_limits.tick(now);
-        self.context.outbox.resume_groups();
         let copy_rate_limit = self.context.catch_up_limits.get_copy_rate_limit().unwrap_or(0);
         self.host.0.statistics.copy_rate_limit.store(copy_rate_limit, Ordering::Relaxed);
         for replica in self.replicas.values_mut() {

@@ -8,11 +8,12 @@ use tokio::time::Instant;
 
 use super::TICKS_PER_ELECTION_TIMEOUT;
 use super::election::PREFERRED_LEADER_DELAY;
-use crate::transport::MAX_QUEUEING_DELAY;
 use crate::{GroupId, NodeId};
 
 /// Messages in flight to one follower that lags.
 pub(super) const MAX_CATCH_UP_WINDOW: usize = 8;
+/// Above this, a peer's connection counts as congested.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(12);
 /// A connection that stays congested has a window at one of this many ticks.
 const CONGESTED_TICK_PERIOD: u64 = 4;
 /// The node counts as congested for this many ticks after most of its peers were.

@@ -8,9 +8,9 @@ use super::{Context, MAX_INFLIGHT_MESSAGES, Replica};
 use crate::transport::BULK_COPY_MARK;
 use crate::{NodeId, StateMachine};
 
-/// Election timeouts without a response or a delivery, after which no append waits for a follower.
+/// Election timeouts without a response or a delivery, after which a follower loses its full window.
 const MAX_SILENT_TIMEOUTS: u32 = 2;
-/// Election timeouts within which a follower must catch up, for appends to keep waiting for it.
+/// Election timeouts within which a follower must catch up, to keep its full window.
 const MAX_LAG_TIMEOUTS: u32 = 16;
 
 impl<M: StateMachine> Replica<M> {
@@ -48,6 +48,13 @@ impl<M: StateMachine> Replica<M> {
                 context.has_status_changed = true;
             }
         }
+    }
+
+    /// Whether `node_id` is a voter whose appends wait for the network.
+    fn is_delayed_by_link(&self, context: &Context, node_id: NodeId) -> bool {
+        self.membership.get_latest().is_voter(node_id)
+            && (context.outbox.get_window(node_id))
+                .is_some_and(|window| window.is_full(0) || window.has_queued_appends(self.group_id))
     }
 
     pub(super) fn update_windows(&mut self, context: &mut Context) {
@@ -111,9 +118,6 @@ impl<M: StateMachine> Replica<M> {
         }
         if let Some(follower) = leadership.followers.get_mut(&node_id) {
             follower.impairment_mask = message.log_term;
-        }
-        if let Some((window, _)) = context.outbox.get_window_mut(node_id) {
-            window.record_round_trip(round_trip, context.now);
         }
         let is_admitted =
             leadership.followers.get(&node_id).is_none_or(|f| stamp > f.stamp_before_entries);

@@ -142,7 +142,7 @@ impl<M: StateMachine> Leadership<M> {
         self.configuration.has_quorum(|voter| voter == self.node_id)
     }
 
-    pub fn get_time_since_election(&self) -> Duration {
+    fn get_time_since_election(&self) -> Duration {
         self.environment.get_time_since_boot() - self.lease.start_time
     }
 

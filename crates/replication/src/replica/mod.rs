@@ -16,7 +16,6 @@ mod leadership;
 pub(crate) mod log;
 mod membership;
 mod messages;
-mod pacing;
 mod peer_silences;
 mod persistence;
 mod proposals;
@@ -87,8 +86,6 @@ pub(crate) struct Context {
     pub cut_links: impairments::CutLinks,
     /// The controller has found this node's network slower than the others'.
     pub has_slow_network: bool,
-    /// Until then, the first commit of a new leader on this node waits for the network.
-    pub first_commit_deadline: Instant,
     pub round_trips: round_trips::RoundTrips,
     /// A replica has sent a Raft message, or been outside recovery, since the start. Until then
     /// nothing depends on this disk, so peers keep their memory of the node's previous one.
@@ -123,7 +120,6 @@ impl Context {
             impairments: Default::default(),
             cut_links: Default::default(),
             has_slow_network: false,
-            first_commit_deadline: Instant::now(),
             round_trips: Default::default(),
             has_participated: false,
             checkpoint_bytes: u64::MAX,

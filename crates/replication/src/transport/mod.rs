@@ -26,7 +26,6 @@ pub(crate) use outbox::{BULK_COPY_MARK, Outbox};
 pub use process::{LocalProcess, ProcessIdentity};
 pub(crate) use raft_frame::{GroupMessage, RaftFrame};
 pub use rpc::{RequestPermit, RpcClient, RpcError, RpcHandler, serve_rpc};
-pub(crate) use send_window::MAX_QUEUEING_DELAY;
 pub use version::VersionRange;
 
 use crate::NodeId;

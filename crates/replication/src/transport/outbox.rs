@@ -137,7 +137,7 @@ pub(crate) struct Outbox {
     /// Each has a link while its address is known.
     peers: BTreeSet<NodeId>,
     links: BTreeMap<NodeId, OutboundLink>,
-    /// Those whose windows have opened, or have resumed a group, since the last flush.
+    /// Those whose windows have opened since the last flush.
     echoed_peers: BTreeSet<NodeId>,
 }
 
@@ -263,15 +263,6 @@ impl Outbox {
         if let Some((window, _)) = self.get_window_mut(peer) {
             window.record_echo(probe, now);
             self.echoed_peers.insert(peer);
-        }
-    }
-
-    /// Call it before the replicas' ticks, which renew the pauses that are still required.
-    pub fn resume_groups(&mut self) {
-        for (&peer, link) in &mut self.links {
-            if link.window.as_mut().is_some_and(SendWindow::resume_groups) {
-                self.echoed_peers.insert(peer);
-            }
         }
     }
 

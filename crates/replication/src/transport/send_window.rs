@@ -4,7 +4,7 @@
 //! A probe follows a frame now and then, and the peer echoes it. So the window covers the kernel's
 //! buffers and the network too.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use raft::eraftpb::Message;
@@ -22,8 +22,6 @@ const MAX_PROBE_COUNT: usize = 1024;
 const DELAY_DIVISOR: u32 = 4;
 /// A lane without an echo for this many election timeouts is cut, not saturated.
 const MAX_SILENT_TIMEOUTS: u32 = 16;
-/// Above this queueing delay of heartbeats, a peer's connection counts as congested.
-pub(crate) const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(12);
 
 struct QueuedAppend {
     /// Self-clocked fair queueing: the lowest is sent first, so groups get equal bytes.
@@ -46,16 +44,12 @@ pub(crate) struct SendWindow {
     last_echo_time: Instant,
     /// When a part of a slow frame last arrived.
     last_progress_time: Instant,
-    /// When a heartbeat last returned without a queueing delay.
-    last_uncongested_time: Instant,
     /// (expiry time, bytes) that each recent echo has added to `window_bytes`.
     credits: VecDeque<(Instant, u64)>,
     /// [`MIN_WINDOW_BYTES`], and what the lane has lately delivered within the target delay.
     window_bytes: u64,
     /// No queue is empty.
     queues: BTreeMap<GroupId, VecDeque<QueuedAppend>>,
-    /// Their appends stay queued although the window has room.
-    paused_groups: BTreeSet<GroupId>,
     last_finish_tag: u64,
     /// Since when appends have been queued without a break.
     backlog_start_time: Option<Instant>,
@@ -71,11 +65,9 @@ impl SendWindow {
             min_round_trip: None,
             last_echo_time: Instant::now(),
             last_progress_time: Instant::now(),
-            last_uncongested_time: Instant::now(),
             credits: VecDeque::new(),
             window_bytes: MIN_WINDOW_BYTES,
             queues: BTreeMap::new(),
-            paused_groups: BTreeSet::new(),
             last_finish_tag: 0,
             backlog_start_time: None,
         }
@@ -100,9 +92,7 @@ impl SendWindow {
     ) -> bool {
         self.has_queued_appends(group_id)
             || lane == Lane::Main
-                && (self.queues.keys().any(|id| !self.paused_groups.contains(id))
-                    || self.paused_groups.contains(&group_id)
-                    || self.is_full(unsent_bytes))
+                && (!self.queues.is_empty() || self.is_full(unsent_bytes))
                 && count_entry_bytes(append) > 0
     }
 
@@ -127,8 +117,7 @@ impl SendWindow {
         if !self.has_room_in_frame(unsent_bytes) {
             return None;
         }
-        let queues = self.queues.iter_mut().filter(|(id, _)| !self.paused_groups.contains(id));
-        let (&group_id, queue) = queues.min_by_key(|(_, queue)| queue[0].finish_tag)?;
+        let (&group_id, queue) = self.queues.iter_mut().min_by_key(|(_, q)| q[0].finish_tag)?;
         let QueuedAppend { finish_tag, message, lane } = queue.pop_front()?;
         if queue.is_empty() {
             self.queues.remove(&group_id);
@@ -139,22 +128,6 @@ impl SendWindow {
 
     pub fn discard_appends(&mut self, group_id: GroupId) {
         self.queues.remove(&group_id);
-    }
-
-    pub fn pause_group(&mut self, group_id: GroupId) {
-        self.paused_groups.insert(group_id);
-    }
-
-    /// Returns whether a group was paused.
-    pub fn resume_groups(&mut self) -> bool {
-        // A group gets no credit for its pause, with which it would exclude the others.
-        for group_id in &self.paused_groups {
-            if let Some(queue) = self.queues.get_mut(group_id) {
-                let credit = self.last_finish_tag.saturating_sub(queue[0].finish_tag);
-                queue.iter_mut().for_each(|append| append.finish_tag += credit);
-            }
-        }
-        !std::mem::take(&mut self.paused_groups).is_empty()
     }
 
     /// Call it at each flush, with the size of the frame or 0. Returns the probe to send after that.
@@ -196,18 +169,6 @@ impl SendWindow {
 
     pub fn record_progress(&mut self, now: Instant) {
         self.last_progress_time = now;
-    }
-
-    /// `round_trip` is that of a heartbeat.
-    pub fn record_round_trip(&mut self, round_trip: Duration, now: Instant) {
-        if self.min_round_trip.is_none_or(|min| round_trip <= min + MAX_QUEUEING_DELAY) {
-            self.last_uncongested_time = now;
-        }
-    }
-
-    /// Whether every heartbeat of the last election timeout has had a queueing delay.
-    pub fn is_congested(&self, now: Instant) -> bool {
-        now >= self.last_uncongested_time + self.election_timeout
     }
 
     pub fn has_delivered_within(&self, duration: Duration, now: Instant) -> bool {
@@ -284,18 +245,6 @@ mod tests {
                 "{utilization} and {max_delay:?} at {bytes_per_s} B/s and {round_trip_ms} ms"
             );
         }
-    }
-
-    #[test]
-    fn paused_group_delays_no_other_and_resumes_in_order() {
-        let mut window = SendWindow::new(ELECTION_TIMEOUT);
-        window.pause_group(1);
-        assert!(window.must_queue(1, &create_append(0, 10), Lane::Main, 0));
-        (0..2).for_each(|index| window.push_append(1, create_append(index, 10), Lane::Main));
-        assert!(!window.must_queue(2, &create_append(0, 10), Lane::Main, 0));
-        assert!(window.pop_append(0).is_none() && window.resume_groups());
-        let appends = std::iter::from_fn(|| window.pop_append(0));
-        assert_eq!(Vec::from_iter(appends.map(|(_, append, _)| append.index)), [0, 1]);
     }
 
     #[test]

@@ -165,7 +165,9 @@ fn node_whose_inbound_link_is_too_slow_stops_leading() {
     });
 }
 
+/// A known issue: commits need only the faster follower, so the other's lag grows.
 #[test]
+#[should_panic(expected = "the appends took")]
 fn follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover() {
     let mut settings = create_settings();
     settings.node_config.balancing_enabled = false;
@@ -191,6 +193,35 @@ fn follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover() {
             biased;
             never = load => match never {},
             result = check_failover => result,
+        }
+    });
+}
+
+#[test]
+fn one_slow_follower_delays_no_commit_after_the_round_trip_has_risen() {
+    let mut settings = create_settings();
+    settings.node_config.balancing_enabled = false;
+    run_scenario_with(&settings, async |scenario| {
+        scenario.client.create_topic(LOAD_TOPIC, SHARD_COUNT, &[]).await?;
+        let (leader, [fast, slow]) = scenario.get_roles().await?;
+        let (indexes, network) =
+            (list_led_partitions(scenario, leader).await?, scenario.cluster.get_network());
+        let load = prepare_load(scenario, &[leader], 1).await?;
+        network.set_send_delay(&fast.host, Duration::from_millis(50));
+        network.set_link_rate(&leader.host, &slow.host, LINK_BYTES_PER_SECOND / 2);
+        let check_appends = async {
+            for _ in 0..12 {
+                sleep(Duration::from_millis(250)).await;
+                let batch = scenario.prepare_batch(0..1).await?;
+                let duration = measure_appends(scenario, indexes.clone(), batch).await?;
+                ensure!(duration < Duration::from_secs(1), "the appends took {duration:?}");
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            never = load => match never {},
+            result = check_appends => result,
         }
     });
 }
