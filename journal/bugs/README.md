@@ -565,6 +565,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [aiokafka committed without the batch of a partition that had no leader](transactions/aiokafka-commits-without-expired-batch.md)
 - [kafkajs committed without a partition whose leader had moved](transactions/kafkajs-commits-without-moved-partition.md)
 - [A second send of kafkajs hid an omitted batch](transactions/kafkajs-second-send-hides-omitted-batch.md)
+- [aiokafka commits without an expired batch if the cut-off leader keeps its term (open)](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -576,7 +577,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 36 | 7 | 2 | 1 |
-| [Later finds](#later-finds) | 125 | 96 | 20 | 8 | 1 |
+| [Later finds](#later-finds) | 126 | 97 | 20 | 8 | 1 |
 | [Other reports](#other-reports), without a script | 16 | 10 | 3 | 3 | 0 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 16 | 33 | 13 |
 
@@ -719,10 +720,10 @@ The audit, also model-written, read the manual, the tests and the code.
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
 | `rebuilt_replica_needs_controller` | Open: a regression since 0.4 | [rebuilt-replica-needs-controller](producers/rebuilt-replica-needs-controller.md) | [`rebuilt_replica_needs_controller`](../../tests/known_bugs/rebuilt_replica_needs_controller.py) |  |
 | `pool_loses_records_after_thread_append` | Open: two attempts failed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` |  |
-| `slow_follower_stops_commits` | Fixed | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `one_slow_follower_delays_no_commit_after_the_round_trip_has_risen` | A failover on saturated links again waits for a lagging follower |
 | `wide_pollers_slow_consumers` | Open: a regression since 0.4 | [wide-pollers-slow-consumers](resources/wide-pollers-slow-consumers.md) | [`wide_pollers_slow_consumers`](../../tests/known_bugs/wide_pollers_slow_consumers.py) |  |
 | `aiokafka_assignment_never_commits_after_reset` | Open: a regression since 0.4, whose fix was undone | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members`, [`aiokafka_assignment_never_commits_after_reset`](../../tests/known_bugs/aiokafka_assignment_never_commits_after_reset.py) |  |
 | A consumer with its own assignment skips records after a restore | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore` |  |
+| `aiokafka_commits_without_batch_of_cut_off_leader` | Open | [aiokafka-commits-without-batch-of-cut-off-leader](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md) | [`aiokafka_commits_without_batch_of_cut_off_leader`](../../tests/known_bugs/aiokafka_commits_without_batch_of_cut_off_leader.py) |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork` | 16 bytes for each descriptor |
 | `latest_group_rereads_recreated_topic` | Partly fixed: a regression since 0.4; one repeated read remains after a crash or a join | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `only_a_group_that_commits_gets_the_first_offset_again_after_its_members_change` | A confirmed read for each LeaveGroup |
 | `compacted_link_misses_truncation` | Partly fixed: not for a source of release 0.4 | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted` | A recovery that has lost nothing can stop a partition |
@@ -737,7 +738,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `open_transaction_commits_after_recovery` | Partly fixed: by reading, not for one that an unfinished split moves to a recovered shard | [open-transaction-commits-after-recovery](restores/open-transaction-commits-after-recovery.md) | `test_transaction_with_a_recovered_participant_can_only_be_aborted` | A recovery needs a leader in each intact shard |
 | `restore_counts_recovering_node` | Partly fixed: not for a backup that release 0.4 has made | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | `replica_that_is_catching_up_does_not_count_towards_a_majority` | Such a backup needs `--accept-data-loss`, and release 0.4 cannot read its manifest |
 | `manifest_keeps_dropped_partitions` | Partly fixed: not for a manifest of which a fork has inherited a part | [manifest-keeps-dropped-partitions](security/manifest-keeps-dropped-partitions.md) | `a_dropped_partition_leaves_the_objects_of_a_pinned_manifest` | The pinned history of a dropped topic is copied |
-| `aiokafka_commits_without_expired_batch` | Partly fixed: not for a first batch after an abort, if the coordinator was unavailable too | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_does_not_commit_without_an_expired_batch` | Reads before each commit; an election fails a transaction that takes over 20 s |
+| `aiokafka_commits_without_expired_batch` | Partly fixed: not if a cut-off leader keeps its term, nor for a first batch after an abort if the coordinator was unavailable too | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_does_not_commit_without_an_expired_batch` | Reads before each commit; an election fails a transaction that takes over 20 s |
 | `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit; an election fails a transaction of several partitions |
 | `kafkajs_second_send_hides_omitted_batch` | Partly fixed: not for the producer's first batch in that partition, an archived producer, or a move away and back | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_second_send_hides_no_omitted_batch` | After a move, the next transaction of several partitions fails |
 | `split_batch_fails_commit_with_api_version` | Partly fixed: only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch` | None |
@@ -812,6 +813,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `linked_search_misses_key` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_from_before_the_source_grew` | Such a search reads all partitions |
 | `search_ignores_partitioner_config` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_that_another_has_placed` | Such a search reads all partitions |
 | `replay_node_shows_reopened_split_empty` | Fixed | [reopened-split-looks-empty](replay-nodes/reopened-split-looks-empty.md) | `a_shard_that_awaits_its_import_refuses_a_sync` | Not measured |
+| `slow_follower_stops_commits` | Fixed | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `one_slow_follower_delays_no_commit_after_the_round_trip_has_risen` | A failover on saturated links again waits for a lagging follower |
 | `slow_inbound_link_keeps_leadership` | Fixed | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `node_whose_inbound_link_is_too_slow_stops_leading` | Responses are sent twice while a window is full |
 | A flush counted twice, and production was refused | Fixed | [flush-counted-twice](resources/flush-counted-twice.md) | `stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows` | A sum for each segment |
 | `first_size_limit_refused` | Fixed | [pins-block-production](resources/pins-block-production.md) | `lower_retention_is_accepted_although_it_fits_only_without_a_fork` | None |

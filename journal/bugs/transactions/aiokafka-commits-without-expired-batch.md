@@ -24,6 +24,7 @@ A batch expires only at the full timeout, and a later batch is younger than its 
 Doing that only for transactional producers is impossible, since aiokafka asks any node for Metadata.
 
 **Not covered,** by reasoning: an expired first batch with a stored successor, after an abort, if the coordinator was unavailable for most of the timeout too.
+A tester also showed the loss for [a leader that is cut off and keeps its term](aiokafka-commits-without-batch-of-cut-off-leader.md).
 
 **Tests.** `tests/transactions/test_leaderless_partitions.py`.
 
