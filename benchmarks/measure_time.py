@@ -2,8 +2,8 @@
 
     PYTHONPATH=tests python benchmarks/measure_time.py target/release/forklog --ingest-mb-s 15
 
-The binary needs a build with `--features librdkafka`. Each row has the median node, the node at
-the 90th percentile and the highest one.
+Each row has the median node, the node at the 90th percentile and the highest one. The client is
+the built-in one, since librdkafka needs a thread for each of 400 consumers and 60 nodes.
 """
 
 import argparse
@@ -140,7 +140,7 @@ def main() -> None:
     print(f"synced write of 4 KiB: {measure_synced_write()}; round trip: {measure_round_trip()}")
     row = Row(
         f"--nodes {arguments.nodes} --replay-nodes 2 --set memory_limit_mb=512",
-        "--profile freight --client librdkafka --history-mb 2000 --warmup-s 3 --control-s 10"
+        "--profile freight --client builtin --history-mb 2000 --warmup-s 3 --control-s 10"
         f" --ramp-s 3 --phase-s 15 --ingest-mb-s {arguments.ingest_mb_s}",
         format_freight,
     )
@@ -156,6 +156,8 @@ def main() -> None:
                 print(message, end="", flush=True)
                 if message.startswith(("Measuring production with agents", "Letting")):
                     samples.append([read_counters(node) for node in nodes])
+        if process.returncode:
+            raise RuntimeError(f"`forklog bench` exited with {process.returncode}")
         output.seek(0)
         report = json.load(output)
     print(row.format_report(report))
