@@ -156,6 +156,7 @@ pub fn build_admin_request(variant: &str, operands: &Operands) -> Option<Value> 
         | "drop_branch"
         | "drop_user"
         | "reset_password" => json!({"name": name}),
+        "describe_partitions" => json!({"name": name, "partitions": [0]}),
         "renew_fork" | "renew_branch" => json!({"name": name, "lease_ms": 600_000}),
         "promote_fork" => json!({"name": name, "check": "none"}),
         "read_records" => {

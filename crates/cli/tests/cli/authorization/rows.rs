@@ -111,6 +111,7 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Operation::Admin("get_fork_usage"), Authenticated),
     (Operation::Admin("list_branches"), Authenticated),
     (Operation::Admin("describe_topic"), Target(Inspect)),
+    (Operation::Admin("describe_partitions"), Target(Inspect)),
     (Operation::Admin("describe_append_configs"), Target(Inspect)),
     (Operation::Admin("describe_fork"), Target(Inspect)),
     (Operation::Admin("read_records"), Target(Consume)),

@@ -14,7 +14,7 @@ use crate::scenario::*;
 const READ_ONLY_REQUESTS: &str = "cluster_status list_topics describe_topic get_traffic \
     read_records wait_for_records search_records diff_fork get_group_lag list_forks describe_fork \
     get_fork_usage list_branches describe_branch list_users describe_user list_audit_events \
-    describe_append_configs get_throughput diff_content query_records";
+    describe_append_configs describe_partitions get_throughput diff_content query_records";
 /// These check their own precondition when they run, and success ends it permanently.
 const SELF_CHECKING_REQUESTS: &str =
     "init_cluster recover_cluster confirm_disks move_store split_shard";
