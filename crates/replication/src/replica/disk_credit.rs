@@ -32,15 +32,21 @@ impl DiskCredit {
 impl<M: StateMachine> Replica<M> {
     /// Returns whether Raft may see the append `message`. Without credit it is dropped, unless its
     /// leader has been told: Raft then rejects those in flight, and the leader decides on the next.
-    pub(super) fn charge_entries(&mut self, context: &mut Context, message: &Message) -> bool {
+    /// The message ends with the entry that exhausts the credit, since the rest would take the reserve.
+    pub(super) fn charge_entries(&mut self, context: &mut Context, message: &mut Message) -> bool {
         self.set_snapshot_too_large(false);
         let credit = &mut context.disk_credit;
         if credit.is_exhausted() {
             return message.entries.is_empty() || self.exhaustion_term == Some(message.term);
         }
-        let byte_count: u64 = message.entries.iter().map(|entry| entry.data.len() as u64).sum();
-        credit.remaining_bytes =
-            credit.remaining_bytes.saturating_sub(COPIES_PER_ENTRY * byte_count);
+        let last_position = message.entries.iter().position(|entry| {
+            let byte_count = COPIES_PER_ENTRY * entry.data.len() as u64;
+            credit.remaining_bytes = credit.remaining_bytes.saturating_sub(byte_count);
+            credit.is_exhausted()
+        });
+        if let Some(position) = last_position {
+            message.entries.truncate(position + 1);
+        }
         true
     }
 
