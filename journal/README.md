@@ -156,6 +156,7 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [The figures of release 0.4, and ingest against Kafka](measurements/release-0.4-figures.md)
 - [Failures and growth in release 0.4](measurements/release-0.4-failures.md)
 - [What the fixes after release 0.4 cost together](measurements/cost-of-fixes.md)
+- [Where the time goes in the main job](measurements/where-the-time-goes.md)
 - [Peak memory under a cgroup limit](measurements/memory-under-cgroup.md)
 - Earlier figures from the manual: [latency, isolation and forks](measurements/earlier-performance.md), [Kafka](measurements/earlier-comparison.md), [60 machines](measurements/earlier-scale.md),
   [forks at scale](measurements/earlier-forks-at-scale.md), [replay nodes](measurements/earlier-replay-nodes.md), [the object store](measurements/earlier-object-store.md) and [continuous forks](measurements/earlier-continuous-forks.md)

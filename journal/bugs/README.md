@@ -435,6 +435,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Small inputs took much memory or time](resources/expansion-exceeds-limits.md)
 - [Some memory has no budget, and one table has a fixed size (open)](resources/memory-without-budget.md)
 - [Forks' pins can fill the disk, and production is refused](resources/pins-block-production.md)
+- [One message of many entries took a follower's reserve](resources/message-passes-disk-credit.md)
 - [A flood of large batches passed the memory limit](resources/unflushed-large-entries.md)
 - [A flush counted twice, and production was refused](resources/flush-counted-twice.md)
 - [A split's temporary copies stopped all continuous forks](resources/split-stops-continuous-forks.md)
@@ -577,7 +578,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 36 | 7 | 2 | 1 |
-| [Later finds](#later-finds) | 126 | 97 | 20 | 8 | 1 |
+| [Later finds](#later-finds) | 127 | 98 | 20 | 9 | 0 |
 | [Other reports](#other-reports), without a script | 16 | 10 | 3 | 3 | 0 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 16 | 33 | 13 |
 
@@ -594,7 +595,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `old_cluster_acknowledges_after_claim` | Partly fixed: open for a paused node, and proven unfixable without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix` | `claim-objects` takes 10 s, and in a drill stops the original |
 | `recovery_empties_split_partitions` | Partly fixed: not if a later split's child has its import, or the survivor's disk was full | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent`, `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor` | A second copy |
 | `cut_off_nodes_serve_dropped_user` | Partly fixed: for all but services, for which it is proven unfixable | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [Expected failure](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Agents, and administrators other than `admin`, need the controller |
-| `kafkajs_commit_after_abort_loses_records` | Partly fixed: a delayed batch with a further fault is proven unfixable | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a lost connection can cost kafkajs its transaction |
+| `kafkajs_commit_after_abort_loses_records` | Partly fixed: not for a delayed batch with a further fault | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a lost connection can cost kafkajs its transaction |
 | `kafkajs_unkeyed_retry_stored_twice` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
 | `dropped_topic_stays_in_store` | Fixed | [bases-taken-for-tails](compaction/bases-taken-for-tails.md) | `the_base_of_a_dropped_topic_leaves_the_store` | One object for each compacted topic in a round of uploads |
 | `rejoined_member_commits_old_epoch`, `evicted_static_member_commits_transaction` | Fixed | [evicted-member-commits-transaction](groups/evicted-member-commits-transaction.md) | [`evicted_members.rs`](../../crates/groups/tests/coordinator/evicted_members.rs) | 12 bytes for each write of members |
@@ -743,7 +744,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `kafkajs_second_send_hides_omitted_batch` | Partly fixed: not for the producer's first batch in that partition, an archived producer, or a move away and back | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_second_send_hides_no_omitted_batch` | After a move, the next transaction of several partitions fails |
 | `split_batch_fails_commit_with_api_version` | Partly fixed: only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch` | None |
 | `pinned_api_version_fails_after_abort` | Partly fixed: a regression since 0.4; only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch` | None |
-| kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Proven unfixable | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
+| kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Open: the only known fix ends the producer at each abort | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
 | `child_of_rerun_skips_input` | Fixed | [child-of-rerun-skips-input](branches/child-of-rerun-skips-input.md) | `test_rerun_reads_each_partition_without_an_offset_from_its_start` | None |
 | `offset_metadata_stops_branch_points` | Fixed | [metadata-stops-branch-points](branches/metadata-stops-branch-points.md) | `test_large_metadata_of_one_group_stops_no_branch_point` | Above 1 MiB of metadata, the largest groups cannot be copied from a point |
 | `pass_ignores_answered_config_change` | Fixed | [pass-ignores-answered-config-change](compaction/pass-ignores-answered-config-change.md) | [`test_config_changes.py`](../../tests/compaction/test_config_changes.py) | Such a change needs the topic's shards |
@@ -837,6 +838,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | After an abort, a reconnection made kafkajs commit keyed records twice | Fixed | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a reconnection fails a transaction in a topic with several partitions |
 | `kafkajs_stops_after_abort_and_lost_response` | Fixed | [kafkajs-stops-after-lost-response](transactions/kafkajs-stops-after-lost-response.md) | `test_lost_response_after_an_abort_fails_no_transaction` | None |
 | `recovery_repeats_transaction_epoch` | Fixed | [recovery-repeats-epoch](transactions/recovery-repeats-epoch.md) | `first_epoch_after_a_forced_recovery_takes_a_new_producer_id` | Not measured |
+| One message of many entries took a follower's reserve | Fixed | [message-passes-disk-credit](resources/message-passes-disk-credit.md) | `follower_that_an_outage_of_the_store_has_filled_evicts_after_it` | Not measured |
 
 ### Other reports
 
