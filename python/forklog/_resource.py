@@ -5,6 +5,7 @@ from abc import ABC, abstractmethod
 from types import TracebackType
 from typing import TypeVar
 
+from forklog._flushing_blocks import register_block, unregister_block
 from forklog.errors import ForklogError
 
 Self = TypeVar("Self", bound="Resource")
@@ -17,6 +18,7 @@ class Resource(ABC):
         return f"{type(self).__name__}({self.name!r})"
 
     def __enter__(self: Self) -> Self:
+        register_block(self)
         return self
 
     def __exit__(
@@ -25,6 +27,7 @@ class Resource(ABC):
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
+        unregister_block(self)
         # A failure here must not hide the exception that is leaving the block.
         with contextlib.suppress(ForklogError) if error else contextlib.nullcontext():
             self._exit_block(has_failed=error is not None)

@@ -8,6 +8,7 @@ from typing import Any
 
 from forklog._append_queue import wait_for_client_queues
 from forklog._failures import raise_unreported_failures
+from forklog._flushing_blocks import register_block, unregister_block
 from forklog._http import MAX_ANALYSIS_TIME_S, HttpApi
 from forklog._settings import Settings, build_kafka_config
 from forklog._values import (
@@ -65,9 +66,11 @@ class Client:
         self._api = HttpApi(self._settings, http_address)
 
     def __enter__(self) -> "Client":
+        register_block(self._api)
         return self
 
     def __exit__(self, error_type: object, *_: object) -> None:
+        unregister_block(self._api)
         # A failure here must not hide the exception that is leaving the block.
         with contextlib.suppress(ForklogError) if error_type else contextlib.nullcontext():
             self.close()

@@ -8,6 +8,7 @@ from typing import Any
 
 from forklog._append_queue import AppendQueue
 from forklog._failures import HandleFailures
+from forklog._flushing_blocks import is_flush_guaranteed
 from forklog._http import HttpApi, build_path
 from forklog._replay import renew_during_iteration, replay_ranges
 from forklog._resource import Resource
@@ -206,6 +207,9 @@ class Topic(Resource):
     ) -> Future[AppendReceipt]:
         """Queues a record. It is saved once its future has a result, or `flush` has returned.
 
+        In a daemonic process, outside a `with` block of this handle or its client, it waits for
+        the record, and raises its `DeliveryError`.
+
         Args:
             partition: The default is the one that the partitioner selects for `key`.
             partitioner: The default is the log's config `partitioner`.
@@ -215,7 +219,7 @@ class Topic(Resource):
         if timestamp_ms is not None and timestamp_ms <= 0:
             raise InvalidArgumentError(f"timestamp_ms must be positive, but is {timestamp_ms}")
         queue = self._queue = self._queue.select_queue()
-        return queue.append_record(
+        future = queue.append_record(
             self._failures,
             value,
             partitioner,
@@ -224,6 +228,10 @@ class Topic(Resource):
             partition=-1 if partition is None else partition,
             timestamp=timestamp_ms or 0,
         )
+        if not is_flush_guaranteed(self, self._api.owner or self._api):
+            queue.flush_log()
+            future.result()
+        return future
 
     def append_records(
         self,

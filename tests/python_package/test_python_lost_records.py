@@ -1,6 +1,7 @@
 """Every record that is not stored is raised, or sets the exit status."""
 
 import http.server
+import os
 import subprocess
 import sys
 import threading
@@ -77,21 +78,52 @@ async def await_record(): await asyncio.wrap_future(append())
     assert path.read_text() == "cleaned up"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.parametrize(
+    ("start_method", "statement", "expected_values"),
+    [
+        ("fork", "append()", ["queued"]),
+        ("spawn", "append()", ["queued"]),
+        ("fork", "with ThreadPoolExecutor() as threads: threads.submit(append)", ["queued"]),
+        ("fork", "with topic: assert not append().done()", ["queued"]),
+        ("fork", "with client: assert not append().done()", ["queued"]),
+        ("fork", "with topic: pass\n    append()", ["queued"]),
+        ("fork", f"append(timestamp_ms={REFUSED_TIMESTAMP_MS})", []),
+    ],
+)
 def test_pool_delivers_or_reports_the_records_of_its_tasks(
-    cluster: Cluster, api: HttpClient, topic: str
+    cluster: Cluster,
+    api: HttpClient,
+    tmp_path: Path,
+    topic: str,
+    start_method: str,
+    statement: str,
+    expected_values: list[str],
 ) -> None:
-    script = f"""
-import forklog, multiprocessing
-def append(value):
-    client = forklog.Client({cluster.bootstrap_servers!r}, client_id="service")
-    client.get_topic({topic!r}).append_record(value, partition=0)
-with multiprocessing.get_context("fork").Pool(1) as pool:
-    pool.map(append, ["queued"])
-"""
-    directory = Path(forklog.__file__).parents[1]
-    result = subprocess.run([sys.executable, "-c", script], cwd=directory, timeout=TIMEOUT_S)
-    assert result.returncode != 0 or api.read_values(topic) == ["queued"]
+    """Only a flush ends `linger.ms` before the pool's end. The parent's block flushes no child."""
+    path = tmp_path / "program.py"
+    path.write_text(f"""
+import forklog, functools, multiprocessing.util, signal
+from concurrent.futures import ThreadPoolExecutor
+client = forklog.Client(
+    {cluster.bootstrap_servers!r}, client_id="service", kafka_config={{"linger.ms": 20_000}}
+)
+topic = client.get_topic({topic!r})
+append = functools.partial(topic.append_record, "queued", partition=0)
+def run_task():
+    # Otherwise the worker can exit by itself before the signal.
+    multiprocessing.util.Finalize(None, signal.pause, exitpriority=100)
+    {statement}
+if __name__ == "__main__":
+    with client, multiprocessing.get_context({start_method!r}).Pool(1) as pool:
+        pool.apply(run_task)
+""")
+    environment = {**os.environ, "PYTHONPATH": str(Path(forklog.__file__).parents[1])}
+    result = subprocess.run(
+        [sys.executable, path], env=environment, capture_output=True, text=True, timeout=TIMEOUT_S
+    )
+    assert api.read_values(topic) == expected_values
+    assert result.returncode == (0 if expected_values else 1), result.stderr
+    assert expected_values or "DeliveryError" in result.stderr
 
 
 def test_pool_terminates_a_worker_that_holds_the_interpreter_lock(

@@ -1,10 +1,18 @@
-# A terminated pool's worker loses its queued records silently (open)
+# A terminated pool's worker lost its queued records silently
 
-**Found by** the review of [the exit status](python-exit-hides-failure.md). `test_pool_delivers_or_reports_the_records_of_its_tasks` is its expected failure.
+**Found by** the review of [the exit status](python-exit-hides-failure.md).
 
 **Symptom.** Tasks append without `flush()`, and the pool's `with` block ends. The program exits with 0, and their last records are missing: 140 of 2,000 in five pools. None of them was acknowledged.
 
 **Cause.** That block ends with `terminate()`, which sends SIGTERM to the workers and ignores their exit status. A worker runs no code at the end of a task or at that signal.
+
+**Fix.** In a daemonic process, `append_record` waits for its record and raises its failure, which the pool passes to the caller. Inside a `with` block of the handle or the client that this process has
+entered, it queues as before, since the block's end flushes (`python/forklog/_flushing_blocks.py`).
+
+**Test.** `test_pool_delivers_or_reports_the_records_of_its_tasks`. Five of its seven cases fail without the fix, and the other two check that blocks still batch. Its earlier form often passed, since
+the worker could exit by itself before the signal.
+
+**Cost.** A task that calls `flush()` instead of using a block appended 220 to 318 records a second, against 28,000 to 33,000 inside a block (three alternating runs of 1,000 records on a busy host).
 
 **First failed attempt.** A handler of SIGTERM raised `SystemExit`, so that the worker's finalizers would deliver the records. In 40 pools of four workers on a busy host, all 16,000 records were stored, but `terminate()` hung
 twice for over 10 s, and the exception also interrupted the package's own exit check. Python runs a handler only between bytecodes, so a signal just before the worker's wait for its next task is probably never handled.
@@ -23,5 +31,4 @@ twice for over 10 s, and the exception also interrupted the package's own exit c
 | Alternative, not built | Defect |
 | --- | --- |
 | Block SIGTERM, and wait for it in a thread | The programs that a task starts inherit the mask, and ignore SIGTERM. |
-| Wait for each record's acknowledgement in a daemonic process | It is sound, but each record then takes a commit's round trip, also in the programs that call `flush()`. |
 | Flush before the worker returns a task's result | `multiprocessing` has no hook there, so the package would have to patch its private queue or pickler. |
