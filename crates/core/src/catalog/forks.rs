@@ -200,6 +200,8 @@ impl Catalog {
                 }
                 let start_offsets = &self.start_offsets[&fork.parent_id];
                 if let Some(prefixes) = apply_start_offsets(&fork.prefixes, start_offsets)? {
+                    // The list lacks the transactions that start below the raised start.
+                    fork.excluded_transactions.take_if(|_| prefixes.is_continuous());
                     (fork.prefixes, fork.max_trimmed_time_ms) = (prefixes, None);
                 }
                 self.check_base_fences(&fork)?;

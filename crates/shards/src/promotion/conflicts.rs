@@ -11,6 +11,8 @@ use forklog_cluster::{Result, convert_batch_error};
 use forklog_kafka::partitioner::compute_key_hash;
 use forklog_kafka::records::StoredBatch;
 
+use super::transactions::create_unknown_transaction_refusal;
+
 /// The fork's last record with a key.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyWrite {
@@ -23,7 +25,7 @@ pub(crate) struct KeyWrite {
 /// Bounds the records of the parent that a severed fork does not show, although they precede its
 /// fork point.
 pub(crate) struct UnseenTransaction {
-    /// `None` stands for any producer.
+    /// `None` stands for the unknown transactions of deleted batches.
     pub producer_id: Option<i64>,
     pub offsets: Range<i64>,
 }
@@ -121,6 +123,12 @@ impl ConflictFinder {
         forklog_core::compute_digest(&Vec::from_iter(writes))
     }
 
+    /// Whether `offset` is examined only because it can be of an unknown transaction.
+    pub fn is_in_unknown_transaction(&self, offset: i64) -> bool {
+        let mut unseen = self.unseen_transactions.iter().filter(|t| t.offsets.contains(&offset));
+        unseen.clone().next().is_some() && unseen.all(|t| t.producer_id.is_none())
+    }
+
     /// Whether a later record can still add a conflict.
     pub fn has_keys(&self) -> bool {
         !self.writes.is_empty() || self.seen_offset.is_some()
@@ -153,18 +161,28 @@ impl ConflictFinder {
                     || (unseen_offsets.iter().any(|range| range.contains(&offset))
                         && !contains_offset(shown_offsets, offset))
             };
-            if let Some(key) = record.key
-                && let Some(&write) = self.writes.get(key)
+            let key = record.key.unwrap_or_default();
+            let fork_offset = if let Some(&write) = record.key.and_then(|key| self.writes.get(key))
                 && is_unseen(write.parent_offset)
             {
                 self.writes.remove(key);
-                self.add_conflict(key, write.fork_offset, offset);
+                write.fork_offset
             } else if self.seen_offset.is_some_and(is_unseen)
                 && (self.hashed_keys.as_mut())
                     .is_none_or(|keys| record.key.is_some_and(|key| keys.take_key(key)))
             {
-                self.add_conflict(record.key.unwrap_or_default(), -1, offset);
+                -1
+            } else {
+                continue;
+            };
+            // It is no certain conflict, so `skip_conflicts` must not drop the fork's record for it.
+            if !self.matches_any_record() && self.is_in_unknown_transaction(offset) {
+                let key = key[..key.len().min(MAX_LISTED_KEY_BYTES)].escape_ascii();
+                return Err(create_unknown_transaction_refusal(&format!(
+                    "the record with the fork's key \"{key}\" at offset {offset} can be of one"
+                )));
             }
+            self.add_conflict(key, fork_offset, offset);
         }
         Ok(())
     }

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::conflicts::{ConflictFinder, skip_promoted_offsets};
 use super::own_records::{READ_BYTES, read_paced};
+use super::transactions::create_unknown_transaction_refusal;
 use crate::appender::propose_entry;
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
@@ -87,6 +88,8 @@ impl ParentScan<'_> {
         let Self { continuous_fork_id, offset, .. } = *self;
         let source = Arc::clone(source);
         let subject = if self.check == ConflictCheck::Keys { "the keys" } else { "the changes" };
+        let is_unknown =
+            self.check == ConflictCheck::Keys && self.finder.is_in_unknown_transaction(offset);
         let plan_read = move |replicas: &mut Replicas<ShardMachine>| {
             let replica = replicas.get_mut(shard_id)?;
             let term = replica.get_leader_term().ok_or(ReplicaError::NotLeader)?;
@@ -105,11 +108,16 @@ impl ParentScan<'_> {
             let purged_offset = shard.get_compaction(source.log_id).map_or(0, |c| c.purged_offset);
             let complete_offset = offsets.start.max(purged_offset);
             if unpinned_offset < complete_offset {
-                let message = format!(
-                    "{subject} cannot be checked, since the parent no longer has its offsets {unpinned_offset} to {}",
+                let loss = format!(
+                    "the parent no longer has its offsets {unpinned_offset} to {}",
                     complete_offset - 1
                 );
-                return Err(RequestError::refused(message));
+                return Err(match is_unknown {
+                    true => create_unknown_transaction_refusal(&loss),
+                    false => {
+                        RequestError::refused(format!("{subject} cannot be checked, since {loss}"))
+                    }
+                });
             }
             let plan = match offset < complete_offset && !source.is_fork() {
                 true => {

@@ -26,6 +26,13 @@ pub(super) fn create_open_transaction_refusal() -> RequestError {
     RequestError::refused("the fork has an open transaction; promote it after that has ended")
 }
 
+/// `evidence` is why such a transaction prevents the promotion.
+pub(super) fn create_unknown_transaction_refusal(evidence: &str) -> RequestError {
+    RequestError::refused(format!(
+        "the keys cannot be checked, since retention or compaction has removed the batches that show which of the parent's transactions were open at the fork point, and {evidence}"
+    ))
+}
+
 /// What a fork inherits of one partition.
 #[derive(Clone)]
 struct Inheritance {
@@ -97,7 +104,6 @@ fn is_in_same_section((_, left): &Position, (_, right): &Position) -> bool {
 async fn list_open_transactions(
     reader: &PartitionReader<'_>,
     positions: &[Position],
-    includes_deleted: bool,
     translate: fn(&Shard, &LogSource, LogId, i64) -> i64,
 ) -> Result<Vec<(i64, UnseenTransaction)>> {
     let mut found = Vec::new();
@@ -108,7 +114,7 @@ async fn list_open_transactions(
         let extend = move |access: ShardAccess, _: &PartitionAddress| {
             Ok(access.shard.extend_boundary(log_id, offsets))
         };
-        let extended = match includes_deleted && last.open.scan_offset < last.offsets.start {
+        let extended = match last.open.scan_offset < last.offsets.start {
             true => reader.logs.query_shard(&reader.address, extend).await?,
             false => None,
         };
@@ -116,7 +122,6 @@ async fn list_open_transactions(
         spans.retain(|span| {
             extended.is_none() || span.producer_id.is_some() || span.offsets.end < i64::MAX
         });
-        spans.retain(|span| includes_deleted || span.producer_id.is_some());
         if spans.is_empty() {
             continue;
         }
@@ -170,7 +175,7 @@ impl PartitionWork<'_> {
         if let Some(open) = &fork.open_transactions {
             positions.iter_mut().for_each(|(_, boundary)| skip_unread_batches(boundary, open));
         }
-        list_open_transactions(parent, &positions, fork.is_narrow, translate_offset).await
+        list_open_transactions(parent, &positions, translate_offset).await
     }
 
     /// The transactions that are open at `offset`, where a severed fork ends.
@@ -293,9 +298,7 @@ pub(super) async fn add_records_behind_own_transactions(
             Ok(Vec::from_iter(offsets.into_iter().map(locate)))
         };
         let positions = fork.logs.query_shard(&fork.address, list).await?;
-        for (offset, open) in
-            list_open_transactions(fork, &positions, true, find_parent_offset).await?
-        {
+        for (offset, open) in list_open_transactions(fork, &positions, find_parent_offset).await? {
             let write = &mut writes[writes.partition_point(|write| write.own_offset < offset)];
             write.parent_offset = write.parent_offset.min(open.offsets.start);
         }

@@ -150,7 +150,16 @@ impl Shard {
         })
     }
 
-    /// Where `offset` of `contents` lies in each of their logs that has had transactions.
+    /// Whether the index can have pruned the section with the transactions that were open at the own
+    /// `offset` of `log_id`. Such a section loses the records on both sides of `offset` first.
+    fn may_lack_section(&self, log_id: LogId, offset: i64) -> bool {
+        let next = self.transactions.index.get_sections_after(log_id, offset).first();
+        next.is_some_and(|section| section.offsets.start > offset)
+            && self.skip_deleted_offsets(log_id, offset - 1) > offset
+    }
+
+    /// Where `offset` of `contents` lies in each of their logs that has had transactions. If its section
+    /// can be pruned, the scan starts at 0, since any earlier batch can be of an open transaction.
     pub fn list_boundaries(
         &self,
         source: &LogSource,
@@ -161,8 +170,16 @@ impl Shard {
         let offsets = contents.start.min(offset)..offset;
         let find_boundary = |Extent { owner_id, offsets }| {
             let log_id = LogId { owner_id, ..root_log_id };
-            (!self.transactions.index.get_sections(log_id).is_empty())
-                .then(|| self.find_boundary(log_id, offsets))
+            self.transactions.index.get_sections(log_id).first()?;
+            let mut boundary = self.find_boundary(log_id, offsets);
+            // At an earlier end of a log that does not grow, `contents` have exact cuts.
+            let end = boundary.offsets.end;
+            if (end == offset || source.list_growing_logs().contains(&log_id))
+                && self.may_lack_section(log_id, end)
+            {
+                boundary.open = OpenAtOffset { scan_offset: 0, transactions: Vec::new() };
+            }
+            Some(boundary)
         };
         let extents = self.list_exact_extents(root_log_id, contents, offsets);
         extents.into_iter().filter_map(find_boundary).collect()
