@@ -63,11 +63,13 @@ def test_source_that_cannot_report_a_recovery_is_refused(
         assert "a forklog cluster at protocol version 5" in error
 
 
+@pytest.mark.parametrize("release", [None, "0.4"])
 def test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted(
-    tmp_path: Path, target: Cluster, name: str
+    tmp_path: Path, target: Cluster, name: str, release: str | None
 ) -> None:
+    binary = get_release_binary(release) if release else None
     with (
-        run_cluster(tmp_path, ["initial_shard_count=1"]) as source,
+        run_cluster(tmp_path, ["initial_shard_count=1"], binary=binary) as source,
         open_link(source, target, name) as link,
     ):
 

@@ -117,6 +117,39 @@ def test_partition_stops_by_the_new_configs_of_a_source_that_reports_no_purge(
         check_stop_after_purge(link, "compact")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_configs(
+    tmp_path: Path, target: Cluster, name: str
+) -> None:
+    with (
+        run_cluster(tmp_path, binary=get_release_binary("0.4"), node_count=1) as source,
+        open_link(source, target, name) as link,
+    ):
+        check_stop_after_purge(link, "delete")
+
+
+def test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused(
+    link: Link, tmp_path: Path
+) -> None:
+    name = link.name
+    create_topic(link.source, name, 1, COMPACTION)
+    write_keys(link, ("account", "first"), ("other", "1"), ("account", "second"))
+    wait_for_removal(link, 0)
+    alter_topic(link.source, name, {"cleanup.policy": "delete"})
+    link.create()
+    link.start_process()
+    link.wait_for_equal_contents()
+    with run_cluster(tmp_path, node_count=1) as third, open_link(link.target, third, name) as last:
+        last.create()
+        last.start_process()
+        last.wait_for_equal_contents()
+        result = third.attempt_command(
+            "fork", "create", "past", f"--parent={name}", "--offsets=0:2"
+        )
+        assert "would lack keys" in result.stderr
+        third.run_command("fork", "create", "present", f"--parent={name}")
+
+
 @pytest.mark.parametrize("later_policy", ["compact", "delete"])
 def test_fork_among_records_that_the_source_has_compacted_is_refused(
     link: Link, later_policy: str

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -20,6 +21,7 @@ from support.links import (
     produce_records,
     read_contents,
 )
+from support.releases import get_release_binary
 from support.waiting import TIMEOUT_S, wait_until
 
 
@@ -105,8 +107,8 @@ def test_resume_accepts_no_later_loss(link: Link) -> None:
     assert "deleted the offsets 20 to 24" in str(link.list_partitions("stop_reason"))
 
 
-def test_status_shows_why_group_offsets_are_not_copied(link: Link) -> None:
-    source, target, name, other_topic = link.source, link.target, link.name, f"{link.name}-other"
+def start_failing_offset_rounds(link: Link) -> None:
+    source, name, other_topic = link.source, link.name, f"{link.name}-other"
     for topic in (name, other_topic):
         create_topic(source, topic)
     produce_records(source, name, 10)
@@ -116,6 +118,19 @@ def test_status_shows_why_group_offsets_are_not_copied(link: Link) -> None:
     commit_offsets(source, name, name, {0: 5})
     link.start_process()
     wait_until(lambda: link.run_command("status").get("offsets_error"), "the error", interval_s=0.2)
+
+
+def test_command_of_release_0_4_shows_a_status_with_an_offsets_error(link: Link) -> None:
+    arguments = [get_release_binary("0.4"), "link", "status", link.name]
+    start_failing_offset_rounds(link)
+    arguments += ["--bootstrap-server", link.target.bootstrap_servers]
+    result = subprocess.run(arguments, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert link.name in result.stdout, result.stderr
+
+
+def test_status_shows_why_group_offsets_are_not_copied(link: Link) -> None:
+    target, name, other_topic = link.target, link.name, f"{link.name}-other"
+    start_failing_offset_rounds(link)
     assert "Group offsets are not copied: " in target.run_text_command("link", "status", name)
     assert any(f"the link {name} " in text for text in target.get_status()["problems"])
 

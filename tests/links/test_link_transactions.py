@@ -1,16 +1,23 @@
 """A link from a source with transactions."""
 
+import contextlib
 import itertools
 import random
+import threading
+from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from confluent_kafka import TopicPartition
 
+from support.cluster import Cluster, run_cluster
 from support.links import (
     Link,
+    Source,
     create_topic,
     fetch_offset,
     open_consumer,
+    open_link,
     open_producer,
     read_contents,
 )
@@ -90,3 +97,133 @@ def test_end_of_a_copy_is_forked_only_with_whole_transactions(link: Link, kind: 
     forks = [f"{name}-copy"] if kind == "fork" else [f"{name}-copy:{t}" for t in (name, other_name)]
     records = [record for fork in forks for record in read_contents(link.target, fork).values()]
     assert sorted(value for _, _, value, _ in records) == [b"credit", b"debit"]
+
+
+@contextlib.contextmanager
+def run_transactions(source: Source, *partitions: tuple[str, int]) -> Iterator[None]:
+    """Each transaction writes its number to all `partitions`."""
+    producer, stop_event = start_producer(source, partitions[0][0]), threading.Event()
+
+    def write_transactions() -> None:
+        for number in itertools.takewhile(lambda _: not stop_event.wait(0.02), itertools.count()):
+            producer.begin_transaction()
+            for topic, partition in partitions:
+                producer.produce(topic, str(number), partition=partition)
+            producer.commit_transaction(TIMEOUT_S)
+
+    thread = threading.Thread(target=write_transactions)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+def check_whole_copies(target: Cluster, kind: str, *partitions: tuple[str, int]) -> None:
+    """Each fork or branch has whole transactions, and all records that the copy had before it."""
+    api, topics = target.open_failover_http(), sorted({topic for topic, _ in partitions})
+    wait_until(lambda: all(api.read_values(*item) for item in partitions), "a record")
+    selection = f"--parent={topics[0]}" if kind == "fork" else f"--topics={','.join(topics)}"
+    for index in range(10):
+        name = f"{topics[0]}-{index}"
+        earlier_count = max(len(api.read_values(*item)) for item in partitions)
+        arguments = [kind, "create", name, selection]
+        wait_until(lambda a=arguments: not target.attempt_command(*a).returncode, f"the {kind}")
+        first, second = (
+            api.read_values(name if kind == "fork" else f"{name}:{topic}", partition)
+            for topic, partition in partitions
+        )
+        assert first == second and len(first) >= earlier_count
+
+
+@pytest.mark.parametrize("kind", ["fork", "branch"])
+def test_end_of_a_copy_is_forked_while_transactions_run(link: Link, kind: str) -> None:
+    name, other_name = link.name, f"{link.name}-other"
+    create_topic(link.source, name, 2)
+    create_topic(link.source, other_name)
+    partitions = [(name, 0), (name, 1) if kind == "fork" else (other_name, 0)]
+    link.create(f"--topics={other_name}")
+    link.start_process()
+    with run_transactions(link.source, *partitions):
+        check_whole_copies(link.target, kind, *partitions)
+
+
+def commit_transfer(source: Source, debit: tuple[str, int], credit: tuple[str, int]) -> None:
+    producer = start_producer(source, debit[0])
+    producer.begin_transaction()
+    producer.produce(debit[0], b"debit", partition=debit[1])
+    producer.produce(credit[0], b"credit", partition=credit[1])
+    producer.commit_transaction(TIMEOUT_S)
+
+
+def test_branch_over_two_links_has_whole_transactions(link: Link) -> None:
+    source, target, name, other_name = link.source, link.target, link.name, f"{link.name}-other"
+    with open_link(source, target, other_name) as other_link:
+        for item in (link, other_link):
+            create_topic(source, item.name)
+            item.create("--groups=none")
+            item.start_process()
+            item.wait_for_partitions("state", ["following"])
+        other_link.kill_processes()
+        commit_transfer(source, (name, 0), (other_name, 0))
+        link.wait_for_equal_contents()
+        arguments = ["branch", "create", f"{name}-copy", f"--topics={name},{other_name}"]
+        assert "a part of a transaction" in target.attempt_command(*arguments).stderr
+        other_link.start_process()
+        wait_until(lambda: not target.attempt_command(*arguments).returncode, "the branch")
+        assert len(read_contents(target, f"{name}-copy:{other_name}")) == 1
+
+
+def test_copy_of_a_copy_is_forked_only_with_whole_transactions(link: Link, tmp_path: Path) -> None:
+    source, name = link.source, link.name
+    create_topic(source, name, 2)
+    link.create()
+    with run_cluster(tmp_path, node_count=1) as third, open_link(link.target, third, name) as last:
+        last.create()
+        for item in (link, last):
+            item.start_process()
+            item.wait_for_partitions("state", ["following"] * 2)
+        blocker = start_producer(source, f"{name}-blocker")
+        blocker.begin_transaction()
+        blocker.produce(name, b"open", partition=1)
+        assert blocker.flush(TIMEOUT_S) == 0
+        commit_transfer(source, (name, 0), (name, 1))
+        wait_until(lambda: read_contents(third, name), "the first record", interval_s=0.1)
+        arguments = ["fork", "create", f"{name}-copy", f"--parent={name}"]
+        assert "a part of a transaction" in third.attempt_command(*arguments).stderr
+        blocker.abort_transaction(TIMEOUT_S)
+        wait_until(lambda: not third.attempt_command(*arguments).returncode, "the fork")
+        assert len(read_contents(third, f"{name}-copy")) == 2
+
+
+def test_copy_of_a_copy_is_forked_while_transactions_run(link: Link, tmp_path: Path) -> None:
+    partitions = [(link.name, 0), (link.name, 1)]
+    create_topic(link.source, link.name, 2)
+    link.create()
+    link.start_process()
+    with (
+        run_cluster(tmp_path, node_count=1) as third,
+        open_link(link.target, third, link.name) as last,
+        run_transactions(link.source, *partitions),
+    ):
+        last.create()
+        last.start_process()
+        check_whole_copies(third, "fork", *partitions)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_end_of_a_copy_is_forked_while_transactions_overlap(link: Link) -> None:
+    source, name = link.source, link.name
+    create_topic(source, name, 2)
+    link.create()
+    link.start_process()
+    blocker = start_producer(source, f"{name}-blocker")
+    blocker.begin_transaction()
+    blocker.produce(name, b"open", partition=1)
+    assert blocker.flush(TIMEOUT_S) == 0
+    commit_transfer(source, (name, 0), (name, 1))
+    wait_until(lambda: read_contents(link.target, name), "the first record", interval_s=0.1)
+    result = link.target.attempt_command("fork", "create", f"{name}-copy", f"--parent={name}")
+    blocker.abort_transaction(TIMEOUT_S)
+    assert result.returncode == 0, result.stderr

@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use forklog_encoding::wire_format;
+use serde::{Deserialize, Serialize};
 
 pub use self::status::*;
 use crate::AdminError;
@@ -145,13 +146,36 @@ pub struct LinkPosition {
 }
 
 /// Which of a copy's records can be a part of a transaction whose other records the link lacks.
-#[wire_format]
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopiedTransactions {
     /// No record of a transaction is at or above this offset.
     pub end_offset: i64,
     /// The link has copied all records, in all its partitions, of each transaction below this offset.
     pub whole_offset: i64,
+    /// The latest one. The copy need not have reached it.
+    pub sample: Option<SourceSample>,
+}
+
+/// A partition's part in one read of all last stable offsets of a link's source, and then of all its
+/// end offsets. A committed transaction with a record below any `stable_offset` has all its records
+/// below the `end_offset`s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceSample {
+    /// Random, and equal in all partitions.
+    pub id: u64,
+    pub stable_offset: i64,
+    pub end_offset: i64,
+}
+
+/// What a link needs to know of a source partition that is itself a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyOrigin {
+    /// Identifies the partition's link in its cluster. `None` after the cut-over.
+    pub link_epoch: Option<u64>,
+    pub has_first_copy: bool,
+    /// The end of [`SourceCompaction::offsets`].
+    pub compacted_offset: i64,
+    pub transactions: CopiedTransactions,
 }
 
 /// What the reports have shown of the source's compaction.
@@ -244,6 +268,9 @@ pub enum CopyStep {
     SetOffsetsError {
         error: Option<String>,
     } = 4,
+    /// Stores [`CopiedTransactions::sample`], whatever the `expected_offset`. It needs
+    /// [`READ_DETAILS_PROTOCOL_VERSION`].
+    SetSample(SourceSample) = 5,
 }
 
 #[wire_format]
@@ -286,6 +313,7 @@ pub enum LinkRequest {
     List {
         is_confirmed: bool,
     } = 1,
+    /// The response omits [`LinkStatus::offsets_error`], which release 0.4 cannot decode.
     GetStatus {
         name: String,
     } = 2,
@@ -320,6 +348,9 @@ pub enum LinkRequest {
         name: String,
         epoch: u64,
         groups: LinkedGroups,
+        /// Only the offsets in these partitions change. It needs [`READ_DETAILS_PROTOCOL_VERSION`].
+        #[tag(1)]
+        partition_ids: Option<Range<LinkedPartitionId>>,
     } = 8,
     /// Returns those of `group_ids` with a client's offset, or with a copied one in a topic for which the
     /// source has since shown them none.
@@ -332,6 +363,10 @@ pub enum LinkRequest {
         name: String,
         group_ids: Vec<String>,
     } = 20,
+    /// Like `GetStatus`, with all fields. Release 0.4 refuses it as malformed.
+    GetFullStatus {
+        name: String,
+    } = 21,
 }
 
 /// Each variant answers the [`LinkRequest`] variant of the same name.
@@ -350,4 +385,5 @@ pub enum LinkResponse {
     CopyOffsets(Vec<String>) = 8,
     ListAbsentGroups(Vec<String>) = 9,
     ActivatePlaceholders(()) = 20,
+    GetFullStatus(LinkStatus) = 21,
 }

@@ -33,7 +33,7 @@ impl CommittedOffset {
 }
 
 impl GroupStore {
-    /// Replaces the copied offsets that a production group has in `topic_ids`, which ascend. Returns
+    /// Replaces the copied offsets that a production group has in the partitions that pass `is_linked`. Returns
     /// whether the group keeps an offset there that `offsets` does not have.
     ///
     /// A copied offset that `offsets` lacks is deleted if they have another of its topic, which shows
@@ -43,13 +43,12 @@ impl GroupStore {
     pub fn copy_offsets(
         &mut self,
         group_id: String,
-        topic_ids: &[u64],
+        is_linked: impl Fn(&PartitionId) -> bool,
         mut offsets: BTreeMap<PartitionId, CommittedOffset>,
         (keeps_absent_offsets, is_final): (bool, bool),
         now_ms: i64,
     ) -> bool {
         let key = GroupKey { namespace: String::new(), group_id };
-        let is_linked = |id: &PartitionId| topic_ids.binary_search(&id.topic_id).is_ok();
         offsets.retain(|id, _| is_linked(id));
         let listed_topic_ids = BTreeSet::from_iter(offsets.keys().map(|id| id.topic_id));
         let (mut has_conflict, mut partitions) = (false, Vec::new());

@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use forklog_api::{
-    CopyChange, CopyState, CopyStep, FORK_PROMOTE_ENABLE, Link, LinkSettings, LinkStatus,
-    execute_admin,
+    AdminErrorKind, CopyChange, CopyState, CopyStep, FORK_PROMOTE_ENABLE, Link, LinkSettings,
+    LinkStatus, execute_admin,
 };
 use forklog_client::{Client, ClientError};
 
@@ -85,7 +85,12 @@ pub(crate) async fn confirm_link(target: &Client, name: &str) -> Result<Link> {
 }
 
 pub async fn get_status(target: &Client, name: &str) -> Result<LinkStatus> {
-    Ok(execute_link!(target, GetStatus { name: name.into() })?)
+    Ok(match execute_link!(target, GetFullStatus { name: name.into() }) {
+        Err(ClientError::Admin(error)) if error.kind == AdminErrorKind::InvalidArgument => {
+            execute_link!(target, GetStatus { name: name.into() })
+        }
+        result => result,
+    }?)
 }
 
 /// In the order of [`Link::iter_partitions`].

@@ -3,12 +3,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use forklog_api::{AdminError, AdminErrorKind, CopyChange, CopyState, CopyStep, SourceReport};
+use forklog_api::{
+    AdminError, AdminErrorKind, CopyChange, CopyState, CopyStep, LinkedPartitionId, SourceReport,
+};
 use forklog_client::{ClientError, Connection, OffsetQuery, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -37,6 +39,23 @@ pub(crate) struct CopierContext {
     pub failure: Notify,
     /// The target's protocol version has [`SourceReport::details`].
     pub accepts_details: AtomicBool,
+    /// The copies can have transactions that are not confirmed as whole.
+    pub has_recent_transactions: AtomicBool,
+    /// The copies of the topics to which no link of the source appends. That never changes.
+    pub original_topic_ids: Mutex<BTreeSet<u64>>,
+}
+
+impl CopierContext {
+    pub fn may_have_linked_source(&self, topic_id: u64) -> bool {
+        !self.original_topic_ids.lock().expect("no holder panics").contains(&topic_id)
+    }
+
+    /// `description` has the source's partition of `id`, if the source describes any.
+    pub fn record_source_kind(&self, id: LinkedPartitionId, description: &TopicCompaction) {
+        if !description.is_linked(id.partition) {
+            self.original_topic_ids.lock().expect("no holder panics").insert(id.topic_id);
+        }
+    }
 }
 
 /// The target's append time had reached `time_ms` at `receive_time`.
@@ -115,6 +134,7 @@ async fn send_changes(
             report.details.take_if(|_| !context.accepts_details.load(Relaxed));
             if let Some(details) = &mut report.details {
                 details.start_time_ms = target_clock.convert_time(fetch_time);
+                context.has_recent_transactions.fetch_or(details.has_transactions, Relaxed);
             }
         }
     }
@@ -221,7 +241,7 @@ impl Copier {
             }
             self.handle_action(index, action);
         }
-        self.explain_holes().await;
+        self.complete_reports().await;
         self.add_heartbeats(target).await
     }
 
@@ -262,15 +282,21 @@ impl Copier {
     }
 
     /// A report of a hole, also at the last copied record, needs the source's state from after its fetch.
-    async fn explain_holes(&mut self) {
+    /// So do the batches of a source that is itself a copy, which do not show their transactions.
+    async fn complete_reports(&mut self) {
         let has_holes = |change: &CopyChange| matches!(&change.step, CopyStep::Append(SourceReport { details: Some(d), .. }) if d.has_holes || d.lacks_last_record);
-        let changes = self.changes.iter().filter(|(_, change)| has_holes(change));
+        let changes = self.changes.iter().filter(|(_, change)| {
+            has_holes(change)
+                || (!change.batches.is_empty()
+                    && self.context.may_have_linked_source(change.partition_id.topic_id))
+        });
         let indexes = changes.map(|(index, _)| *index).collect();
         self.query_compactions(indexes, |copier, index, compaction| {
             let change = copier.changes.get_mut(&index).expect("the index is of a change");
             if let CopyStep::Append(report) = &mut change.step {
                 let partition = change.partition_id.partition;
                 compaction.update_report(partition, change.expected_offset, report);
+                copier.context.record_source_kind(change.partition_id, compaction);
             }
         })
         .await

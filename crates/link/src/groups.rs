@@ -1,6 +1,7 @@
 //! Copies the offsets of consumer groups.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -29,6 +30,8 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// While a round waits for records, it adds start offsets at every so many polls.
 const POLLS_PER_START_CHECK: usize = 4;
 const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// A larger group is sent in parts, which needs protocol version 7. The target accepts 64 MiB.
+const MAX_WHOLE_GROUP_BYTES: usize = 48 << 20;
 const REQUIRE_STABLE_VERSION: i16 = 7;
 
 /// With `is_final`, it waits for the offsets of an open transaction.
@@ -117,15 +120,25 @@ pub(crate) async fn read_source_offsets(
 
 /// The high watermarks, in the order of [`Link::iter_partitions`].
 pub(crate) async fn read_source_ends(source: &Client, link: &Link) -> Result<Vec<i64>> {
+    list_source_offsets(source, link, OffsetQuery::Latest).await
+}
+
+/// In the order of [`Link::iter_partitions`].
+pub(crate) async fn list_source_offsets(
+    source: &Client,
+    link: &Link,
+    query: OffsetQuery,
+) -> Result<Vec<i64>> {
     for topic in link.topics.iter().map(|topic| &topic.source) {
         let cached = source.get_topic_metadata(&topic.name).await?;
         if cached.partitions.len() < topic.partition_count as usize {
             source.invalidate_topic_metadata(&topic.name);
         }
     }
-    let queries = Vec::from_iter(link.iter_partitions().map(|(topic, id)| {
-        (TopicPartition::new(&topic.source.name, id.partition as i32), OffsetQuery::Latest)
-    }));
+    let queries =
+        Vec::from_iter(link.iter_partitions().map(|(topic, id)| {
+            (TopicPartition::new(&topic.source.name, id.partition as i32), query)
+        }));
     let ends =
         source.list_offsets(&queries).await.context("cannot read the source's end offsets")?;
     Ok(ends.iter().map(|end| end.offset).collect())
@@ -201,18 +214,55 @@ pub(crate) async fn commit_offsets(
     send_offsets(&clients.target, link, groups).await
 }
 
-/// Divides `groups` into parts that exceed [`MAX_REQUEST_BYTES`] by at most their last group.
-fn split_groups(groups: LinkedGroups) -> Vec<LinkedGroups> {
-    let (mut parts, mut byte_count) = (Vec::<LinkedGroups>::new(), MAX_REQUEST_BYTES);
+/// The `groups` and the `partition_ids` of one request.
+type OffsetPart = (LinkedGroups, Option<Range<LinkedPartitionId>>);
+
+fn get_offset_size(offset: &LinkedOffset) -> usize {
+    size_of_val(offset) + offset.metadata.len()
+}
+
+/// The ranges of the parts cover all partitions. The target deletes an offset that the source lacks only
+/// if its part has another of its topic, so a part that covers some of a listed topic has one.
+fn split_large_group(group_id: &str, mut offsets: Vec<LinkedOffset>) -> Vec<OffsetPart> {
+    offsets.sort_unstable_by_key(|offset| offset.partition_id);
+    let (mut parts, mut start_id) = (Vec::new(), LinkedPartitionId::default());
+    let (mut part, mut byte_count) = (Vec::<LinkedOffset>::new(), 0);
+    let mut add_part = |offsets, ids| parts.push(([(group_id.into(), offsets)].into(), Some(ids)));
+    for offset in offsets {
+        if let Some(last) = part.last().filter(|_| byte_count >= MAX_REQUEST_BYTES) {
+            let last_id = last.partition_id;
+            let end_id = match offset.partition_id {
+                id if id.topic_id == last_id.topic_id => id,
+                id => LinkedPartitionId { partition: 0, ..id },
+            };
+            add_part(std::mem::take(&mut part), start_id..end_id);
+            (start_id, byte_count) = (end_id, 0);
+        }
+        byte_count += get_offset_size(&offset);
+        part.push(offset);
+    }
+    add_part(part, start_id..LinkedPartitionId { topic_id: u64::MAX, partition: u32::MAX });
+    parts
+}
+
+/// Divides `groups` into parts that exceed [`MAX_REQUEST_BYTES`] by at most [`MAX_WHOLE_GROUP_BYTES`].
+fn split_groups(groups: LinkedGroups) -> Vec<OffsetPart> {
+    let (mut parts, mut large_parts) = (Vec::<OffsetPart>::new(), Vec::new());
+    let mut byte_count = MAX_REQUEST_BYTES;
     for (group_id, offsets) in groups {
+        let size = group_id.len() + offsets.iter().map(get_offset_size).sum::<usize>();
+        if size > MAX_WHOLE_GROUP_BYTES {
+            large_parts.extend(split_large_group(&group_id, offsets));
+            continue;
+        }
         if byte_count >= MAX_REQUEST_BYTES {
-            parts.push(LinkedGroups::new());
+            parts.push(OffsetPart::default());
             byte_count = 0;
         }
-        let sizes = offsets.iter().map(|offset| size_of_val(offset) + offset.metadata.len());
-        byte_count += group_id.len() + sizes.sum::<usize>();
-        parts.last_mut().expect("the first group has added a part").insert(group_id, offsets);
+        byte_count += size;
+        parts.last_mut().expect("the first group has added a part").0.insert(group_id, offsets);
     }
+    parts.extend(large_parts);
     parts
 }
 
@@ -223,10 +273,12 @@ pub(crate) async fn send_offsets(
     groups: LinkedGroups,
 ) -> Result<Vec<String>> {
     let mut group_ids = Vec::new();
-    for groups in split_groups(groups) {
+    for (groups, partition_ids) in split_groups(groups) {
         let (name, epoch) = (link.settings.name.clone(), link.epoch);
-        group_ids.extend(execute_link!(target, CopyOffsets { name, epoch, groups })?);
+        group_ids
+            .extend(execute_link!(target, CopyOffsets { name, epoch, groups, partition_ids })?);
     }
+    group_ids.dedup();
     Ok(group_ids)
 }
 
@@ -348,7 +400,23 @@ mod tests {
         let groups = (0..5).map(|index| (format!("group-{index}"), vec![offset.clone(); 600]));
         let groups = LinkedGroups::from_iter(groups);
         let parts = split_groups(groups.clone());
-        assert_eq!(Vec::from_iter(parts.iter().map(LinkedGroups::len)), [2, 2, 1]);
-        assert!(parts.into_iter().flatten().eq(groups));
+        assert_eq!(Vec::from_iter(parts.iter().map(|(groups, _)| groups.len())), [2, 2, 1]);
+        assert!(parts.into_iter().flat_map(|(groups, _)| groups).eq(groups));
+    }
+
+    #[test]
+    fn parts_of_a_large_group_cover_each_topic_only_with_one_of_its_offsets() {
+        let create_id = |topic_id, partition| LinkedPartitionId { topic_id, partition };
+        let ids = [create_id(1, 2), create_id(1, 5), create_id(3, 4)];
+        let metadata = "x".repeat(MAX_WHOLE_GROUP_BYTES / 2);
+        let offset = LinkedOffset { metadata, ..LinkedOffset::default() };
+        let offsets = ids.map(|partition_id| LinkedOffset { partition_id, ..offset.clone() });
+        let parts = split_groups([("group".into(), offsets.to_vec())].into());
+        let bounds = [create_id(0, 0), ids[1], create_id(3, 0), create_id(u64::MAX, u32::MAX)];
+        assert_eq!(parts.len(), 3);
+        for (index, (groups, partition_ids)) in parts.into_iter().enumerate() {
+            assert!(groups["group"] == offsets[index..=index]);
+            assert_eq!(partition_ids, Some(bounds[index]..bounds[index + 1]));
+        }
     }
 }

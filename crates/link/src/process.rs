@@ -26,7 +26,7 @@ use crate::groups::{OffsetRead, follow_groups, set_offsets_error};
 use crate::source_topics::{
     follow_topics, get_tombstone_retention_ms, is_recreated, list_topic_names, read_source_metadata,
 };
-use crate::transactions::confirm_transactions;
+use crate::transactions::{confirm_transactions, get_sample_interval, store_sample};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(400);
 /// Limits the refreshes that the errors of copiers cause.
@@ -70,6 +70,8 @@ pub(crate) async fn run_process(
         link_name: name.into(),
         failure: Notify::new(),
         accepts_details: false.into(),
+        has_recent_transactions: false.into(),
+        original_topic_ids: Default::default(),
     };
     let mut process = Process {
         context: Arc::new(context),
@@ -98,34 +100,45 @@ pub(crate) async fn run_process(
         result
     };
     let transaction_step = |link| async move {
-        match context.accepts_details.load(Relaxed) {
-            true => confirm_transactions(clients, &link).await,
+        if context.accepts_details.load(Relaxed) {
+            let has_confirmed = confirm_transactions(context, &link).await?;
+            context.has_recent_transactions.store(has_confirmed, Relaxed);
+        }
+        Ok(())
+    };
+    let sample_step = |link| async move {
+        match context.has_recent_transactions.load(Relaxed) {
+            true => store_sample(context, &link).await,
             false => Ok(()),
         }
     };
     tokio::select! {
         biased;
         result = process.follow_link(sender) => result,
-        never = repeat_step(receiver.clone(), topic_step) => match never {},
-        never = repeat_step(receiver.clone(), transaction_step) => match never {},
-        never = repeat_step(receiver, group_step) => match never {},
+        never = repeat_step(receiver.clone(), |_| FOLLOW_INTERVAL, topic_step) => match never {},
+        never = repeat_step(receiver.clone(), |_| FOLLOW_INTERVAL, transaction_step) => match never {},
+        never = repeat_step(receiver.clone(), get_sample_interval, sample_step) => match never {},
+        never = repeat_step(receiver, |_| FOLLOW_INTERVAL, group_step) => match never {},
     }
 }
 
 /// Repeats `step` while `links` has a link.
 async fn repeat_step<F: Future<Output = Result<()>>>(
     mut links: watch::Receiver<Option<Link>>,
+    get_interval: fn(&Link) -> Duration,
     step: impl Fn(Link) -> F,
 ) -> Infallible {
     let mut errors = ErrorLog::default();
     loop {
         let link = links.wait_for(Option::is_some).await.ok().and_then(|link| link.clone());
+        let mut interval = link.as_ref().map_or(FOLLOW_INTERVAL, get_interval);
         if let Some(link) = link
             && let Err(error) = step(link).await
         {
             errors.log_error(error);
+            interval = FOLLOW_INTERVAL;
         }
-        sleep(FOLLOW_INTERVAL).await;
+        sleep(interval).await;
     }
 }
 

@@ -1,4 +1,5 @@
-//! Asks the source what its compaction can have removed. Its configs show that only for the present.
+//! Asks the source what its compaction can have removed, and what it has copied from another cluster.
+//! Its configs show compaction only for the present.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,7 @@ use crate::source_topics::{get_tombstone_retention_ms, select_configs};
 
 pub(crate) struct TopicCompaction {
     tombstone_retention_ms: Option<i64>,
+    is_forklog: bool,
     /// Only a forklog source describes its partitions.
     partitions: BTreeMap<u32, PartitionOffsets>,
 }
@@ -23,11 +25,23 @@ impl TopicCompaction {
         self.partitions.get(&partition)
     }
 
+    /// Whether a link of the source can still append to `partition`.
+    pub fn is_linked(&self, partition: u32) -> bool {
+        let origin = self.find_partition(partition).and_then(|offsets| offsets.copy_origin);
+        origin.is_some_and(|origin| origin.link_epoch.is_some())
+    }
+
     /// `report` is of an earlier fetch from `offset`.
     pub fn update_report(&self, partition: u32, offset: i64, report: &mut SourceReport) {
         let Some(details) = &mut report.details else { return };
         let offsets = self.find_partition(partition);
-        details.split_epochs = offsets.and_then(|offsets| offsets.split_epochs.clone());
+        // Release 0.4 lists no splits, so each counts as a forced recovery.
+        let split_epochs = offsets.and_then(|offsets| offsets.split_epochs.clone());
+        details.split_epochs = self.is_forklog.then(|| split_epochs.unwrap_or_default());
+        let origin = offsets.and_then(|offsets| offsets.copy_origin);
+        details.has_transactions |= origin.is_some_and(|origin| {
+            origin.link_epoch.is_some() && offset < origin.transactions.end_offset
+        });
         if !details.has_holes {
             return;
         }
@@ -45,6 +59,10 @@ impl TopicCompaction {
             None if details.is_compacted => offsets.compaction_horizon,
             _ => details.stable_offset,
         };
+        if let Some(origin) = origin.filter(|origin| offset < origin.compacted_offset) {
+            details.is_compacted = true;
+            details.stable_offset = details.stable_offset.max(origin.compacted_offset);
+        }
     }
 }
 
@@ -84,13 +102,14 @@ async fn read_compaction(
     indexes: BTreeSet<u32>,
 ) -> Result<TopicCompaction> {
     let configs = source.describe_configs(name).await?;
-    let partitions = match configs.contains_key(FORK_PROMOTE_ENABLE) {
+    let is_forklog = configs.contains_key(FORK_PROMOTE_ENABLE);
+    let partitions = match is_forklog {
         true => describe_partitions(source, name, indexes).await?,
         false => Vec::new(),
     };
     let partitions = partitions.into_iter().map(|offsets| (offsets.partition, offsets)).collect();
     let tombstone_retention_ms = get_tombstone_retention_ms(&select_configs(configs));
-    Ok(TopicCompaction { tombstone_retention_ms, partitions })
+    Ok(TopicCompaction { tombstone_retention_ms, is_forklog, partitions })
 }
 
 /// `topics` has the partitions to describe, by the name of their topic.
@@ -122,7 +141,8 @@ mod tests {
             let details =
                 Some(ReadDetails { stable_offset: 9, has_holes: true, ..ReadDetails::default() });
             let mut report = SourceReport { details, ..SourceReport::default() };
-            let compaction = TopicCompaction { tombstone_retention_ms: None, partitions };
+            let compaction =
+                TopicCompaction { tombstone_retention_ms: None, is_forklog: true, partitions };
             compaction.update_report(0, offset, &mut report);
             let details = report.details.unwrap();
             assert_eq!((details.is_compacted, details.stable_offset), expected);

@@ -65,6 +65,10 @@ pub struct PartitionOffsets {
     /// its ancestors. A split raises the epoch as much as a forced recovery does.
     #[serde(default, with = "crate::json_only")]
     pub split_epochs: Option<Vec<i32>>,
+    /// Only in the response to `DescribePartitions`, for a topic that a link has copied.
+    #[serde(default, with = "crate::json_only", skip_serializing_if = "Option::is_none")]
+    #[schema(ignore)]
+    pub copy_origin: Option<crate::CopyOrigin>,
 }
 
 /// The error of a read of a topic up to `end_offset`, which is below the `compaction_horizon` afterwards.

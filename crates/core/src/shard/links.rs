@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use forklog_api::{
-    CopiedTransactions, CopyState, CopyStep, LinkPosition, LinkedGroups, SourceReport,
+    CopiedTransactions, CopyState, CopyStep, LinkPosition, LinkedGroups, LinkedPartitionId,
+    SourceReport,
 };
 use forklog_encoding::wire_format;
 use forklog_groups::{CommittedOffset, GroupKey, PartitionId};
@@ -43,6 +44,9 @@ pub enum LinkChange {
         /// Deletes the placeholders that `groups` lack.
         #[tag(2)]
         is_final: bool,
+        /// Only the offsets in these partitions change.
+        #[tag(3)]
+        partition_ids: Option<Range<LinkedPartitionId>>,
     } = 1,
     /// Refuses all later entries of the link that have a lower epoch.
     Fence { split_count: usize } = 2,
@@ -252,8 +256,19 @@ impl Shard {
                 let batches = item.batch_sizes.iter().map(split).collect();
                 self.change_copy(item, batches, time_ms, on_change)
             })),
-            LinkChange::GroupOffsets { mut topic_ids, groups, keeps_absent_offsets, is_final } => {
+            LinkChange::GroupOffsets {
+                mut topic_ids,
+                groups,
+                keeps_absent_offsets,
+                is_final,
+                partition_ids,
+            } => {
                 topic_ids.retain(|topic_id| !self.is_dropped(*topic_id));
+                let is_linked = |&PartitionId { topic_id, index: partition }: &PartitionId| {
+                    let id = LinkedPartitionId { topic_id, partition };
+                    topic_ids.binary_search(&topic_id).is_ok()
+                        && partition_ids.as_ref().is_none_or(|ids| ids.contains(&id))
+                };
                 Vec::from_iter(groups.into_iter().map(|(group_id, offsets)| {
                     let offsets = offsets.into_iter().map(|linked| {
                         let id = linked.partition_id;
@@ -266,7 +281,7 @@ impl Shard {
                     });
                     self.groups.copy_offsets(
                         group_id,
-                        &topic_ids,
+                        is_linked,
                         offsets.collect(),
                         (keeps_absent_offsets, is_final),
                         time_ms,
@@ -300,9 +315,10 @@ impl Shard {
     ) -> bool {
         let copy = self.get_copy_state(log_id, time_ms).ok();
         let is_expected = |copy: &CopyState| {
-            let CopiedTransactions { end_offset, whole_offset } = copy.position.transactions;
+            let CopiedTransactions { end_offset, whole_offset, .. } = copy.position.transactions;
             let is_applicable = match &step {
                 CopyStep::SetOffsetsError { error } => copy.position.offsets_error != *error,
+                CopyStep::SetSample(_) => true,
                 CopyStep::ConfirmTransactions => whole_offset < end_offset.min(expected_offset),
                 _ => {
                     let is_resume = matches!(step, CopyStep::Resume { .. });
@@ -327,6 +343,7 @@ impl Shard {
                 position.accepts_data_loss = accepts_data_loss;
             }
             CopyStep::ConfirmTransactions => position.transactions.whole_offset = expected_offset,
+            CopyStep::SetSample(sample) => position.transactions.sample = Some(sample),
             CopyStep::SetOffsetsError { error } => position.offsets_error = error,
             CopyStep::Append(report) => {
                 position.stop_reason = check_recovery(&position, &report)

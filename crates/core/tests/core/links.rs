@@ -89,6 +89,7 @@ fn link_fence_refuses_late_records_and_group_offsets() {
         groups,
         keeps_absent_offsets: true,
         is_final: false,
+        partition_ids: None,
     };
     for (epoch, expected_count) in [(1, 0), (3, 1)] {
         shard.epoch = epoch;

@@ -10,6 +10,7 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 
 use crate::forks::query_prefixes;
+use crate::links::add_copy_origins;
 use crate::records::{describe_partition, has_initial_partition_count};
 
 const MAX_PAGE_SIZE: usize = 10_000;
@@ -88,7 +89,9 @@ pub(crate) async fn describe_partitions(
         let message = format!("{name} has no partition {index}");
         return Err(RequestError::new(ResponseError::UnknownTopicOrPartition, message));
     }
-    read_partitions(access, principal, &target, indexes).await
+    let mut partitions = read_partitions(access, principal, &target, indexes).await?;
+    add_copy_origins(&access.cluster, principal, target.get_id(), &mut partitions).await?;
+    Ok(partitions)
 }
 
 pub(crate) async fn describe_topic(

@@ -36,8 +36,8 @@ use super::start::BranchStart;
 use super::transactions::WholeBranch;
 use crate::edits::{IndexedEdit, apply_edits, group_edits, select_exact_point};
 use crate::forks::{
-    PreparedFork, commit_creation, confirm_fork_starts, create_new_fork, prepare_fork,
-    prepare_linked_forks, reserve_creation_memory,
+    LinkedPoints, PreparedFork, commit_creation, confirm_fork_starts, create_new_fork,
+    prepare_fork, prepare_linked_forks, reserve_creation_memory,
 };
 use crate::records::TargetReader;
 use crate::topics::DELETION_TIMEOUT;
@@ -158,11 +158,11 @@ async fn prepare_forks(
     principal: &Principal,
     options: &BranchOptions,
     parents: &[(&String, Target)],
-    start: &BranchStart,
+    (start, linked_points): (&BranchStart, LinkedPoints),
     timestamp: Option<i64>,
     edits: &[Vec<IndexedEdit<'_>>],
 ) -> Result<Vec<PreparedFork>> {
-    let now_ms = access.cluster.get_current_time_ms();
+    let (now_ms, linked_points) = (access.cluster.get_current_time_ms(), &linked_points);
     let preparations = parents.iter().zip(edits).map(|((topic, parent), edits)| async move {
         let name = format!("{}{BRANCH_SEPARATOR}{topic}", options.name);
         let result = prepare_fork(
@@ -173,7 +173,11 @@ async fn prepare_forks(
             &list_fork_configs(options, (topic, parent), start.point_time_ms.or(timestamp), now_ms),
             |partition, point| {
                 let point = start.select_fork_point(options, (topic, parent), partition, point);
-                select_exact_point(edits, partition, point)
+                select_exact_point(
+                    edits,
+                    partition,
+                    linked_points.select_point(parent, partition, point),
+                )
             },
         )
         .await
@@ -281,7 +285,9 @@ async fn commit_branch(
             query_offsets().await?.merge_groups(principal, patterns),
         ),
     };
-    let prepare = || prepare_forks(access, principal, options, &parents, &start, timestamp, &edits);
+    let prepare = |points| {
+        prepare_forks(access, principal, options, &parents, (&start, points), timestamp, &edits)
+    };
     let query_forks = || prepare_linked_forks(&access.cluster, prepare);
     let prepare_command = || async {
         let (mut forks, mut groups) = (query_forks().await?, start.groups.clone());

@@ -19,7 +19,7 @@ use forklog_logs::Target;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
-use super::linked_transactions::list_linked_ends;
+use super::linked_transactions::{LinkedPoints, list_linked_ends};
 use super::options::ForkOptions;
 use super::parent_starts::confirm_fork_starts;
 use super::points::{query_points, query_prefixes};
@@ -186,9 +186,12 @@ async fn attempt_creation(
     let _permit = reserve_creation_memory(access, principal, inherited_count).await;
     let name = principal.get_stored_name(name.into());
     let prepare_command = || async {
-        let select_point = |partition, point| select_exact_point(sorted_edits, partition, point);
-        let prepare =
-            || prepare_fork(access, principal, name.clone(), &parent, configs, select_point);
+        let prepare = |points: LinkedPoints| {
+            let parent = &parent;
+            prepare_fork(access, principal, name.clone(), parent, configs, move |index, point| {
+                select_exact_point(sorted_edits, index, points.select_point(parent, index, point))
+            })
+        };
         let mut fork = prepare_whole_fork(access, principal, &parent, prepare).await?;
         if !edits.is_empty() {
             let reader = TargetReader {

@@ -1,9 +1,10 @@
 //! Gives a fork or branch at the end of linked topics whole transactions of their source, or refuses
 //! it. See `docs/internals/links.md`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use forklog_api::{LinkPosition, LinkedPartitionId};
+use forklog_api::{CopyState, LinkedPartitionId, SourceSample};
 use forklog_cluster::protocol::PointRequest;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::Feature;
@@ -11,11 +12,40 @@ use forklog_logs::Target;
 use tokio::time::{Instant, sleep};
 
 use super::whole_transactions::PreparedFork;
-use crate::links::{READ_TIMEOUT, read_copies};
+use crate::links::{READ_TIMEOUT, find_topic_link, read_copies};
 
 /// Covers two rounds of a link process.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval of a link's samples is at least twice as long.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const POLL_INTERVAL_PER_PARTITION: Duration = Duration::from_micros(100);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The oldest ones stay, since a copy that lags reaches those first.
+const MAX_SAMPLE_COUNT: usize = 16;
+
+/// The offsets that replace the ends of linked topics.
+#[derive(Default)]
+pub(crate) struct LinkedPoints {
+    offsets: BTreeMap<LinkedPartitionId, i64>,
+    /// The present, from which a history is measured.
+    time_ms: i64,
+}
+
+impl LinkedPoints {
+    pub fn select_point(
+        &self,
+        parent: &Target,
+        partition: u32,
+        point: PointRequest,
+    ) -> PointRequest {
+        match self.offsets.get(&LinkedPartitionId { topic_id: parent.get_id(), partition }) {
+            Some(&offset) => {
+                PointRequest::BranchPoint { offset: Some(offset), time_ms: self.time_ms }
+            }
+            None => point,
+        }
+    }
+}
 
 /// Returns those of `points` that are at the end of a linked topic, also through continuous forks.
 pub(super) fn list_linked_ends(
@@ -36,54 +66,146 @@ pub(super) fn list_linked_ends(
     ends.map(|&(partition, _)| LinkedPartitionId { topic_id, partition }).collect()
 }
 
-async fn read_positions(cluster: &Cluster, ids: &[LinkedPartitionId]) -> Result<Vec<LinkPosition>> {
-    let copies = read_copies(cluster, TrafficClass::Fork, ids, READ_TIMEOUT).await;
-    copies.into_iter().map(|copy| Ok(copy?.position)).collect()
+async fn read_states(cluster: &Cluster, ids: &[LinkedPartitionId]) -> Result<Vec<CopyState>> {
+    Box::pin(read_copies(cluster, TrafficClass::Fork, ids, READ_TIMEOUT))
+        .await
+        .into_iter()
+        .collect()
 }
 
 /// Whether end offsets that were read after `earlier`, and before `later`, have whole transactions.
 /// A topic that was added to its link has not counted for the earlier confirmations.
-fn has_whole_transactions(earlier: &[LinkPosition], later: &[LinkPosition]) -> bool {
-    earlier.iter().zip(later).all(|(earlier, later)| {
-        earlier.has_first_copy && later.transactions.end_offset <= earlier.transactions.whole_offset
+fn has_whole_transactions(earlier: &[CopyState], later: &[CopyState]) -> bool {
+    earlier.iter().zip(later).all(|(CopyState { position: earlier, .. }, later)| {
+        earlier.has_first_copy
+            && later.position.transactions.end_offset <= earlier.transactions.whole_offset
     })
+}
+
+fn has_equal_transactions(earlier: &[CopyState], later: &[CopyState]) -> bool {
+    let get_end = |copy: &CopyState| copy.position.transactions.end_offset;
+    earlier.iter().map(get_end).eq(later.iter().map(get_end))
+}
+
+/// Whether two links copy `ids` from one source. Each confirms only its own part of a transaction.
+fn has_shared_source(cluster: &Cluster, ids: &[LinkedPartitionId]) -> bool {
+    let topic_ids = BTreeSet::from_iter(ids.iter().map(|id| id.topic_id));
+    let links = topic_ids.into_iter().filter_map(|topic_id| find_topic_link(cluster, topic_id));
+    let sources = BTreeMap::from_iter(
+        links.map(|link| (link.settings.name.clone(), link.settings.source_cluster_id.clone())),
+    );
+    BTreeSet::from_iter(sources.values()).len() < sources.len()
+}
+
+/// Returns the samples of `copies`, if they are of one read, and none precedes the end in `first`.
+fn collect_samples(first: &[CopyState], copies: &[CopyState]) -> Option<Vec<SourceSample>> {
+    let id = copies.first()?.position.transactions.sample?.id;
+    let get_sample = |(first, copy): (&CopyState, &CopyState)| {
+        let sample = copy.position.transactions.sample?;
+        (sample.id == id && sample.stable_offset >= first.end_offset).then_some(sample)
+    };
+    first.iter().zip(copies).map(get_sample).collect()
+}
+
+/// Whether the stable offsets of `samples` have whole transactions, which they do if no record of one
+/// lies between them and the end offsets. Returns `None` until `copies` have reached the latter.
+fn check_samples(samples: &[SourceSample], copies: &[CopyState]) -> Option<bool> {
+    let mut pairs = samples.iter().zip(copies);
+    let is_whole = pairs.clone().all(|(sample, CopyState { position, .. })| {
+        position.stop_reason.is_none()
+            && (sample.stable_offset == sample.end_offset
+                || position.transactions.end_offset <= sample.stable_offset)
+    });
+    (!is_whole || pairs.all(|(sample, copy)| copy.end_offset >= sample.end_offset))
+        .then_some(is_whole)
+}
+
+enum WholePoint {
+    /// The ends that follow these states, until the copies get another transaction.
+    End(Vec<CopyState>),
+    Offsets(LinkedPoints),
+}
+
+/// Waits for a point with whole transactions and with all records of `first`, the states of `ids`.
+async fn wait_for_whole_point(
+    cluster: &Cluster,
+    (ids, first): (&[LinkedPartitionId], Vec<CopyState>),
+    accepts_offsets: bool,
+    deadline: Instant,
+) -> Result<WholePoint> {
+    let interval = MIN_POLL_INTERVAL + POLL_INTERVAL_PER_PARTITION * ids.len() as u32;
+    let has_shared_source = has_shared_source(cluster, ids);
+    let (mut copies, mut candidates) = (first.clone(), Vec::<Vec<SourceSample>>::new());
+    // The first read that began after all present transactions were copied.
+    let mut baseline: Option<Vec<CopyState>> = None;
+    loop {
+        let is_complete = |baseline: &Vec<CopyState>| {
+            let mut pairs = copies.iter().zip(baseline);
+            pairs.all(|(copy, earlier)| copy.position.complete_time_ms > earlier.read_time_ms)
+        };
+        if has_whole_transactions(&copies, &copies)
+            && (!has_shared_source || baseline.as_ref().is_some_and(is_complete))
+        {
+            return Ok(WholePoint::End(copies));
+        }
+        let is_new = |samples: &Vec<_>| !candidates.contains(samples);
+        let has_room = accepts_offsets && candidates.len() < MAX_SAMPLE_COUNT;
+        candidates.extend(collect_samples(&first, &copies).filter(|s| has_room && is_new(s)));
+        candidates.retain(|samples| check_samples(samples, &copies) != Some(false));
+        if let Some(samples) = candidates.iter().rfind(|s| check_samples(s, &copies).is_some()) {
+            let offsets = ids.iter().copied().zip(samples.iter().map(|s| s.stable_offset));
+            let time_ms = cluster.get_current_time_ms();
+            return Ok(WholePoint::Offsets(LinkedPoints { offsets: offsets.collect(), time_ms }));
+        }
+        if Instant::now() >= deadline {
+            return Err(RequestError::refused(
+                "the end of a linked topic can have a part of a transaction of its source: the link \
+                 is stopped or lags, or the source has always had an open transaction in the forked \
+                 partitions; repeat the request while `forklog link run` runs and those \
+                 transactions pause, or create a continuous fork, or a fork at a time or at offsets",
+            ));
+        }
+        sleep(interval.min(MAX_POLL_INTERVAL)).await;
+        let earlier = std::mem::replace(&mut copies, read_states(cluster, ids).await?);
+        baseline = (has_shared_source && has_equal_transactions(&earlier, &copies))
+            .then(|| baseline.unwrap_or_else(|| copies.clone()));
+    }
 }
 
 /// Returns the result of `prepare`, which runs again if it ends linked topics that have transactions.
 pub(crate) async fn prepare_linked_forks<F: Future<Output = Result<Vec<PreparedFork>>>>(
     cluster: &Cluster,
-    prepare: impl Fn() -> F,
+    prepare: impl Fn(LinkedPoints) -> F,
 ) -> Result<Vec<PreparedFork>> {
     let (deadline, mut confirmed) = (Instant::now() + CONFIRMATION_TIMEOUT, None);
+    // A continuous fork of a linked topic has other offsets, so it ignores them.
+    let mut accepts_offsets = true;
     loop {
-        let forks = prepare().await?;
+        let forks = prepare(LinkedPoints::default()).await?;
         let ids = Vec::from_iter(forks.iter().flat_map(|fork| &fork.linked_ends).copied());
         if ids.is_empty() {
             return Ok(forks);
         }
-        let mut positions = Box::pin(read_positions(cluster, &ids)).await?;
+        let copies = read_states(cluster, &ids).await?;
         let is_whole = |(earlier_ids, earlier): (Vec<_>, Vec<_>)| {
-            earlier_ids == ids && has_whole_transactions(&earlier, &positions)
+            earlier_ids == ids && has_whole_transactions(&earlier, &copies)
         };
-        if positions.iter().all(|position| position.transactions.end_offset == 0)
-            || confirmed.is_some_and(is_whole)
+        if copies.iter().all(|copy| copy.position.transactions.end_offset == 0)
+            || confirmed.take().is_some_and(is_whole)
         {
             return Ok(forks);
         }
         drop(forks);
-        while !has_whole_transactions(&positions, &positions) {
-            if Instant::now() >= deadline {
-                return Err(RequestError::refused(
-                    "the end of a linked topic can have a part of a transaction of its source: the link \
-                     is stopped or lags, or the source has had a running or open transaction in any \
-                     topic of the link; repeat the request while `forklog link run` runs and all \
-                     those transactions pause for 2 s, or create a continuous fork, or a fork at a \
-                     time or at offsets",
-                ));
+        let wait = wait_for_whole_point(cluster, (&ids, copies), accepts_offsets, deadline);
+        match Box::pin(wait).await? {
+            WholePoint::End(copies) => confirmed = Some((ids, copies)),
+            WholePoint::Offsets(points) => {
+                let forks = Box::pin(prepare(points)).await?;
+                if forks.iter().all(|fork| fork.linked_ends.is_empty()) {
+                    return Ok(forks);
+                }
+                accepts_offsets = false;
             }
-            sleep(POLL_INTERVAL).await;
-            positions = Box::pin(read_positions(cluster, &ids)).await?;
         }
-        confirmed = Some((ids, positions));
     }
 }

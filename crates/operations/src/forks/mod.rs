@@ -13,7 +13,7 @@ pub(crate) use self::creation::{
     check_continuous_depth, commit_creation, compute_request_digest, create_edited_fork,
     create_new_fork, prepare_fork, reserve_creation_memory,
 };
-pub(crate) use self::linked_transactions::prepare_linked_forks;
+pub(crate) use self::linked_transactions::{LinkedPoints, prepare_linked_forks};
 pub use self::management::summarize_fork;
 pub(crate) use self::management::{
     describe_fork, list_forks, measure_forks, renew_fork, renew_lease, resolve_fork,

@@ -15,7 +15,7 @@ use forklog_logs::Target;
 use tokio::time::{Instant, sleep};
 
 use super::creation::build_prefix_table;
-use super::linked_transactions::prepare_linked_forks;
+use super::linked_transactions::{LinkedPoints, prepare_linked_forks};
 
 /// An open transaction's write to one log, on its leader, in a response, and on this node.
 const OBSERVED_BYTES_PER_CUT: usize = 512;
@@ -188,10 +188,10 @@ pub(super) async fn prepare_whole_fork<F: Future<Output = Result<PreparedFork>>>
     access: &LogAccess,
     principal: &Principal,
     parent: &Target,
-    prepare: impl Fn() -> F,
+    prepare: impl Fn(LinkedPoints) -> F,
 ) -> Result<NewFork> {
     let prepare = || async {
-        let prepare_list = || async { Ok(vec![prepare().await?]) };
+        let prepare_list = |points| async { Ok(vec![prepare(points).await?]) };
         Ok(prepare_linked_forks(&access.cluster, prepare_list).await?.remove(0))
     };
     let prepared: PreparedFork = prepare().await?;

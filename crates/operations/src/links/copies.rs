@@ -1,13 +1,15 @@
 //! Passes a link process's batches and group offsets to their shards, and reads where the copies end.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_access::{Direction, LogAccess, Principal};
 use forklog_api::{
-    CopyChange, CopyState, CopyStep, Link, LinkState, LinkedGroups, LinkedPartitionId,
-    MAX_STOP_REASON_LENGTH, SourceReport,
+    CopyChange, CopyOrigin, CopyState, CopyStep, Link, LinkState, LinkedGroups, LinkedPartitionId,
+    MAX_STOP_REASON_LENGTH, PartitionOffsets, SourceReport,
 };
 use forklog_cluster::protocol::{CommitLinkEntry, GetCopyStates, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, find_group_shard};
@@ -86,6 +88,35 @@ pub(crate) async fn read_copies(
     .await
 }
 
+pub(crate) fn find_topic_link(cluster: &Cluster, topic_id: TopicId) -> Option<Arc<Link>> {
+    let id = LinkedPartitionId { topic_id, partition: 0 };
+    cluster.map.load().links.values().find(|link| link.has_partition(id)).cloned()
+}
+
+/// Sets the `copy_origin` of `partitions`, if a link has copied their topic.
+pub(crate) async fn add_copy_origins(
+    cluster: &Cluster,
+    principal: &Principal,
+    topic_id: TopicId,
+    partitions: &mut [PartitionOffsets],
+) -> Result<()> {
+    let Some(link) = find_topic_link(cluster, topic_id) else { return Ok(()) };
+    let link_epoch = (link.state != LinkState::CutOver).then_some(link.epoch);
+    let ids = partitions.iter().map(|p| LinkedPartitionId { topic_id, partition: p.partition });
+    let class = if principal.is_agent() { TrafficClass::Fork } else { TrafficClass::Production };
+    let copies = read_copies(cluster, class, &Vec::from_iter(ids), READ_TIMEOUT).await;
+    for (offsets, copy) in partitions.iter_mut().zip(copies) {
+        let position = copy?.position;
+        offsets.copy_origin = Some(CopyOrigin {
+            link_epoch,
+            has_first_copy: position.has_first_copy,
+            compacted_offset: position.compaction.offsets.end,
+            transactions: position.transactions,
+        });
+    }
+    Ok(())
+}
+
 fn validate_change(change: &CopyChange) -> Result<(CopyItem, Vec<Bytes>)> {
     let (mut batches, mut last_record) = (Vec::new(), None);
     let (mut offset, mut byte_count) = (change.expected_offset, 0);
@@ -115,6 +146,7 @@ fn validate_change(change: &CopyChange) -> Result<(CopyItem, Vec<Bytes>)> {
         }
         CopyStep::Resume { .. }
         | CopyStep::ConfirmTransactions
+        | CopyStep::SetSample(_)
         | CopyStep::SetOffsetsError { error: None } => batches.is_empty(),
     };
     if !is_valid {
@@ -154,6 +186,7 @@ pub(super) async fn change_copies(
             change.step,
             CopyStep::Append(SourceReport { details: Some(_), .. })
                 | CopyStep::ConfirmTransactions
+                | CopyStep::SetSample(_)
                 | CopyStep::SetOffsetsError { .. }
         );
         if has_details && !cluster.supports(Feature::LinkReadDetails) {
@@ -190,13 +223,15 @@ pub(super) async fn copy_offsets(
     link: &Link,
     epoch: u64,
     groups: &LinkedGroups,
+    partition_ids: &Option<Range<LinkedPartitionId>>,
 ) -> Result<Vec<String>> {
     if link.epoch != epoch || link.state == LinkState::CutOver {
         return Err(RequestError::refused("the link changed while its offsets were read"));
     }
     let keeps_absent_offsets = cluster.supports(Feature::LinkReadDetails);
     let is_final = keeps_absent_offsets && link.state == LinkState::Closed;
-    if !keeps_absent_offsets && groups.values().flatten().any(|offset| offset.is_placeholder) {
+    let has_placeholders = groups.values().flatten().any(|offset| offset.is_placeholder);
+    if !keeps_absent_offsets && (has_placeholders || partition_ids.is_some()) {
         return Err(create_old_map_error());
     }
     let create_change = |topic_ids, group_ids: Vec<String>| {
@@ -206,7 +241,14 @@ pub(super) async fn copy_offsets(
             (group_id, offsets.cloned().collect())
         };
         let groups = group_ids.into_iter().map(select_offsets).collect();
-        LinkChange::GroupOffsets { topic_ids, groups, keeps_absent_offsets, is_final }
+        let partition_ids = partition_ids.clone();
+        LinkChange::GroupOffsets {
+            topic_ids,
+            groups,
+            keeps_absent_offsets,
+            is_final,
+            partition_ids,
+        }
     };
     commit_to_groups(cluster, link, groups.keys(), create_change).await
 }

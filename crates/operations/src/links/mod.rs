@@ -9,12 +9,12 @@ mod status;
 use std::sync::Arc;
 
 use forklog_access::{MapDependence, Principal};
-use forklog_api::{Link, LinkRequest, LinkResponse};
+use forklog_api::{Link, LinkRequest, LinkResponse, LinkStatus};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::Feature;
 use forklog_kafka::protocol::ResponseError;
 
-pub(crate) use self::copies::{READ_TIMEOUT, read_copies};
+pub(crate) use self::copies::{READ_TIMEOUT, add_copy_origins, find_topic_link, read_copies};
 pub(crate) use self::metrics::LinkMetrics;
 pub(crate) use self::processes::LinkProcesses;
 pub(crate) use self::status::summarize_links;
@@ -63,8 +63,12 @@ async fn dispatch_request(
             cluster.map.load().links.values().map(|link| Link::clone(link)).collect(),
         ),
         LinkRequest::GetStatus { name } => {
-            LinkResponse::GetStatus(status::get_status(cluster, &*find_link(cluster, name)?).await)
+            let status = status::get_status(cluster, &*find_link(cluster, name)?).await;
+            LinkResponse::GetStatus(LinkStatus { offsets_error: None, ..status })
         }
+        LinkRequest::GetFullStatus { name } => LinkResponse::GetFullStatus(
+            status::get_status(cluster, &*find_link(cluster, name)?).await,
+        ),
         LinkRequest::UpdateTopic { name, previous, current } => LinkResponse::UpdateTopic(
             lifecycle::update_topic(access, principal, name, previous, current).await?,
         ),
@@ -79,8 +83,9 @@ async fn dispatch_request(
         LinkRequest::GetCopies { partition_ids } => {
             let class = TrafficClass::Production;
             let mut states = read_copies(cluster, class, partition_ids, READ_TIMEOUT).await;
-            for state in states.iter_mut().flatten() {
-                (state.position.transactions, state.position.offsets_error) = Default::default();
+            for position in states.iter_mut().flatten().map(|state| &mut state.position) {
+                (position.compaction, position.transactions, position.offsets_error) =
+                    Default::default();
             }
             LinkResponse::GetCopies(states.into_iter().map(|state| Ok(state?)).collect())
         }
@@ -90,9 +95,12 @@ async fn dispatch_request(
                     .await?;
             LinkResponse::ChangeCopies(results.into_iter().map(|result| Ok(result?)).collect())
         }
-        LinkRequest::CopyOffsets { name, epoch, groups } => LinkResponse::CopyOffsets(
-            copies::copy_offsets(cluster, &*find_link(cluster, name)?, *epoch, groups).await?,
-        ),
+        LinkRequest::CopyOffsets { name, epoch, groups, partition_ids } => {
+            let link = find_link(cluster, name)?;
+            LinkResponse::CopyOffsets(
+                copies::copy_offsets(cluster, &link, *epoch, groups, partition_ids).await?,
+            )
+        }
         LinkRequest::ActivatePlaceholders { name, group_ids } => {
             LinkResponse::ActivatePlaceholders(
                 copies::activate_placeholders(cluster, &*find_link(cluster, name)?, group_ids)

@@ -24,6 +24,7 @@ pub(crate) fn describe_partition((partition, contents): (u32, Prefix)) -> Partit
         compaction_horizon,
         purged_offset,
         split_epochs,
+        copy_origin: None,
     }
 }
 

@@ -50,11 +50,7 @@ pub(super) async fn read_copy_states(
     let time_ms = service.cluster.gossip.get_view().clock.get_append_time_ms();
     let reads = Vec::from_iter(log_ids.chunks(LOGS_PER_READ).map(<[_]>::to_vec).map(|log_ids| {
         let read = move |machine: &mut ShardMachine, _, _| {
-            let states = log_ids.iter().map(|id| {
-                let mut state = machine.shard.get_copy_state(*id, time_ms)?;
-                state.position.compaction = Default::default();
-                Ok(state)
-            });
+            let states = log_ids.iter().map(|id| Ok(machine.shard.get_copy_state(*id, time_ms)?));
             Some(states.collect::<Result<Vec<CopyState>>>())
         };
         host.read_leased_or_confirmed(Priority::Low, shard_id, read)

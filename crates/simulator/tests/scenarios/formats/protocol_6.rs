@@ -141,7 +141,10 @@ impl DataSet<'_> {
         );
         let offsets = vec![LinkedOffset { partition_id, offset: 52, ..Default::default() }];
         let groups = [(name.clone(), offsets)].into();
-        client.execute_link(&LinkRequest::CopyOffsets { name, epoch: link.epoch, groups }).await?;
+        let (epoch, partition_ids) = (link.epoch, None);
+        client
+            .execute_link(&LinkRequest::CopyOffsets { name, epoch, groups, partition_ids })
+            .await?;
         Ok(())
     }
 
