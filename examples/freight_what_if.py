@@ -86,7 +86,7 @@ def main() -> None:
             with client.fork(past, lease="10m") as variant:
                 append_reroutes(variant, shipments, plan)
                 costs[plan] = estimate_pallet_hours(replay_shipments(variant))
-                reroute_count = variant.get_diff().fork_record_count
+                reroute_count = variant.get_diff().fork_offset_count
                 print(f"\n{plan}: {reroute_count} reroutes, {costs[plan]:,.0f} pallet-hours")
                 for record in variant.search_records(key=affected_ids[0], partitioner="murmur2"):
                     print(f"  {affected_ids[0].decode()} {(record.value or b'').decode()}")

@@ -22,6 +22,12 @@ _DIFF_PAGE_PARTITION_COUNT = 10_000
 _PROMOTION_RETRY_DELAY_S = 0.2
 
 
+def _rename_offset_counts(item: dict[str, Any]) -> None:
+    """Release 0.4 names a diff's fields `*offset_count` as `*record_count`."""
+    for name in [name for name in item if name.endswith("record_count")]:
+        item.setdefault(name.replace("record_count", "offset_count"), item[name])
+
+
 def generate_name(prefix: str) -> str:
     return f"{prefix[:_MAX_NAME_PREFIX_LENGTH]}-{uuid.uuid4().hex[:16]}"
 
@@ -53,6 +59,9 @@ class Fork(Topic):
             )
             partitions += page["partitions"]
             next_partition = page["next_partition"]
+        sides = [partition[side] for partition in partitions for side in ("fork", "parent")]
+        for item in filter(None, [page, *sides]):
+            _rename_offset_counts(item)
         return decode_model(ForkDiff, {**page, "partitions": partitions})
 
     def get_content_diff(self, *, record_limit: int = 20) -> ContentDiff:

@@ -44,7 +44,7 @@ class ForkSummary:
 class DiffSide:
     """What a fork or its parent has appended to a partition since the fork point."""
 
-    record_count: int
+    offset_count: int
     start_offset: int
     end_offset: int
     records: list[Record]
@@ -62,11 +62,11 @@ class PartitionDiff:
 class ForkDiff:
     """`partitions` has those in which either side has records from the fork point on.
 
-    The counts are in offsets, so they include transaction markers, aborted records and holes.
+    Transaction markers, aborted records and holes have offsets too.
     """
 
-    fork_record_count: int
-    parent_record_count: int
+    fork_offset_count: int
+    parent_offset_count: int
     is_parent_readable: bool
     partitions: list[PartitionDiff]
 

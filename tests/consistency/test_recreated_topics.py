@@ -36,7 +36,7 @@ def test_diff_counts_no_offset_below_the_first_in_an_added_partition(
     cluster.run_command("topic", "add-partitions", recreated, "--total=4")
     api.append_values(recreated, ["new"], partition=3)
     diff = api.fetch_json("GET", f"/v1/forks/{fork}/diff")
-    assert (diff["parent_record_count"], diff["changed_partition_count"]) == (1, 1)
+    assert (diff["parent_offset_count"], diff["changed_partition_count"]) == (1, 1)
 
 
 @pytest.mark.parametrize("partitions", ["0", "0-1"])

@@ -101,7 +101,7 @@ def test_command_line_names_conflicts_and_promotes_once(
     produce_keys(cluster, fork, b"c")
 
     diff = json.loads(run_command(cluster, "fork", "diff", fork, "--json").stdout)
-    assert (diff["fork_record_count"], diff["parent_record_count"]) == (3, 2)
+    assert (diff["fork_offset_count"], diff["parent_offset_count"]) == (3, 2)
     assert [record["offset"] for record in diff["partitions"][0]["fork"]["records"]] == [0, 1, 4]
     report = promote_fork(cluster, fork)
     conflict = {"key": {"base64": "Yv8K"}, "fork_offset": 1, "parent_offset": 1}

@@ -42,7 +42,7 @@ def test_stock_clients_read_edits_inside_a_batch_and_at_both_ends(
     assert api.append_values(fork, ["own"])["base_offset"] == 8
     api.append_values(topic, ["later"])
     diff = api.fetch_json("GET", f"/v1/forks/{fork}/diff")
-    assert (diff["fork_record_count"], diff["parent_record_count"]) == (1, 1)
+    assert (diff["fork_offset_count"], diff["parent_offset_count"]) == (1, 1)
 
 
 def test_missing_fields_come_from_the_parent(cluster: Cluster, api: HttpClient, topic: str) -> None:

@@ -21,7 +21,7 @@ def test_fork_lifecycle(api: HttpClient, topic: str, fork: str) -> None:
             "start_offset": 0,
             "fork_offset": 2,
             "end_offset": 3,
-            "own_record_count": 1,
+            "own_offset_count": 1,
         }
     ]
     assert description["expires_at_ms"] > description["created_at_ms"]
@@ -93,7 +93,7 @@ def test_diff(confluent: ConfluentClient, api: HttpClient, name: str, fork: str)
     assert read_changes(first_partition=1, partition_limit=1) == (expected[1:2], 3)
     assert read_changes(max_bytes=1) == ([(0, 1, ["x"], ["later"])], 2)
     diff = api.fetch_json("GET", f"/v1/forks/{fork}/diff", record_limit=0)
-    assert (diff["fork_record_count"], diff["parent_record_count"]) == (4, 2)
+    assert (diff["fork_offset_count"], diff["parent_offset_count"]) == (4, 2)
     api.fetch_json("DELETE", f"/v1/forks/{parent}")
     assert read_changes() == ([(0, 1, ["x", "y", "z"], None), expected[2]], None)
 

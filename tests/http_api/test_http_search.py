@@ -202,5 +202,5 @@ def test_diff_counts_the_records_of_partitions_that_the_parent_has_gained(
     cluster.run_command("topic", "add-partitions", name, "--total", "3")
     api.append_values(name, ["later"], 2)
     diff = api.fetch_json("GET", f"/v1/forks/{fork}/diff")
-    assert diff["parent_record_count"] == 1
+    assert diff["parent_offset_count"] == 1
     assert [change["partition"] for change in diff["partitions"]] == [2]

@@ -106,7 +106,7 @@ async def test_runs_a_what_if_task(
     assert found["records"] == page["records"]
 
     diff = await agent.call_tool("diff_fork", name=fork)
-    assert (diff["fork_record_count"], diff["parent_record_count"]) == (1, 150)
+    assert (diff["fork_offset_count"], diff["parent_offset_count"]) == (1, 150)
     assert [change["fork"]["records"] for change in diff["partitions"]] == [page["records"]]
     assert (await agent.call_tool("describe_topic", name=fork))["record_count"] == 301
     assert await agent.collect_pages("list_forks", "forks", topic=name) == [
@@ -176,7 +176,7 @@ async def test_bounds_results(agent: Agent, api: HttpClient, topic: str, fork: s
     await agent.call_tool("append_records", name=fork, records=records, expected_offset=0)
     assert api.read_values(fork) == ["\0" * 1500] * 400
     diff = await agent.call_tool("diff_fork", name=fork, record_limit=10_000)
-    assert diff["fork_record_count"] == 400
+    assert diff["fork_offset_count"] == 400
 
 
 async def test_errors_tell_the_model_what_to_do(agent: Agent, topic: str) -> None:

@@ -123,7 +123,7 @@ def test_key_needs_a_partitioner_unless_it_has_only_one_partition(
         fork.append_record("refused", key=KEY)
     assert b"no config partitioner" in post_key(api, fork.name, KEY).body
     assert b"no config partitioner" in produce_keys(cluster, fork.name, [KEY]).stderr
-    assert fork.get_diff().fork_record_count == 0
+    assert fork.get_diff().fork_offset_count == 0
 
     fork.append_record("named", key=KEY, partitioner="crc32")
     post_key(api, fork.name, KEY, partitioner="crc32")
@@ -131,7 +131,7 @@ def test_key_needs_a_partitioner_unless_it_has_only_one_partition(
     # The fork has inherited none, so it follows its topic.
     cluster.run_command("topic", "alter", topic, "--partitioner=crc32")
     fork.append_record("configured", key=KEY)
-    changes = [(item.partition, item.fork.record_count) for item in fork.get_diff().partitions]
+    changes = [(item.partition, item.fork.offset_count) for item in fork.get_diff().partitions]
     assert changes == [(zlib.crc32(KEY) % PARTITION_COUNT, 4)]
 
 

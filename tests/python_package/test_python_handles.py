@@ -518,7 +518,7 @@ def test_slow_replay_from_a_full_prefetch_queue_renews_the_lease(
         for _ in itertools.islice(records, 120):
             time.sleep(0.1)
         assert [record.value for record in records].count(b"own") == 1
-        assert fork.get_diff().fork_record_count == 1
+        assert fork.get_diff().fork_offset_count == 1
 
 
 def test_slow_iteration_over_a_page_of_a_search_renews_the_lease(
@@ -529,7 +529,7 @@ def test_slow_iteration_over_a_page_of_a_search_renews_the_lease(
         fork.append_record("own", key="truck-7")
     for _ in fork.search_records(key="truck-7"):
         time.sleep(0.2)
-    assert fork.get_diff().fork_record_count == 60
+    assert fork.get_diff().fork_offset_count == 60
 
 
 def test_replay_of_buffered_records_notices_a_drop(

@@ -142,7 +142,7 @@ def test_binary_records_are_equal_in_replay_search_and_diff(
         assert list(fork.search_records(headers={"trace": b"\x00\xfe"})) == records[:1]
         assert list(fork.search_records(since=8)) == records[1:]
         diff = fork.get_diff()
-        assert (diff.fork_record_count, diff.parent_record_count) == (2, 5)
+        assert (diff.fork_offset_count, diff.parent_offset_count) == (2, 5)
         assert [record for item in diff.partitions for record in item.fork.records] == records
 
 

@@ -44,7 +44,7 @@ function createProperties(fork) {
 function createDiffLines(side, color, sign) {
   const createLine = ({ key, value }) =>
     html(`div.change.${color}`, {}, sign, createPreview(key), createPreview(value));
-  const remainingCount = side.record_count - side.records.length;
+  const remainingCount = side.offset_count - side.records.length;
   return [
     side.records.map(createLine),
     remainingCount > 0 &&
@@ -78,13 +78,13 @@ function createDiff(diff) {
     );
   };
   const parentText = diff.is_parent_readable
-    ? `${formatQuantity(diff.parent_record_count, "offset")} in the parent since`
+    ? `${formatQuantity(diff.parent_offset_count, "offset")} in the parent since`
     : "Parent dropped or not readable";
   return [
     html(
       "div.legend",
       {},
-      html("span", {}, html("i.dot.fork"), formatQuantity(diff.fork_record_count, "own offset")),
+      html("span", {}, html("i.dot.fork"), formatQuantity(diff.fork_offset_count, "own offset")),
       html("span", {}, html("i.dot.production"), parentText),
     ),
     diff.has_edits &&

@@ -51,7 +51,7 @@ export async function showPromotionDialog(name, callFork, shownDiff, reloadFork)
   });
   try {
     const report = await promoteFork({ dry_run: true });
-    reviewedCount = (await shownDiff).fork_record_count;
+    reviewedCount = (await shownDiff).fork_offset_count;
     const ownCount =
       report.promoted_record_count +
       report.skipped_record_count +

@@ -8,9 +8,13 @@
 
 **Fix.** `pending_record_count` counts records. The command and the console say "offsets" for the other counts, and so do the descriptions of the JSON fields.
 
-**What remains.** Those fields keep their names and their unit. Programs pass them as `expected_record_count` and `record_limits`, which must be known without a read,
-and an exact count would read the parent's whole log since the fork point.
+**Second fix.** The JSON fields kept their names at first. They are now `own_offset_count`, `fork_offset_count`, `parent_offset_count` and a diff's `offset_count`,
+in HTTP, MCP, the command's JSON, the console and Python. Exact counts were rejected: programs pass these numbers as `expected_record_count` and `record_limits`, which
+must be known without a read, and no index has a log's holes, so a count would read the parent's whole log since the fork point.
 
-**Tests.** `test_report_counts_only_offsets_with_records`, and those of the command's and the console's texts.
+The command's own protocol keeps the old names, so the commands of both releases work with the nodes of both. The Python package also reads the old names.
 
-**Cost.** The text of `fork diff` and `fork describe` changes.
+**Tests.** `test_counts_of_offsets_are_not_named_as_records`, `test_clients_read_the_offset_counts_of_the_other_release`, `test_report_counts_only_offsets_with_records`,
+and those of the command's and the console's texts.
+
+**Cost.** The text of `fork diff` and `fork describe` changes. A program that reads the old fields must use the new ones, and `get_diff` of the Python package 0.4 fails.

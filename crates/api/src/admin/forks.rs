@@ -97,8 +97,9 @@ pub struct ForkPartition {
     pub start_offset: i64,
     pub fork_offset: i64,
     pub end_offset: i64,
-    /// In offsets, so with transaction markers, aborted records and holes.
-    pub own_record_count: i64,
+    /// Transaction markers, aborted records and holes have offsets too.
+    #[serde(alias = "own_record_count")]
+    pub own_offset_count: i64,
 }
 
 /// The disk that a fork holds, in bytes of one replica.

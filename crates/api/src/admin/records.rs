@@ -210,9 +210,11 @@ pub struct ForkDiff {
     pub has_edits: bool,
     /// The fork's own offsets, in all partitions. Transaction markers, aborted records and holes have
     /// offsets too. A promotion's `expected_record_count` has the same unit.
-    pub fork_record_count: i64,
+    #[serde(alias = "fork_record_count")]
+    pub fork_offset_count: i64,
     /// The parent's offsets from the fork points on, in all inherited partitions.
-    pub parent_record_count: i64,
+    #[serde(alias = "parent_record_count")]
+    pub parent_offset_count: i64,
     pub changed_partition_count: u32,
     /// A page of the partitions in which either side has records from the fork point on.
     pub partitions: Vec<PartitionDiff>,
@@ -233,8 +235,8 @@ pub struct PartitionDiff {
 /// What a fork or its parent has appended to a partition since the fork point.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DiffSide {
-    /// In offsets.
-    pub record_count: i64,
+    #[serde(alias = "record_count")]
+    pub offset_count: i64,
     /// The fork point, or a later offset if retention has passed it.
     pub start_offset: i64,
     pub end_offset: i64,

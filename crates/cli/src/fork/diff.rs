@@ -119,7 +119,7 @@ fn write_side(text: &mut String, sign: char, side: &DiffSide) -> std::fmt::Resul
     for record in &side.records {
         writeln!(text, "{sign} {}", format_record(record))?;
     }
-    match side.record_count - side.records.len() as i64 {
+    match side.offset_count - side.records.len() as i64 {
         count if count > 0 && !side.records.is_empty() => {
             writeln!(text, "{sign} (more offsets: {count})")
         }
@@ -128,19 +128,19 @@ fn write_side(text: &mut String, sign: char, side: &DiffSide) -> std::fmt::Resul
 }
 
 fn write_diff(text: &mut String, diff: &ForkDiff) -> std::fmt::Result {
-    let ForkDiff { name, parent_name, fork_record_count, parent_record_count, .. } = diff;
-    writeln!(text, "+++ {name}, own offsets: {fork_record_count}")?;
+    let ForkDiff { name, parent_name, fork_offset_count, parent_offset_count, .. } = diff;
+    writeln!(text, "+++ {name}, own offsets: {fork_offset_count}")?;
     match diff.is_parent_readable {
         true => writeln!(
             text,
-            "--- {parent_name}, offsets since the fork point: {parent_record_count}"
+            "--- {parent_name}, offsets since the fork point: {parent_offset_count}"
         )?,
         false => writeln!(text, "--- {parent_name}: dropped, or not readable by you")?,
     }
     for change in &diff.partitions {
         let (partition, offset) = (change.partition, change.fork_offset);
-        let parent_count = change.parent.as_ref().map_or(0, |side| side.record_count);
-        let counts = format!("+{} -{parent_count}", change.fork.record_count);
+        let parent_count = change.parent.as_ref().map_or(0, |side| side.offset_count);
+        let counts = format!("+{} -{parent_count}", change.fork.offset_count);
         writeln!(text, "@@ partition {partition}, from offset {offset}: {counts}")?;
         write_side(text, '+', &change.fork)?;
         change.parent.iter().try_for_each(|side| write_side(text, '-', side))?;

@@ -341,7 +341,7 @@ fn format_description(description: &ForkDescription) -> String {
             entry.start_offset,
             entry.fork_offset,
             entry.end_offset,
-            entry.own_record_count,
+            entry.own_offset_count,
         ]
         .map(|number| number.to_string())
     });

@@ -70,10 +70,10 @@ fn administers_forks() {
     let expected = "+++ first, own offsets: 1\n--- orders, offsets since the fork point: 1\n\
                     @@ partition 0, from offset 2: +1 -1\n+ 2  (null)  d\n- 2  (null)  c\n";
     assert_eq!(runner.run_text("fork diff first"), expected);
-    assert_eq!(runner.run_json("fork diff early --records 0")["parent_record_count"], 4);
+    assert_eq!(runner.run_json("fork diff early --records 0")["parent_offset_count"], 4);
     let description = runner.run_json("fork describe first");
     assert_eq!(description["summary"]["lease_ms"], 600_000);
-    let expected = json!({"partition": 0, "start_offset": 0, "fork_offset": 2, "end_offset": 3, "own_record_count": 1});
+    let expected = json!({"partition": 0, "start_offset": 0, "fork_offset": 2, "end_offset": 3, "own_offset_count": 1});
     assert_eq!(description["partitions"][0], expected);
     assert!(runner.run_text("fork describe first").contains("1 of 2"));
     assert_eq!(runner.run_json("fork renew first --lease 2h")["lease_ms"], 7_200_000);

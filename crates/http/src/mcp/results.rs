@@ -106,8 +106,8 @@ pub(super) fn render_records(records: &[Record]) -> Value {
 }
 
 pub(super) fn render_diff_side(side: &DiffSide) -> Value {
-    let DiffSide { record_count, end_offset, records, .. } = side;
-    json!({"record_count": record_count, "end_offset": end_offset, "records": render_records(records)})
+    let DiffSide { offset_count, end_offset, records, .. } = side;
+    json!({"offset_count": offset_count, "end_offset": end_offset, "records": render_records(records)})
 }
 
 pub(super) fn render_content_diff(mut diff: ContentDiff) -> Value {

@@ -178,12 +178,12 @@ pub(crate) async fn describe_fork(
         start_offset: prefix.start,
         fork_offset: prefix.end,
         end_offset: contents.end,
-        own_record_count: contents.count_own_records(fork_id, &prefix),
+        own_offset_count: contents.count_own_records(fork_id, &prefix),
     });
     let partitions = Vec::from_iter(partitions);
     let record_limits = access.cluster.supports(Feature::RequestOrder).then(|| {
-        let written = partitions.iter().filter(|entry| entry.own_record_count > 0);
-        written.map(|entry| (entry.partition, entry.own_record_count as u64)).collect()
+        let written = partitions.iter().filter(|entry| entry.own_offset_count > 0);
+        written.map(|entry| (entry.partition, entry.own_offset_count as u64)).collect()
     });
     let mut usages = measure_forks(&access.cluster, principal, Some(fork_id), 1).await?;
     let shard_ids = access.cluster.map.load().shard_table.list_shard_ids(&target.get_placement());

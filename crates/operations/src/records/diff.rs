@@ -27,7 +27,7 @@ fn create_side(readable: &Range<i64>, fork_offset: i64) -> DiffSide {
     // An open transaction can have started below the fork point.
     let (start_offset, end_offset) =
         (readable.start.max(fork_offset), readable.end.max(fork_offset));
-    DiffSide { record_count: end_offset - fork_offset, start_offset, end_offset, records: vec![] }
+    DiffSide { offset_count: end_offset - fork_offset, start_offset, end_offset, records: vec![] }
 }
 
 async fn read_first_records(
@@ -37,7 +37,7 @@ async fn read_first_records(
     limits: PageLimits,
     is_own_only: bool,
 ) -> Result<usize> {
-    if side.start_offset >= side.end_offset || side.record_count == 0 || limits.record_count == 0 {
+    if side.start_offset >= side.end_offset || side.offset_count == 0 || limits.record_count == 0 {
         return Ok(0);
     }
     let mut scan = Scan {
@@ -114,7 +114,7 @@ pub(crate) async fn resolve_parent(
 pub(crate) struct Divergence {
     pub partition: u32,
     pub fork_offset: i64,
-    own_record_count: i64,
+    own_offset_count: i64,
     /// The offsets of each side up to its last stable one. A partition that is not inherited has no parent.
     pub fork: Range<i64>,
     pub parent: Option<Range<i64>>,
@@ -152,9 +152,9 @@ pub(crate) async fn find_divergence(
         futures::try_join!(query_fork(PointRequest::ResolvedForkPoint), query_parent)?;
     let fork_contents = query_fork(PointRequest::ResolvedEnd).await?;
     let compare = |((partition, prefix), (_, contents)): ((u32, Prefix), (u32, Prefix))| {
-        let own_record_count = contents.count_own_records(descriptor.id, &prefix);
+        let own_offset_count = contents.count_own_records(descriptor.id, &prefix);
         let inherited_end = descriptor
-            .get_parent_offset(partition, contents.end - own_record_count)
+            .get_parent_offset(partition, contents.end - own_offset_count)
             + contents.promoted_offset_count;
         let parent = parent_contents.get(&partition);
         let parent_cuts = parent.map_or(&[][..], |parent| &parent.cuts);
@@ -165,7 +165,7 @@ pub(crate) async fn find_divergence(
             fork_cuts: [&contents.cuts, parent_cuts].concat(),
             parent_cuts: [parent_cuts, later_cuts].concat(),
             fork_offset: prefix.end,
-            own_record_count,
+            own_offset_count,
             fork: contents.start..contents.get_stable_end(),
             parent: parent.map(|parent| parent.start..parent.get_stable_end()),
             parent_horizon: parent.map_or(0, |parent| parent.base.horizon),
@@ -193,12 +193,12 @@ pub(crate) async fn diff_fork(
     let parent = resolve_parent(&access.names, principal, descriptor.parent_id).await?;
 
     let compare = |Divergence {
-                       partition, fork_offset, own_record_count, fork, parent, ..
+                       partition, fork_offset, own_offset_count, fork, parent, ..
                    }| {
-        let fork = DiffSide { record_count: own_record_count, ..create_side(&fork, fork_offset) };
+        let fork = DiffSide { offset_count: own_offset_count, ..create_side(&fork, fork_offset) };
         let parent_offset = descriptor.get_parent_offset(partition, fork_offset);
         let parent = parent.map(|range| create_side(&range, parent_offset));
-        (fork.record_count > 0 || parent.as_ref().is_some_and(|side| side.record_count > 0))
+        (fork.offset_count > 0 || parent.as_ref().is_some_and(|side| side.offset_count > 0))
             .then_some(PartitionDiff { partition, fork_offset, fork, parent })
     };
     let divergence = find_divergence(access, principal, fork, parent.as_ref()).await?;
@@ -213,14 +213,14 @@ pub(crate) async fn diff_fork(
         parent_name: parent_name.await?,
         is_parent_readable: parent.is_some(),
         has_edits: descriptor.has_own_edits(),
-        fork_record_count: changes.iter().map(|change| change.fork.record_count).sum(),
-        parent_record_count: changes.iter().flat_map(|c| &c.parent).map(|p| p.record_count).sum(),
+        fork_offset_count: changes.iter().map(|change| change.fork.offset_count).sum(),
+        parent_offset_count: changes.iter().flat_map(|c| &c.parent).map(|p| p.offset_count).sum(),
         changed_partition_count: changes.len() as u32,
         ..ForkDiff::default()
     };
     changes.retain(|change| {
         change.partition >= request.first_partition
-            && (change.fork.record_count > 0 || !request.is_own_only)
+            && (change.fork.offset_count > 0 || !request.is_own_only)
     });
     let partitions: Vec<_> = changes.iter().map(|change| change.partition).collect();
     changes.truncate(request.partition_limit as usize);
