@@ -103,9 +103,9 @@ def test_fork_point_in_a_compacted_section_hides_no_conflict_after_a_pass(cluste
     run_pass(cluster)
     open_transaction(producer, "price")
     api.append_records("state", [{"key": "later", "value": "v", "timestamp_ms": get_time_ms()}])
-    for fork in ("draft", "skipping", "unrelated"):
-        api.create_fork(fork, "state", offsets={"0": 3}, history_ms=3_600_000)
     commit_transaction(cluster, producer)
+    for fork in ("draft", "skipping", "unrelated"):
+        api.create_fork(fork, "state", offsets={"0": 3}, history_ms=0)
     write_sections(cluster, producer)
     remove_first_section(cluster)
     for fork, fields in (("draft", {}), ("skipping", {"skip_conflicts": True})):

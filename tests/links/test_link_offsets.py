@@ -1,11 +1,12 @@
 """The group offsets that a link keeps, raises and reports as conflicts."""
 
 import contextlib
+from pathlib import Path
 
 import pytest
 from confluent_kafka import Consumer, TopicPartition
 
-from support.cluster import Cluster
+from support.cluster import Cluster, run_cluster
 from support.links import (
     Link,
     commit_offsets,
@@ -215,3 +216,31 @@ def test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset(
         assert consumer.committed([TopicPartition(name, 0)], TIMEOUT_S)[0].offset < 0
     link.run_command("cutover", *options)
     assert [fetch_offset(link.target, name, name, index) for index in (0, 1)] == [expected] * 2
+
+
+def test_group_above_64_mib_is_copied(tmp_path: Path, name: str) -> None:
+    partition_count, metadata = 17_000, "x" * 4096
+    directories = [tmp_path / "source", tmp_path / "target"]
+    for directory in directories:
+        directory.mkdir()
+    with (
+        run_cluster(directories[0], node_count=1) as source,
+        run_cluster(directories[1], node_count=1) as target,
+        open_link(source, target, name) as link,
+    ):
+        source.create_topic(name, partition_count)
+        with open_consumer(source, name) as consumer:
+            for start in range(0, partition_count, 500):
+                indexes = range(start, start + 500)
+                offsets = [TopicPartition(name, index, 0, metadata=metadata) for index in indexes]
+                consumer.commit(offsets=offsets, asynchronous=False)
+        link.create()
+        link.start_process()
+
+        def has_metadata(partition: int) -> bool:
+            with open_consumer(target, name) as consumer:
+                [position] = consumer.committed([TopicPartition(name, partition)], TIMEOUT_S)
+            return position.metadata == metadata
+
+        wait_until(lambda: has_metadata(partition_count - 1), "the last offset", 120, interval_s=1)
+        assert has_metadata(0) and has_metadata(partition_count // 2)
