@@ -57,6 +57,8 @@ pub(crate) struct Coordinator<'a> {
     pub(super) completion: Option<Completion>,
     /// Whether the catalog has admitted this attempt to finish the stored promotion's transactions.
     pub has_started_completion: bool,
+    /// Present if the request does not select the rest of those transactions. These limits do.
+    pub(super) required_limits: Option<BTreeMap<u32, u64>>,
     /// The failed checks of the partitions that have entered the parent to finish transactions.
     pub overwritten_conflicts: BTreeMap<u32, PartitionPromotion>,
     /// [`StartedPromotion::has_conflict`] of a promotion that this request repeats or resumes.
@@ -173,6 +175,7 @@ pub(crate) async fn promote_fork(
             max_deadline: deadline + ANSWER_TIMEOUT,
             completion: None,
             has_started_completion: false,
+            required_limits: None,
             overwritten_conflicts: BTreeMap::new(),
             has_earlier_conflict: false,
             has_started: false,
@@ -197,7 +200,10 @@ pub(crate) async fn promote_fork(
         let result = async {
             parent?;
             match coordinator.run().await {
-                Err(error) if coordinator.has_started_completion => {
+                Err(error)
+                    if coordinator.has_started_completion
+                        || coordinator.required_limits.is_some() =>
+                {
                     Ok(coordinator.create_interrupted_report(&error))
                 }
                 result => result,
@@ -436,7 +442,7 @@ impl Coordinator<'_> {
             if self.request.is_dry_run {
                 let mut report = self.create_report(refusal, None);
                 if self.has_split_transactions() {
-                    report.message += "; a transaction has partly entered the parent, so any request except a dry run first promotes its rest, despite conflicts";
+                    report.message += "; a transaction has partly entered the parent, so a request that selects its rest first promotes that, despite conflicts";
                 }
                 return Ok(report);
             }
@@ -491,10 +497,16 @@ impl Coordinator<'_> {
     }
 
     fn create_interrupted_report(&self, error: &RequestError) -> PromotionReport {
+        let remedy = match self.required_limits {
+            Some(_) => "a request with this report's record_limits",
+            None => "the same request",
+        };
+        let report = self.create_report(None, None);
         PromotionReport {
             status: PromotionStatus::Incomplete,
-            message: format!("the same request resumes the promotion: {}", error.message),
-            ..self.create_report(None, None)
+            message: format!("{remedy} resumes the promotion: {}", error.message),
+            record_limits: self.required_limits.clone().or(report.record_limits.clone()),
+            ..report
         }
     }
 

@@ -3,7 +3,7 @@
 //! log with transactions has grown since, each transaction lies wholly below the ends.
 //!
 //! The catalog stores those ends before the first append. While some partitions have reached them and
-//! others have not, every request first promotes the rest, and none gets a final report.
+//! others have not, every request that selects the rest first promotes it, and none gets a final report.
 
 use std::collections::BTreeMap;
 
@@ -14,12 +14,13 @@ use forklog_core::catalog::{CatalogError, StartedPromotion, TransactionEnds};
 use tokio::time::sleep;
 
 use super::coordinator::{Coordinator, RETRY_DELAY, Selection};
+use super::report::list_record_limits;
 use crate::forks::query_prefixes;
 
 /// A concurrent request can supersede or fence each one.
 const MAX_COMPLETION_ATTEMPT_COUNT: usize = 10;
 
-/// How the leaders promote the rest of a promotion's transactions. The request's limits do not apply.
+/// How the leaders promote the rest of a promotion's transactions. The stored ends replace the request's limits.
 #[derive(Clone, Copy)]
 pub(super) enum Completion {
     Checked,
@@ -125,6 +126,52 @@ impl Coordinator<'_> {
         result
     }
 
+    /// Fails, and sets `required_limits`, if `selection`, the rest of `promotion`, can have a record that
+    /// was appended after this request was sent.
+    async fn check_rest_is_requested(
+        &mut self,
+        promotion: &StartedPromotion,
+        selection: &Selection,
+    ) -> Result<()> {
+        let digest = self.principal.attempt.get_digest();
+        let is_started = |(partition, own_end): &(u32, Option<i64>)| {
+            self.has_started && self.results.get(partition).map(|r| r.own_end) >= *own_end
+        };
+        if selection.iter().all(is_started)
+            || digest.is_some_and(|digest| promotion.has_appended_for(digest, i64::MAX))
+        {
+            return Ok(());
+        }
+        // Without own ends, the leaders only count the records.
+        let partitions = 0..self.fork.get_placement().partition_count;
+        let completion = Completion::Unchecked { final_count: promotion.get_final_count() };
+        let all_partitions = partitions.map(|partition| (partition, None)).collect();
+        let results = self.query_completion(all_partitions, completion).await?;
+        let (request, all_limits) = (self.request, list_record_limits(&results));
+        let is_requested = |&(partition, own_end): &(u32, Option<i64>)| {
+            let Some((result, own_end)) = results.get(&partition).zip(own_end) else {
+                return false;
+            };
+            let count =
+                result.report.count_promoted_records() + own_end - result.get_promoted_end();
+            match (&request.record_limits, request.expected_record_count) {
+                (Some(limits), _) => limits.get(&partition).is_some_and(|n| *n >= count as u64),
+                (None, Some(expected)) => all_limits.values().sum::<u64>() == expected as u64,
+                (None, None) => !result.has_later_records,
+            }
+        };
+        if selection.iter().all(is_requested) {
+            return Ok(());
+        }
+        self.required_limits = Some(all_limits);
+        if self.results.is_empty() {
+            self.results = results;
+        }
+        Err(RequestError::timed_out(
+            "a transaction has partly entered the parent, and this request does not select its rest",
+        ))
+    }
+
     async fn repeat_completion(&mut self) -> Result<Option<(StartedPromotion, bool)>> {
         let mut cause = String::new();
         for _ in 0..MAX_COMPLETION_ATTEMPT_COUNT {
@@ -141,6 +188,7 @@ impl Coordinator<'_> {
             if selection.is_empty() || selection.len() == ends.len() {
                 return Ok(Some((promotion, selection.is_empty())));
             }
+            Box::pin(self.check_rest_is_requested(&promotion, &selection)).await?;
             cause = match self.start_completion(&promotion).await? {
                 Ok(_) => {
                     self.has_started_completion = true;

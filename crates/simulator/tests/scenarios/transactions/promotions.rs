@@ -306,6 +306,33 @@ fn same_request_finishes_the_transaction_of_a_killed_coordinator() {
 }
 
 #[test]
+fn earlier_request_takes_no_record_to_finish_a_transaction() {
+    run_with_slow_coordinator(async |scenario, producer| {
+        for id in 0..2 {
+            let plan = Plan::create(scenario, id).await?;
+            plan.append_record(&plan.name, 2, id).await?;
+            let mut earlier = plan.create_request();
+            match id {
+                0 => earlier.record_limits = Some([(2, 1)].into()),
+                _ => earlier.expected_record_count = Some(1),
+            }
+            plan.commit_transaction(producer, &[0, 1]).await?;
+            let request = plan.create_request();
+            plan.kill_coordinator_after(&request, plan.wait_until_promoted(0)).await?;
+            let connection = scenario.connect(&scenario.cluster.nodes[0]).await?;
+            let response = connection.execute_admin(&AdminRequest::PromoteFork(earlier)).await?;
+            let AdminResponse::PromoteFork(report) = response else { panic!("{response:?}") };
+            assert_eq!(report.status, PromotionStatus::Incomplete, "{report:?}");
+            assert!(!plan.read_partition(1).await?.0);
+            let request = PromotionRequest { record_limits: report.record_limits, ..request };
+            assert_eq!(send_request(&connection, request).await?, Promoted);
+            assert!(plan.read_partition(1).await?.0);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn overwrite_of_a_killed_coordinator_is_reported_although_the_fork_has_later_records() {
     run_with_slow_coordinator(async |scenario, producer| {
         let plan = Plan::create(scenario, 0).await?;
