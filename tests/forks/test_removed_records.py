@@ -9,6 +9,7 @@ from support.clients import ConfluentClient
 from support.clocks import get_time_ms
 from support.cluster import Cluster, run_cluster
 from support.http import HttpClient, Response, create_random_value, get_records_path
+from support.releases import get_release_binary, upgrade_nodes
 from support.transactions import start_producer
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -207,3 +208,19 @@ def test_narrow_fork_conflicts_with_an_open_transaction_after_a_pass(tmp_path: P
         time.sleep(COLLECTION_DELAY_S)
         report = api.send_request("POST", "/v1/forks/draft/promote", {}).parse_json()
         assert (report["status"], report["conflict_count"]) == ("refused", 1), report
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, binary=get_release_binary("0.4"), node_count=1) as cluster:
+        cluster.create_topic("orders", 1)
+        api = cluster.open_failover_http()
+        api.append_values("orders", ["earlier"])
+        cluster.run_command("topic", "delete-records", "orders", "--before=0:1")
+        time_ms = get_time_ms() + 1500
+        wait_until(lambda: get_time_ms() > time_ms + 100, "a later time")
+        api.append_records("orders", [{"value": "later", "timestamp_ms": time_ms + 1}])
+        api.create_fork("draft", "orders")
+        upgrade_nodes(cluster)
+        cluster.run_command("topic", "delete-records", "orders", "--before=0:2")
+        assert attempt_fork(cluster.open_failover_http(), "draft", time_ms).status == 201

@@ -21,6 +21,7 @@ from support.links import (
     open_producer,
     read_contents,
 )
+from support.releases import get_release_binary
 from support.transactions import start_producer
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -175,7 +176,7 @@ def test_branch_over_two_links_has_whole_transactions(link: Link) -> None:
         assert len(read_contents(target, f"{name}-copy:{other_name}")) == 1
 
 
-def test_copy_of_a_copy_is_forked_only_with_whole_transactions(link: Link, tmp_path: Path) -> None:
+def check_copy_of_a_copy(link: Link, tmp_path: Path) -> None:
     source, name = link.source, link.name
     create_topic(source, name, 2)
     link.create()
@@ -195,6 +196,22 @@ def test_copy_of_a_copy_is_forked_only_with_whole_transactions(link: Link, tmp_p
         blocker.abort_transaction(TIMEOUT_S)
         wait_until(lambda: not third.attempt_command(*arguments).returncode, "the fork")
         assert len(read_contents(third, f"{name}-copy")) == 2
+
+
+def test_copy_of_a_copy_is_forked_only_with_whole_transactions(link: Link, tmp_path: Path) -> None:
+    check_copy_of_a_copy(link, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions(
+    source: Source, name: str, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    directory, binary = tmp_path_factory.mktemp("middle"), get_release_binary("0.4")
+    with (
+        run_cluster(directory, binary=binary, node_count=1) as middle,
+        open_link(source, middle, name) as link,
+    ):
+        check_copy_of_a_copy(link, tmp_path_factory.mktemp("third"))
 
 
 def test_copy_of_a_copy_is_forked_while_transactions_run(link: Link, tmp_path: Path) -> None:

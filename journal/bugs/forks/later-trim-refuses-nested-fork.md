@@ -9,7 +9,8 @@
 **Fix.** The descriptor stores the highest such time of its partitions, and a fork of a fork gets its parent's. This needs protocol version 7.
 
 **What remains.** The topic's present time still applies to an earlier fork, and to one whose start the catalog raised because a trim ran during its creation.
+Nothing has stored the time of those trims, so the same state can follow the deletion of a record from after the requested time, where the fork would be wrong.
 
-**Test.** `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`.
+**Tests.** `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`. `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` is an expected failure.
 
 **Cost.** 16 bytes of memory for each descriptor, and about 20 in its entry if the fork lacks its topic's first offsets. Not measured.

@@ -11,9 +11,9 @@ A split raises it as much, so the source's description has the epochs of its spl
 
 A first version overlooked that the record is gone if the source starts exactly at the copy's end (`link_misses_recovery_at_source_start`, by a model-written tester).
 
-**What remains.** Release 0.4 does not describe its splits, so such a source is not checked.
+Release 0.4 does not describe its splits, so such a source was not checked at first. Each such rise of its epoch now counts as a recovery.
 
 **Tests.** `test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted`, `link_stops_without_its_last_record_if_no_split_explains_the_leader_epoch`,
 `reports_the_absence_of_the_last_record_if_the_source_starts_at_the_end_of_the_copy`.
 
-**Cost.** Without the last record, a recovery that has lost nothing stops the partition too. So do 500 changes of leader between two reads. Not measured.
+**Cost.** Without the last record, a recovery that has lost nothing stops the partition too. So do 500 changes of leader between two reads, and a split of a source of release 0.4. Not measured.

@@ -9,6 +9,8 @@
 **Fix.** From the third consecutive failure, the process commits the error to the link's first partition, and a successful round removes it. `link status` and `cluster status` show it.
 It needs protocol version 7.
 
-**Test.** `test_status_shows_why_group_offsets_are_not_copied`.
+`link status` of release 0.4 could not decode a status with that field. Its request now gets none, and the present command sends `GetFullStatus`.
 
-**Cost.** One small entry for each round; not measured. `link status` of release 0.4 cannot decode a status that has such an error.
+**Tests.** `test_status_shows_why_group_offsets_are_not_copied`, `test_command_of_release_0_4_shows_a_status_with_an_offsets_error`.
+
+**Cost.** One small entry for each round; not measured.

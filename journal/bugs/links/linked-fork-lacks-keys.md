@@ -9,8 +9,10 @@
 **Fix.** A log stores the range from its first copied hole to the source's last stable offset at its last one, since the record that replaced a removed one
 lies below that. A new fork's point inside it is refused, in whichever way it was chosen. A fork of a fork is checked only in the part that it inherits from the topic.
 
-**What remains.** Holes that were copied before protocol version 7 are unknown.
+A source that is itself a copy describes the end of its range, which its own copy takes over.
 
-**Test.** `test_fork_among_records_that_the_source_has_compacted_is_refused`.
+**What remains.** Holes that were copied before protocol version 7, or through a cluster of release 0.4, are unknown.
+
+**Test.** `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused`.
 
 **Cost.** The range is an upper bound, so some exact points are refused, also because a forklog source serves aborted batches as gaps. Not measured.

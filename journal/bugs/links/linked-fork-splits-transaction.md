@@ -19,9 +19,22 @@ transactional batch, and is refused otherwise. It needs only Fetch and ListOffse
 
 An earlier entry argued that a fork cannot know of a missing part with a Kafka source. A model-written tester refuted that.
 
-**What remains.** Transactions that were copied before protocol version 7, or by the link of a source that is itself a copy, are unknown. A link confirms only its own topics.
+**Second fix.** That refused every fork while the source's transactions never paused for 2 s, so the original script timed out. While transactions arrive, the link now commits
+samples of the source's last stable offsets and end offsets. A fork ends at the next sample that has no transaction's record between the two in its own partitions.
+It never ends below the copy's end at its request: an earlier point could be arbitrarily old, and a branch's copied offsets could pass it. The script passes in 44 s.
 
-**Test.** `test_end_of_a_copy_is_forked_only_with_whole_transactions`, in which an open transaction holds back one part of a committed one. No real Kafka broker was run.
+A branch over two links of one source took each link's confirmation for the whole transaction. It now also waits until each partition has been complete since its transactions were copied.
+A copy of a copy saw no transactions. The middle cluster now describes its own link's state, and the last link passes that on.
 
-**Cost.** While a source commits transactions without a pause of about 2 s, each fork at the end of those partitions is refused. So it is while no process runs after a transaction, or another partition
-of the link is stopped or in its first copy. Each such fork of any linked topic takes one more round to its leaders. A link lists the source's ends and commits one more entry in each shard every 2 s. Not measured.
+**What remains.**
+
+- A source whose transactions always overlap in the forked partitions has no offsets with whole transactions, so the fork is refused. Only hiding single batches would help. Kafka's protocol does not
+  show whether a producer's open transaction in one partition is the one that it has committed in another. A forklog source could tell, but the copy has no producer IDs for cuts.
+- The samples serve neither a branch over two links nor a fork of a continuous fork, and a stopped link takes none.
+- Transactions that were copied before protocol version 7, or through a cluster of release 0.4, are unknown.
+
+**Tests.** `tests/links/test_link_transactions.py`. Two are expected failures: `test_end_of_a_copy_is_forked_while_transactions_overlap`, and `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions`.
+No real Kafka broker was run.
+
+**Cost.** Each fork at the end of a linked topic takes one more round to its leaders. A link lists the source's ends and commits one more entry in each shard every 2 s. While it copies transactions,
+it also sends two ListOffsets and commits an entry in each shard every 50 ms, or up to every second with thousands of partitions. It describes a source that is a copy after each fetch. Not measured.

@@ -13,7 +13,7 @@ offset of that moment, which the log's section and its batch headers give. The f
 for a commit whose marker was still being written, and a narrow one adds the transactions that the log shows as open. If those batches are deleted, all records
 from the section's stable offset count as hidden.
 
-One case remains, by reading: a continuous fork does not find a transaction all of whose earlier records were deleted before its creation.
+A [later fix](deleted-transaction-refuses-narrow-fork.md) covers the transactions whose batches are deleted.
 
 Storing the stable offset with each run of the merge list was not built: it changes a format, and leaves out the forks of release 0.4.
 

@@ -18,9 +18,19 @@ after the fork point still caused a refusal, and a pass or a drop deletes that r
 
 **Fix.** The creation of a continuous fork, or of one with a history limit, stores the open transactions whose first records the fork does not inherit. The check starts from those.
 
-The guess remains for a partition that `fork.partitions` excludes, a fork from before protocol version 7, a past fork point in a section that a pass had already entered,
-and over 16,384 such transactions. It no longer reads what a pass or a drop can delete. A continuous fork does not store a transaction whose first record is deleted during the creation.
+**Second fix.** The guess remained for a partition that `fork.partitions` excludes, a fork from before protocol version 7, a past fork point in a section that a pass had already entered,
+and over 16,384 such transactions. Tests on real processes then showed a missed conflict in each of the first three. It had two causes.
 
-**Tests.** `test_deleted_transaction_refuses_a_narrow_fork_only_if_it_was_open`, and those about transactions in `tests/forks/test_removed_records.py`.
+- The index prunes a section once its records are deleted, and its absence counted as "no transaction was open". Now, if the records on both sides of the fork point are deleted and no
+  section covers it, all earlier records count as those of an unknown transaction.
+- A continuous fork without a history limit ignored the unknown transactions of deleted batches. It now counts them unless it has stored the list. The catalog discards that list if a trim raises the fork's start during its creation.
 
-**Cost.** 32 bytes in a descriptor, and 32 for each such transaction. A fork at a past point with a history limit reads up to one more section. Not measured.
+A record of an unknown transaction that has a fork's key refuses the promotion with that cause, also with `skip_conflicts`, which would otherwise drop a record for a conflict that may be none.
+For a continuous fork, it counts as an ordinary conflict.
+
+A transaction whose records below a past fork point were all deleted before the fork's creation is still not found. The promotion overwrites none of its records.
+
+**Tests.** `test_deleted_transaction_refuses_a_narrow_fork_only_if_it_was_open`, those about transactions in `tests/forks/test_removed_records.py`, and `tests/forks/test_unknown_transactions.py`.
+
+**Cost.** 32 bytes in a descriptor, and 32 for each such transaction. A fork at a past point with a history limit reads up to one more section. After a pass over its fork point, the check
+of a fork without the list reads the whole base of a partition that has had transactions, and refuses for good if that partition has ever purged a tombstone or been trimmed. Not measured.
