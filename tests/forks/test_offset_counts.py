@@ -3,9 +3,9 @@
 import json
 from pathlib import Path
 
+import forklog
 import pytest
 
-import forklog
 from support.cluster import Cluster, get_binary, run_cluster
 from support.http import HttpClient
 from support.releases import get_release_binary

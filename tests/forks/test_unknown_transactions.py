@@ -1,4 +1,4 @@
-"""A promotion's check where no stored state shows the transactions that were open at the fork point."""
+"""A promotion's check without a stored list of the open transactions at the fork point."""
 
 import time
 from collections.abc import Iterator

@@ -219,7 +219,7 @@ def test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset(
 
 
 def test_group_above_64_mib_is_copied(tmp_path: Path, name: str) -> None:
-    partition_count, metadata = 17_000, "x" * 4096
+    partition_count, metadata = 17_000, "x" * 4000
     directories = [tmp_path / "source", tmp_path / "target"]
     for directory in directories:
         directory.mkdir()
