@@ -4,6 +4,7 @@ import contextlib
 import json
 import queue
 import socket
+import struct
 import subprocess
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -24,7 +25,7 @@ from support.transactions import open_consumer, read_committed, start_producer
 from support.waiting import TIMEOUT_S, wait_until
 
 CLIENT_DIRECTORY = Path(__file__).parents[1] / "clients/kafkajs"
-PRODUCE, FIND_COORDINATOR, TXN_OFFSET_COMMIT = 0, 10, 28
+PRODUCE, FIND_COORDINATOR, ADD_PARTITIONS_TO_TXN, TXN_OFFSET_COMMIT = 0, 10, 24, 28
 # Evaluates each line of its input, and prints the outcome.
 PROGRAM = """
 const { Kafka, logLevel } = require("kafkajs");
@@ -308,48 +309,147 @@ class TestMovedLeader:
         assert values.count(b"second") in expected_counts, results
 
 
-@pytest.mark.parametrize(
-    "has_earlier_batch",
-    # The loss needs the new leader's answer before kafkajs's first retry.
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=False, reason="docs/known-issues.md")),
-    ],
-)
-class TestSecondSend:
+def format_keyed_send(value: str, partitions: Iterable[int]) -> str:
+    messages = [{"key": "key", "value": value, "partition": index} for index in partitions]
+    return f"transaction.send({{ topic, messages: {json.dumps(messages)} }})"
+
+
+class TestHandover:
+    """Each of four nodes leads one partition."""
+
     @pytest.fixture
-    def cluster(self, tmp_path: Path) -> Iterator[Cluster]:
+    def cluster(self, tmp_path: Path, name: str) -> Iterator[Cluster]:
         with run_cluster(tmp_path, ["initial_shard_count=4"], node_count=4) as cluster:
+            cluster.create_topic(name, 4)
+            cluster.wait_until_healthy()
             yield cluster
 
-    def test_second_send_hides_no_omitted_batch(
-        self, cluster: Cluster, name: str, run_steps: RunSteps, has_earlier_batch: bool
-    ) -> None:
-        """The leader moves between two transactions, so all stored batches are of one term."""
-
-        def format_send(value: str, partitions: Iterable[int]) -> str:
-            messages = [{"key": "key", "value": value, "partition": index} for index in partitions]
-            return f"transaction.send({{ topic, messages: {json.dumps(messages)} }})"
-
-        def get_leader_ids() -> dict[int, int]:
-            partitions = wait_until(lambda: raw.list_known_partitions(name), "the partitions")
-            return {item.partition_index: item.leader_id for item in partitions}
-
-        cluster.create_topic(name, 4)
-        cluster.wait_until_healthy()
+    @pytest.fixture
+    def raw(self, cluster: Cluster) -> Iterator[RawClient]:
         with contextlib.closing(RawClient(cluster)) as raw:
-            request = FindCoordinatorRequest(version=3, key=name, key_type=1)
-            coordinator_id = retry_request(lambda: raw.connect_node().call(request)).node_id
-            leader_ids = get_leader_ids()
-            moved = max(leader_ids, key=lambda index: leader_ids[index] != coordinator_id)
-            for index in leader_ids:
-                if has_earlier_batch or index != moved:
-                    run_steps("begin()", format_send("first", [index]), "transaction.commit()")
-            cluster.run_command("cluster", "drain", str(leader_ids[moved]))
-            wait_until(lambda: leader_ids[moved] not in get_leader_ids().values(), "the handover")
-        sends = [format_send(value, leader_ids) for value in ["second", "third"]]
-        results = run_steps("begin()", *sends, "transaction.commit()")
+            yield raw
+
+    @pytest.fixture
+    def coordinator_id(self, raw: RawClient, name: str) -> int:
+        request = FindCoordinatorRequest(version=3, key=name, key_type=1)
+        return retry_request(lambda: raw.connect_node().call(request)).node_id
+
+    @staticmethod
+    def get_leader_ids(raw: RawClient, name: str) -> dict[int, int]:
+        partitions = wait_until(lambda: raw.list_known_partitions(name), "the partitions")
+        return {item.partition_index: item.leader_id for item in partitions}
+
+    def wait_for_successors(self, raw: RawClient, name: str, node_id: int) -> None:
+        wait_until(
+            lambda: {node_id, -1}.isdisjoint(self.get_leader_ids(raw, name).values()), "new leaders"
+        )
+
+    def drain_node(self, cluster: Cluster, raw: RawClient, name: str, node_id: int) -> None:
+        cluster.run_command("cluster", "drain", str(node_id))
+        self.wait_for_successors(raw, name, node_id)
+
+    @staticmethod
+    def list_committed_partitions(cluster: Cluster, name: str, value: bytes) -> list[int]:
         start_producer(cluster, name)
         contents = read_contents(cluster, name).items()
-        partitions = {index for (index, _), fields in contents if b"second" in fields}
-        assert partitions == set(leader_ids) or (not partitions and results[-1] != "ok"), results
+        return sorted(index for (index, _), fields in contents if value in fields)
+
+    @pytest.mark.parametrize("has_earlier_batch", [True, False])
+    def test_second_send_hides_no_omitted_batch(
+        self,
+        cluster: Cluster,
+        raw: RawClient,
+        name: str,
+        coordinator_id: int,
+        run_steps: RunSteps,
+        has_earlier_batch: bool,
+    ) -> None:
+        """The leader moves between two transactions, so all stored batches are of one term."""
+        leader_ids = self.get_leader_ids(raw, name)
+        moved = max(leader_ids, key=lambda index: leader_ids[index] != coordinator_id)
+        for index in leader_ids:
+            if has_earlier_batch or index != moved:
+                run_steps("begin()", format_keyed_send("first", [index]), "transaction.commit()")
+        self.drain_node(cluster, raw, name, leader_ids[moved])
+        sends = [format_keyed_send(value, leader_ids) for value in ["second", "third"]]
+        results = run_steps("begin()", *sends, "transaction.commit()")
+        expected = sorted(leader_ids) if results[-1] == "ok" else []
+        assert self.list_committed_partitions(cluster, name, b"second") == expected, results
+
+    @pytest.mark.parametrize(
+        "is_coordinator",
+        [
+            False,
+            pytest.param(
+                True,
+                marks=pytest.mark.xfail(
+                    strict=True, raises=AssertionError, reason="docs/known-issues.md"
+                ),
+            ),
+        ],
+    )
+    def test_handover_after_the_last_send_fails_no_commit(
+        self,
+        cluster: Cluster,
+        raw: RawClient,
+        name: str,
+        coordinator_id: int,
+        run_steps: RunSteps,
+        is_coordinator: bool,
+    ) -> None:
+        leader_ids = self.get_leader_ids(raw, name)
+        # Its Metadata request must not be just before the checked transaction.
+        steps = ["begin()", format_keyed_send("first", leader_ids), "transaction.commit()"]
+        assert set(run_steps(*steps, "begin()", format_keyed_send("second", leader_ids))) == {"ok"}
+        other_id = max(set(leader_ids.values()) - {coordinator_id})
+        self.drain_node(cluster, raw, name, coordinator_id if is_coordinator else other_id)
+        assert run_steps("transaction.commit()") == ["ok"]
+        assert self.list_committed_partitions(cluster, name, b"second") == sorted(leader_ids)
+
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+    def test_retry_at_a_new_leader_fails_no_commit(
+        self, cluster: Cluster, raw: RawClient, name: str, coordinator_id: int, run_steps: RunSteps
+    ) -> None:
+        """No send has several partitions, so none can omit a batch."""
+        leader_ids = self.get_leader_ids(raw, name)
+        sends = [format_keyed_send("order", [index]) for index in leader_ids]
+        run_steps("begin()", *sends, "transaction.commit()")
+        self.drain_node(cluster, raw, name, max(set(leader_ids.values()) - {coordinator_id}))
+        assert set(run_steps("begin()", *sends, "transaction.commit()")) == {"ok"}
+
+    def test_addition_that_is_lost_with_its_coordinator_hides_no_batch(
+        self,
+        cluster: Cluster,
+        raw: RawClient,
+        proxy: HookProxy,
+        name: str,
+        coordinator_id: int,
+        run_steps: RunSteps,
+    ) -> None:
+        """The partition that the coordinator leads never becomes a participant."""
+        leader_ids = self.get_leader_ids(raw, name)
+        lost = next(index for index in leader_ids if leader_ids[index] == coordinator_id)
+        other_ids, produced_addresses = set(leader_ids.values()) - {coordinator_id}, set()
+
+        def discard_addition(_: Link, request: bytes) -> bytes | None:
+            fields = request.rpartition(name.encode())[2][4:]
+            indexes = [index for (index,) in struct.iter_unpack(">i", fields)]
+            return None if lost in indexes else request
+
+        def record_produce(link: Link, request: bytes) -> bytes:
+            produced_addresses.add(link.target_address)
+            return request
+
+        proxy.hooks = {ADD_PARTITIONS_TO_TXN: discard_addition, PRODUCE: record_produce}
+        send = format_keyed_send("order", leader_ids)
+        run_steps("begin()", f"Promise.resolve(void (globalThis.pending = {send}))")
+        wait_until(lambda: len(produced_addresses) == len(other_ids), "the other batches")
+        proxy.hooks = {}
+        cluster.kill_nodes([coordinator_id])
+        self.wait_for_successors(raw, name, coordinator_id)
+        # A new connection's EndTxn needs no confirmation.
+        steps = ["pending", "producer.disconnect()", "producer.connect()", "transaction.commit()"]
+        results = run_steps(*steps)
+        cluster.start_nodes([coordinator_id])
+        expected = sorted(leader_ids) if results[-1] == "ok" else []
+        assert self.list_committed_partitions(cluster, name, b"order") == expected, results

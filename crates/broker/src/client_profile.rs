@@ -159,6 +159,19 @@ impl ClientProfile {
             && !(self.has_software_name || self.has_api_versions_0 || self.is_kafka_python)
     }
 
+    pub fn may_be_kafkajs_producer(&self) -> bool {
+        self.may_be_kafkajs() && !self.has_fetched
+    }
+
+    pub fn may_be_aiokafka_producer(&self, metadata_version: i16) -> bool {
+        self.is_aiokafka(metadata_version) && !self.has_fetched
+    }
+
+    /// Whether the client can be kafkajs or aiokafka, which commit after they have dropped a batch.
+    pub fn may_drop_batches(&self) -> bool {
+        self.may_be_kafkajs() || self.has_api_versions_0
+    }
+
     /// Whether the client sends the parts of a batch that MESSAGE_TOO_LARGE has refused.
     pub fn splits_large_batches(&self) -> bool {
         self.library == ClientLibrary::Java || self.is_kafka_python

@@ -27,6 +27,7 @@ use crate::client::Client;
 use crate::deadlines::finish_fork_work;
 use crate::discovery::is_rebootstrap_due;
 use crate::responses::describe_brokers;
+use crate::transactions::{hides_leaders, record_metadata};
 use crate::unresolved_names::{describe_unresolved_name, is_unresolved, resolve_metadata_keys};
 
 /// A larger response is built away from the production threads.
@@ -58,6 +59,14 @@ impl PartitionSource {
             Self::Resolved(target) => target.get_placement().partition_count,
             Self::LastKnown { partition_count } => *partition_count,
         }
+    }
+
+    fn lacks_leader(&self, routes: &ClientRoutes) -> bool {
+        let Self::Resolved(target) = self else { return true };
+        let (placement, owner_id) = (target.get_placement(), target.get_id());
+        (0..placement.partition_count).any(|partition| {
+            routes.find_leader(&placement, LogId { owner_id, partition }).is_none()
+        })
     }
 
     fn list_partitions(
@@ -231,6 +240,10 @@ pub(crate) async fn describe_metadata(
         topic.error_code == 0
     });
     let routes = client.create_routes();
+    record_metadata(client, version, || {
+        topics.iter().any(hides_leaders)
+            || sources.iter().any(|(_, source)| source.lacks_leader(&routes))
+    })?;
     let mut response = MetadataResponse::default()
         .with_brokers(describe_brokers!(routes, MetadataResponseBroker, with_node_id))
         .with_cluster_id(Some(client.access.cluster.format_kafka_cluster_id().into()))

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use crate::error::{RequestError, Result};
 use crate::gossip::Gossip;
 use crate::map_freshness::FreshnessState;
+use crate::metadata_history::MetadataHistory;
 use crate::node_files::{load_cluster_uid, load_map};
 use crate::peers::Peers;
 use crate::view::NodeReport;
@@ -48,6 +49,7 @@ pub struct Cluster {
     pub(crate) claiming_cluster_uid: AtomicU64,
     /// A time since boot.
     pub(crate) start_time: Duration,
+    pub(crate) metadata_history: MetadataHistory,
     pub(crate) freshness: FreshnessState,
     /// See [`Self::get_last_split_time`].
     pub(crate) last_split_time: parking_lot::Mutex<Option<Instant>>,
@@ -105,6 +107,7 @@ impl Cluster {
             map: ArcSwap::from_pointee(map),
             gossip: Gossip::new(&environment),
             slow_store_reads: SlowStoreReads::default(),
+            metadata_history: MetadataHistory::new(),
             group_aborts: Default::default(),
             config_admin: config.admin_password_hash.clone().map(create_config_admin),
             gained_leaderships: Counter::default(),

@@ -16,6 +16,7 @@ mod map;
 mod map_enforcement;
 mod map_freshness;
 mod map_lease;
+mod metadata_history;
 mod metrics;
 mod node_files;
 mod peer_verification;
@@ -54,6 +55,7 @@ pub use self::map::{
 pub use self::map_enforcement::{enforce_map, find_side_without_map, list_nodes_without_map};
 pub use self::map_freshness::{FreshMap, Freshness, create_unconfirmed_map_error};
 pub use self::map_lease::renew_replay_map_lease;
+pub use self::metadata_history::MetadataSlot;
 pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
 pub use self::node_files::{
     AUTHENTICATION_FILE_NAME, CLUSTER_UID_FILE_NAME, DirectoryOwner, OWNER_FILE_NAME,

@@ -22,7 +22,7 @@ pub(crate) struct ReceivedReport {
     pub report: Arc<NodeReport>,
     wall_time_ms: i64,
     received_at: Instant,
-    is_disconnected: bool,
+    disconnection_time: Option<Instant>,
     /// Since when other nodes have led most of the shards that this report claims.
     stale_since: Option<Instant>,
 }
@@ -33,25 +33,25 @@ impl ReceivedReport {
             report: Arc::new(report),
             wall_time_ms,
             received_at: Instant::now(),
-            is_disconnected: false,
+            disconnection_time: None,
             stale_since: None,
         }
     }
 
     pub fn mark_disconnected(&mut self) {
-        self.is_disconnected = true;
+        self.disconnection_time.get_or_insert_with(Instant::now);
     }
 
     /// Whether nothing suggests that a later report was lost.
     pub fn is_current(&self, now: Instant) -> bool {
-        !self.is_disconnected
+        self.disconnection_time.is_none()
             && self.stale_since.is_none()
             && self.get_age(now) < self.report.interval + MAX_REPORT_DELAY
     }
 
     /// Whether the peer has also had the time to answer a probe.
     pub fn is_overdue(&self, now: Instant) -> bool {
-        self.is_disconnected || now >= self.get_overdue_time()
+        self.disconnection_time.is_some() || now >= self.get_overdue_time()
     }
 
     pub fn get_overdue_time(&self) -> Instant {
@@ -60,7 +60,7 @@ impl ReceivedReport {
 
     /// When a peer whose connections are open counts as lost, since it answers no probe either.
     pub fn get_silent_loss_time(&self) -> Option<Instant> {
-        (!self.is_disconnected).then(|| self.get_deadline() + MAX_PROBE_DELAY)
+        self.disconnection_time.is_none().then(|| self.get_deadline() + MAX_PROBE_DELAY)
     }
 
     pub fn get_age(&self, now: Instant) -> Duration {
@@ -87,10 +87,11 @@ impl ReceivedReport {
     }
 
     pub fn find_absence(&self, now: Instant) -> Option<Absence> {
-        (self.is_disconnected || now >= self.get_deadline()).then(|| Absence {
+        (self.disconnection_time.is_some() || now >= self.get_deadline()).then(|| Absence {
             last_report: self.report.clone(),
             last_report_time: self.received_at,
-            is_disconnected: self.is_disconnected,
+            detection_time: self.disconnection_time.unwrap_or(now).min(self.get_deadline()),
+            is_disconnected: self.disconnection_time.is_some(),
         })
     }
 }

@@ -96,6 +96,8 @@ impl ShardView {
 pub struct Absence {
     pub last_report: Arc<NodeReport>,
     pub last_report_time: Instant,
+    /// When its connection ended, or its report became overdue.
+    pub detection_time: Instant,
     /// Otherwise its connection is open and silent.
     pub is_disconnected: bool,
 }

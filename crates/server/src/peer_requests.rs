@@ -103,6 +103,9 @@ impl RpcHandler for Services {
             Request::GetProcessTime(request) => {
                 respond_now(request, |_| Ok(cluster.get_process_time()))
             }
+            Request::GetMetadataAge(request) => {
+                respond_now(request, |request| Ok(cluster.get_metadata_age(request.slot)))
+            }
             Request::GetMap(request) => respond_now(request, |GetMap| Ok(cluster.map.load_full())),
             Request::GetMapState(request) => respond_now(request, |_| Ok(cluster.get_map_state())),
             Request::GetNodeHealth(request) => {

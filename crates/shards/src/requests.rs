@@ -34,7 +34,7 @@ impl ShardService {
                 ListCoordinatorStates => transactions::list_states,
                 RecordForcedRecovery => transactions::record_forced_recovery,
                 HasStagedOffsets => transactions::has_staged_offsets,
-                HasTransactionBatches => transactions::has_transaction_batches,
+                DescribeTransactionBatches => transactions::describe_batches,
                 DescribeProducers => transactions::describe_producers,
                 GetHistoryPositions => transactions::read_positions,
                 ListTransactionWrites => transactions::list_writes,

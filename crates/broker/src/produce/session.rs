@@ -68,10 +68,8 @@ impl ProduceSession {
         // The appends need the other half of the time, or each retry would only repeat the reads.
         let read_deadline = fork_deadline - fork_timeout / 2;
         let (cluster, is_response_expected) = (&client.access.cluster, request.acks != 0);
-        let create_id = || {
-            let id = SessionId((cluster.environment.generate_random_u64() as u32).to_le_bytes());
-            if client.profile.may_be_kafkajs() { id.with_node(cluster.config.node_id) } else { id }
-        };
+        let create_id =
+            || SessionId((cluster.environment.generate_random_u64() as u32).to_le_bytes());
         let mut transaction_key_digest = None;
         if request.transactional_id.is_some() {
             let deadline = if client.has_production_traffic { deadline } else { read_deadline };

@@ -4,6 +4,7 @@ use std::io;
 
 use forklog_access::{LogAccess, OriginTracker, Permission, Principal};
 use forklog_cluster::{RequestError, Result};
+use forklog_core::Feature;
 use forklog_core::shard::{
     CoordinatorCommand, EndTarget, Outcome, Participant, ProducerEpoch, TransactionError,
     TransactionId, TransactionKey,
@@ -24,7 +25,7 @@ use uuid::Uuid;
 use super::coordinator::{
     authorize_key, call_coordinator, create_log_participant, get_class, get_error_code,
 };
-use super::omitted_batches::{ReplayAdditions, check_batches};
+use super::omitted_batches::{AdditionHistory, check_batches, list_leader_versions};
 use super::stalled_offsets::ExpectedOffsets;
 use crate::client::Client;
 use crate::client_profile::ClientLibrary;
@@ -47,8 +48,7 @@ pub(crate) struct TransactionSession {
     /// end only the one in this list. If another is open and can have started after the request was sent,
     /// the request gets a retriable error that records it. Only a client that still waits then repeats it.
     seen_ids: Vec<TransactionId>,
-    /// Only for a client that can be kafkajs.
-    replay_additions: Option<Box<ReplayAdditions>>,
+    additions: Option<Box<AdditionHistory>>,
     pub expected_offsets: Option<Box<ExpectedOffsets>>,
 }
 
@@ -97,7 +97,12 @@ pub(crate) async fn initialize_producer(
         }
         let expected = (request.producer_id.0 >= 0)
             .then(|| create_producer(request.producer_id, request.producer_epoch));
-        let command = CoordinatorCommand::Initialize { timeout_ms: timeout_ms as u32, expected };
+        let needs_versions = client.profile.may_be_kafkajs()
+            && client.access.cluster.supports(Feature::TransactionGuards);
+        let leader_versions =
+            if needs_versions { list_leader_versions(&client.create_routes()) } else { Vec::new() };
+        let timeout_ms = timeout_ms as u32;
+        let command = CoordinatorCommand::Initialize { timeout_ms, expected, leader_versions };
         Ok(call_coordinator(client, tracker, key, command).await??.producer)
     };
     let result = initialization.await;
@@ -115,23 +120,16 @@ async fn register_participants(
     (key, producer): (TransactionKey, ProducerEpoch),
     participants: Vec<Participant>,
 ) -> Result<()> {
-    let cluster = &client.access.cluster;
-    let replay_version = cluster.map.load().replay.version;
-    let get_log_id = |participant: &Participant| match participant {
-        Participant::Log(log) => Some(log.log_id),
-        Participant::Group(_) => None,
-    };
-    let replay_log_ids = (cluster.config.is_replay_node() && client.profile.may_be_kafkajs())
-        .then(|| Vec::from_iter(participants.iter().filter_map(get_log_id)));
+    let tracked = client.profile.may_drop_batches().then(|| participants.clone());
     let reply =
         call_coordinator(client, tracker, key, CoordinatorCommand::Add { producer, participants })
             .await??;
     if let Some(number) = reply.number {
         session.record_number(producer.producer_id, number);
         let id = TransactionId { producer_id: producer.producer_id, number };
-        let previous = session.replay_additions.take();
-        session.replay_additions = replay_log_ids
-            .map(|log_ids| ReplayAdditions::extend_logs(previous, (id, replay_version), log_ids));
+        if let Some(participants) = tracked {
+            session.additions.get_or_insert_default().record_addition(id, participants);
+        }
     }
     Ok(())
 }
@@ -185,6 +183,9 @@ pub(crate) async fn add_partitions(
         }
     };
     let shared_code = get_error_code(&addition.await, version >= FIRST_FENCED_VERSION);
+    if shared_code != 0 {
+        session.additions.get_or_insert_default().has_failure = true;
+    }
     let mut resolutions = resolutions.iter();
     let results = topics.into_iter().map(|topic| {
         let partitions = topic.partitions.iter().map(|&index| {
@@ -269,9 +270,8 @@ pub(crate) async fn end_transaction(
         if request.committed
             && (may_omit_batches || client.profile.may_commit_expired_batches(version))
         {
-            let (cluster, additions) =
-                (&client.access.cluster, session.replay_additions.as_deref());
-            Box::pin(check_batches(cluster, &key, producer, may_omit_batches, additions)).await?;
+            let history = session.additions.get_or_insert_default();
+            Box::pin(check_batches(client, (&key, producer), may_omit_batches, history)).await?;
         }
         let result = call_coordinator(
             client,
@@ -286,6 +286,9 @@ pub(crate) async fn end_transaction(
         Ok(result?.producer)
     };
     let result = decision.await;
+    if let Some(history) = session.additions.as_mut().filter(|_| result.is_ok()) {
+        history.record_end(producer);
+    }
     let response = EndTxnResponse::default()
         .with_error_code(get_error_code(&result, version >= FIRST_FENCED_VERSION));
     match (result, target) {

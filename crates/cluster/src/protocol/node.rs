@@ -75,6 +75,8 @@ define_requests! {
         RecordCatalogIndex { index: u64 } -> () = 60;
         /// It needs `Feature::RequestOrder`.
         GetProcessTime -> crate::ProcessTime = 61;
+        /// It needs [`forklog_core::Feature::TransactionGuards`].
+        GetMetadataAge { slot: crate::MetadataSlot } -> Duration = 187;
         /// It needs [`forklog_core::Feature::NodeHealth`].
         GetNodeHealth -> super::NodeHealth = 100;
         /// It needs [`forklog_core::Feature::AnnouncedSplits`].

@@ -7,10 +7,10 @@ use forklog_api::CopyState;
 use forklog_core::catalog::{PrefixClaim, ShardHoldings};
 use forklog_core::fork::{CopiedOffset, Extent, Prefix};
 use forklog_core::shard::{
-    AppendAttempt, AppendCondition, AppendResult, Chunk, CoordinatorCommand, CoordinatorState,
-    EarlierBatch, LinkEntry, LogParticipant, LogSource, ObjectId, ObjectRange, ProducerDescription,
-    SessionId, StopTable, TransactionCommand, TransactionError, TransactionId, TransactionKey,
-    TransactionStatus, TransactionWrite,
+    AppendAttempt, AppendCondition, AppendResult, BatchSummary, Chunk, CoordinatorCommand,
+    CoordinatorState, EarlierBatch, LinkEntry, LogParticipant, LogSource, ObjectId, ObjectRange,
+    ProducerDescription, SessionId, StopTable, TransactionCommand, TransactionError, TransactionId,
+    TransactionKey, TransactionStatus, TransactionWrite,
 };
 use forklog_core::{LogId, ShardId, ShardSplit, TopicId};
 use forklog_encoding::wire_format;
@@ -88,14 +88,13 @@ define_requests! {
         DescribeProducers { class: TrafficClass, log: LogParticipant } -> Vec<ProducerDescription> = 105;
         /// Whether the producer's open transaction has offsets of the group. The answer can be outdated.
         HasStagedOffsets { shard_id: ShardId, class: TrafficClass, key: GroupKey, producer_id: i64 } -> bool = 106;
-        /// See `Shard::has_transaction_batch`. It needs `Feature::TransactionGuards`.
-        HasTransactionBatches {
+        /// See `Shard::summarize_batches`. It needs `Feature::TransactionGuards`.
+        DescribeTransactionBatches {
             shard_id: ShardId,
             class: TrafficClass,
             id: TransactionId,
             logs: Vec<LogParticipant>,
-            requires_one_term: bool,
-        } -> bool = 187;
+        } -> Option<BatchSummary> = 187;
         /// This and the next need `Feature::Transactions`.
         GetHistoryPositions {
             split_counts: BTreeMap<ShardId, usize>,

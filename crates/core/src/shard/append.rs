@@ -247,7 +247,6 @@ impl Shard {
         if header.is_transactional {
             self.check_open_transaction(item, &header)?;
             self.confirm_session(item, produced)?;
-            self.record_node_change(item, produced);
         }
         if item.is_lookup() {
             let appended = self.look_up_batch(item.log_id, produced)?;
@@ -284,12 +283,7 @@ impl Shard {
             appended.base_offset = self.get_visible_offset(item.log_id, appended.base_offset);
         }
         if header.is_transactional && !appended.is_retry {
-            self.record_transactional_batch(
-                item,
-                header.producer_id,
-                own_end,
-                (batch.leader_epoch, append_time_ms),
-            );
+            self.record_transactional_batch(item, header.producer_id, own_end, append_time_ms);
         }
         self.check_transactional_retry(item, &header, appended)?;
         // A retry can have other timestamps than the stored batch.

@@ -76,7 +76,7 @@ pub use self::shard_cache::{ChunkChanges, LogCursor, LogDelta};
 pub use self::split::{ImportPage, SplitCommand, SplitExport};
 pub use self::stops::StopTable;
 pub use self::transaction::{
-    CoordinatorCommand, CoordinatorState, EndTarget, LatestTransaction, LogBoundary,
+    BatchSummary, CoordinatorCommand, CoordinatorState, EndTarget, LatestTransaction, LogBoundary,
     LogParticipant, MAX_KEY_COUNTS, MAX_PARTICIPANT_COUNT, OffsetChange, OpenAtOffset,
     OpenTransaction, Outcome, Participant, ProducerDescription, ProducerEpoch, StagedOffsets,
     Transaction, TransactionCommand, TransactionError, TransactionId, TransactionKey,

@@ -74,7 +74,14 @@ impl Cluster {
         expected: Option<ProducerEpoch>,
     ) -> Result<ProducerEpoch, TransactionError> {
         Ok(self
-            .coordinate(key, CoordinatorCommand::Initialize { timeout_ms: 1000, expected })?
+            .coordinate(
+                key,
+                CoordinatorCommand::Initialize {
+                    timeout_ms: 1000,
+                    expected,
+                    leader_versions: Vec::new(),
+                },
+            )?
             .producer)
     }
 
@@ -138,7 +145,11 @@ fn retry_of_an_epoch_bump_gets_its_epoch_unless_another_producer_has_started() {
 fn restored_cluster_replaces_the_producer_id_of_its_predecessor() {
     let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
     let old = cluster.initialize(key, None).unwrap();
-    let command = CoordinatorCommand::Initialize { timeout_ms: 1000, expected: None };
+    let command = CoordinatorCommand::Initialize {
+        timeout_ms: 1000,
+        expected: None,
+        leader_versions: Vec::new(),
+    };
     assert_ne!(
         cluster.coordinate_in(2, key, command).unwrap().producer.producer_id,
         old.producer_id
@@ -149,7 +160,11 @@ fn restored_cluster_replaces_the_producer_id_of_its_predecessor() {
 fn first_epoch_after_a_forced_recovery_takes_a_new_producer_id() {
     let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
     let old = cluster.initialize(key, None).unwrap();
-    let command = CoordinatorCommand::Initialize { timeout_ms: 1000, expected: None };
+    let command = CoordinatorCommand::Initialize {
+        timeout_ms: 1000,
+        expected: None,
+        leader_versions: Vec::new(),
+    };
     let command = TransactionCommand::Coordinate {
         key: key.clone(),
         cluster_uid: 1,
@@ -268,7 +283,11 @@ fn refused_batch_leaves_only_the_abort_of_its_transaction() {
 fn initialization_replaces_a_producer_id_without_a_tag() {
     let (mut cluster, keys) =
         (Cluster::new(), Vec::from_iter((0..130).map(|id| create_key("", id))));
-    let command = CoordinatorCommand::Initialize { timeout_ms: 1000, expected: None };
+    let command = CoordinatorCommand::Initialize {
+        timeout_ms: 1000,
+        expected: None,
+        leader_versions: Vec::new(),
+    };
     for key in keys.iter().cloned() {
         let command = command.clone();
         cluster.commit_step(TransactionCommand::Coordinate {
@@ -322,7 +341,11 @@ fn evicted_producer_starts_an_epoch_below_protocol_7() {
     let output = Cluster::new().commit_step(TransactionCommand::Coordinate {
         key: create_key("agent-1", "evicted"),
         cluster_uid: 1,
-        command: CoordinatorCommand::Initialize { timeout_ms: 1000, expected },
+        command: CoordinatorCommand::Initialize {
+            timeout_ms: 1000,
+            expected,
+            leader_versions: Vec::new(),
+        },
         has_guards: false,
     });
     assert!(matches!(output, ShardOutput::Coordinated(state, _) if state.producer.epoch == 0));

@@ -111,6 +111,7 @@ impl Services {
             | Request::GetMapState(_)
             | Request::RecordCatalogIndex(_)
             | Request::GetProcessTime(_)
+            | Request::GetMetadataAge(_)
             | Request::GetNodeHealth(_)
             | Request::GetThroughput(_)
             | Request::GetTraffic(_)

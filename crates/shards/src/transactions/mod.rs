@@ -15,7 +15,7 @@ pub(crate) use self::coordinator::{
 pub(crate) use self::history::{list_writes, read_positions};
 pub(crate) use self::metrics::TransactionMetrics;
 pub(crate) use self::participant::{
-    commit_commands, describe_producers, has_staged_offsets, has_transaction_batches,
+    commit_commands, describe_batches, describe_producers, has_staged_offsets,
 };
 pub(crate) use self::recovery::record_forced_recovery;
 pub(crate) use self::timeouts::finish_overdue_transactions;

@@ -1,11 +1,11 @@
 //! Requests to the leader of a transaction's participants.
 
 use forklog_cluster::protocol::{
-    CommitToParticipants, DescribeProducers, HasStagedOffsets, HasTransactionBatches,
+    CommitToParticipants, DescribeProducers, DescribeTransactionBatches, HasStagedOffsets,
 };
 use forklog_cluster::{Cluster, Result, TrafficClass};
 use forklog_core::shard::{
-    Outcome, Participant, ProducerDescription, Shard, ShardCommand, ShardOutput,
+    BatchSummary, Outcome, Participant, ProducerDescription, Shard, ShardCommand, ShardOutput,
     TransactionCommand, TransactionId,
 };
 use forklog_core::{ShardId, TopicId, encode};
@@ -102,16 +102,13 @@ pub(crate) async fn has_staged_offsets(
         .await?)
 }
 
-pub(crate) async fn has_transaction_batches(
+pub(crate) async fn describe_batches(
     service: &ShardService,
-    HasTransactionBatches { shard_id, class, id, logs, requires_one_term }: HasTransactionBatches,
-) -> Result<bool> {
-    let now_ms = service.cluster.gossip.get_view().clock.get_append_time_ms();
+    DescribeTransactionBatches { shard_id, class, id, logs }: DescribeTransactionBatches,
+) -> Result<Option<BatchSummary>> {
     let read = move |ShardMachine { shard, .. }: &mut ShardMachine, term| {
         logs.iter().try_for_each(|log| shard.check_partition(log.root_id, log.log_id.partition))?;
-        Ok(logs.iter().all(|log| {
-            shard.has_transaction_batch((log.log_id, id), requires_one_term, (term, now_ms))
-        }))
+        Ok(shard.summarize_batches(id, logs.iter().map(|log| log.log_id), term))
     };
     service.router.host_for(shard_id).read_confirmed(class.get_priority(), shard_id, read).await?
 }

@@ -36,19 +36,6 @@ const OLDER_BATCH_LIFETIME_MS: i64 = 600_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionId(pub [u8; 4]);
 
-impl SessionId {
-    /// Replaces the first byte with one that stands for the connection's node, and is not 0.
-    pub fn with_node(mut self, node_id: crate::NodeId) -> Self {
-        self.0[0] = (node_id % 255 + 1) as u8;
-        self
-    }
-
-    /// Both must come from [`Self::with_node`], unless `self` is the default of an archived batch.
-    fn has_other_node_than(self, other: Self) -> bool {
-        self.0[0] != 0 && self.0[0] != other.0[0]
-    }
-}
-
 /// What the leader knows about a producer's batch, beyond its header.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BatchEvidence {

@@ -163,15 +163,6 @@ impl ProducerTable {
         })
     }
 
-    /// Whether another node has answered the previous batch of the epoch. See [`SessionId::with_node`].
-    pub fn has_changed_node(&self, ProducedBatch { header, evidence, .. }: ProducedBatch) -> bool {
-        self.get_producer(header.producer_id).zip(evidence).is_some_and(|(producer, evidence)| {
-            let previous = producer.get_last_batch();
-            previous.epoch == header.producer_epoch
-                && previous.session_id.has_other_node_than(evidence.session_id)
-        })
-    }
-
     /// Whether the producer's batches here can have started at another sequence than 0.
     pub fn may_lack_first_batch(&self, id: i64) -> bool {
         self.get_producer(id).is_some_and(|producer| producer.may_lack_first_batch())

@@ -49,6 +49,9 @@ pub enum CoordinatorCommand {
     Initialize {
         timeout_ms: u32,
         expected: Option<ProducerEpoch>,
+        /// See [`CoordinatorState::leader_versions`]. Needs [`crate::Feature::TransactionGuards`].
+        #[tag(189)]
+        leader_versions: Vec<u32>,
     } = 0,
     /// Starts a transaction unless one is open.
     Add {
@@ -144,6 +147,9 @@ pub struct CoordinatorState {
     /// The shard's term when the epoch started. It is 0 before protocol 7.
     #[tag(185)]
     epoch_term: u64,
+    /// The versions of the shards' leaders at the initialization, if the producer can be kafkajs.
+    #[tag(193)]
+    pub leader_versions: Vec<u32>,
 }
 
 impl CoordinatorState {
@@ -269,7 +275,7 @@ impl Shard {
             (None, _) => return Err(TransactionError::UnknownProducer),
         };
         match command {
-            CoordinatorCommand::Initialize { timeout_ms, expected } => {
+            CoordinatorCommand::Initialize { timeout_ms, expected, leader_versions } => {
                 if let Some(expected) = expected.filter(|_| state.producer.producer_id >= 0) {
                     if state.previous.is_some_and(|(previous, _)| previous == expected) {
                         return Ok(state);
@@ -280,7 +286,7 @@ impl Shard {
                     self.check_unused_id(&key, context)?;
                 }
                 state.decide_transaction(Outcome::Aborted);
-                state.timeout_ms = timeout_ms;
+                (state.timeout_ms, state.leader_versions) = (timeout_ms, leader_versions);
                 self.advance_epoch(&mut state, expected.map(|producer| (producer, None)), context);
             }
             CoordinatorCommand::Add { producer, participants } => {

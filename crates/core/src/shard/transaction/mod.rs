@@ -31,7 +31,7 @@ pub use self::index::{OpenAtOffset, TransactionStart};
 pub(super) use self::index::{Section, TransactionIndex};
 pub use self::inspection::ProducerDescription;
 pub use self::offsets::StagedOffsets;
-pub use self::participant::OpenTransaction;
+pub use self::participant::{BatchSummary, OpenTransaction};
 use self::tracked_map::TrackedMap;
 pub use self::visibility::LogBoundary;
 use super::checkpoint::Key;

@@ -8,11 +8,10 @@ use forklog_kafka::records::{BatchHeader, GAP_TIMESTAMP, StoredBatch, create_mar
 use super::aborts::LastAbort;
 use super::{Outcome, Participant, Transaction, TransactionId};
 use crate::shard::append::create_batch;
-use crate::shard::producer::ProducedBatch;
 use crate::shard::{
     AppendError, AppendItem, Appended, FollowedLogs, SessionId, Shard, ShardOutput,
 };
-use crate::{LogId, ShardId, TopicId};
+use crate::{LogId, TopicId};
 
 /// A transaction between its `Begin` and its `End` in one log.
 #[wire_format]
@@ -31,30 +30,23 @@ pub struct OpenTransaction {
     /// See [`Shard::confirm_session`].
     #[tag(178)]
     pub(super) presumed_session_id: Option<SessionId>,
-    /// The shard and the term of its first batch, if that has [`AppendItem::presumes_session`] or
-    /// [`AppendItem::batch_timeout_ms`].
-    #[tag(189)]
-    first_leadership: Option<(ShardId, i32)>,
     /// That of its first batch.
     #[tag(191)]
     batch_timeout_ms: Option<u32>,
     /// That batch has a timeout, and skips sequences after an abort. Any other gap is refused.
     #[tag(192)]
     has_gap: bool,
-    /// See [`Shard::record_node_change`].
-    #[tag(193)]
-    has_changed_node: bool,
 }
 
-impl OpenTransaction {
-    /// Whether the client can have failed another batch for [`AppendItem::batch_timeout_ms`].
-    fn may_lack_expired_batch(&self, has_new_leader: bool, now_ms: i64) -> bool {
-        self.batch_timeout_ms.is_some_and(|timeout_ms| {
-            // Half of it allows for the difference between the clocks of two nodes.
-            let is_old = now_ms - self.transaction.start_time_ms >= i64::from(timeout_ms / 2);
-            is_old && (self.has_gap || has_new_leader)
-        })
-    }
+/// What the logs of one shard know about the batches of an open transaction.
+#[wire_format]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchSummary {
+    pub term: u64,
+    /// See [`AppendItem::batch_timeout_ms`].
+    pub batch_timeout_ms: Option<u32>,
+    /// A first batch with that timeout skips sequences.
+    pub has_gap: bool,
 }
 
 impl Shard {
@@ -63,25 +55,21 @@ impl Shard {
         self.transactions.open.range((log_id, 0)..=(log_id, i64::MAX)).map(|(_, open)| open)
     }
 
-    /// Whether the open transaction `id` has a batch in the log and no expired one, unless the log is
-    /// dropped. With `requires_one_term`, its first batch must be of `term` of this shard, and
-    /// through the node of the producer's previous batch.
-    pub fn has_transaction_batch(
+    /// Returns `None` if a log that is not dropped has no batch of the open transaction `id`.
+    pub fn summarize_batches(
         &self,
-        (log_id, id): (LogId, TransactionId),
-        requires_one_term: bool,
-        (term, now_ms): (u64, i64),
-    ) -> bool {
-        let has_batch = |open: &OpenTransaction| {
-            let has_new_leader =
-                open.first_leadership.is_some_and(|first| first != (self.shard_id, term as i32));
-            open.transaction.id == id
-                && open.first_offset.is_some()
-                && !(requires_one_term && (has_new_leader || open.has_changed_node))
-                && !open.may_lack_expired_batch(has_new_leader, now_ms)
-        };
-        self.is_closed(log_id.owner_id)
-            || self.transactions.open.get(&(log_id, id.producer_id)).is_some_and(has_batch)
+        id: TransactionId,
+        log_ids: impl Iterator<Item = LogId>,
+        term: u64,
+    ) -> Option<BatchSummary> {
+        let mut summary = BatchSummary { term, batch_timeout_ms: None, has_gap: false };
+        for log_id in log_ids.filter(|log_id| !self.is_closed(log_id.owner_id)) {
+            let open = self.transactions.open.get(&(log_id, id.producer_id));
+            let open = open.filter(|o| o.transaction.id == id && o.first_offset.is_some())?;
+            summary.batch_timeout_ms = summary.batch_timeout_ms.or(open.batch_timeout_ms);
+            summary.has_gap |= open.has_gap;
+        }
+        Some(summary)
     }
 
     fn has_moved_participant(&self, participants: &[Participant]) -> bool {
@@ -133,10 +121,8 @@ impl Shard {
                 followed: None,
                 assumed_abort: None,
                 presumed_session_id: None,
-                first_leadership: None,
                 batch_timeout_ms: None,
                 has_gap: false,
-                has_changed_node: false,
             };
             self.transactions.open.insert(key, open);
         }
@@ -232,20 +218,6 @@ impl Shard {
         open.filter(is_match).map(drop).ok_or(AppendError::NoOpenTransaction)
     }
 
-    /// With [`AppendItem::presumes_session`], records that another node has answered the producer's
-    /// previous batch. The client can have sent that node one more, and omitted it from the retry.
-    pub(in crate::shard) fn record_node_change(
-        &mut self,
-        item: &AppendItem,
-        produced: ProducedBatch,
-    ) {
-        let log = self.get_log(item.log_id).filter(|_| item.presumes_session);
-        if log.is_some_and(|log| log.get_state().producers.has_changed_node(produced)) {
-            let open = self.transactions.open.get_mut(&(item.log_id, produced.header.producer_id));
-            open.expect("the transaction is open").has_changed_node = true;
-        }
-    }
-
     /// Fails for the retry of a batch that an earlier transaction has stored, and may have aborted.
     #[inline]
     pub(in crate::shard) fn check_transactional_retry(
@@ -275,7 +247,7 @@ impl Shard {
         item: &AppendItem,
         producer_id: i64,
         own_offset: i64,
-        (term, time_ms): (i32, i64),
+        time_ms: i64,
     ) {
         let size = item.batch_size as usize;
         self.index_transactional_batch((item.log_id, own_offset), producer_id, (size, time_ms));
@@ -283,8 +255,6 @@ impl Shard {
         if self.transactions.open[&key].first_offset.is_none() {
             let open = self.transactions.open.get_mut(&key).expect("the transaction is open");
             open.first_offset = Some(own_offset);
-            open.first_leadership = (item.presumes_session || item.batch_timeout_ms.is_some())
-                .then_some((self.shard_id, term));
             open.batch_timeout_ms = item.batch_timeout_ms;
             open.has_gap = item.records_gap && item.batch_timeout_ms.is_some();
             open.followed = item.tail_origin.as_ref().and_then(|origin| origin.followed.clone());
