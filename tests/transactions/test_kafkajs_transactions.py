@@ -93,15 +93,6 @@ def test_send_to_several_partitions_is_exact_after_an_abort(
     )
 
 
-def test_commit_succeeds_on_a_new_connection(
-    cluster: Cluster, proxy: HookProxy, topic: str, run_steps: RunSteps
-) -> None:
-    assert run_steps("begin()", "send('first')") == ["ok", "ok"]
-    assert run_steps("producer.disconnect()", "producer.connect()") == ["ok", "ok"]
-    assert run_steps("transaction.commit()") == ["ok"]
-    assert read_committed(cluster, topic) == [b"first"]
-
-
 @pytest.mark.parametrize(("next_value", "expected"), [("aborted", [b"aborted"]), ("next", [])])
 def test_delayed_batch_that_arrives_first_commits_only_if_it_equals_the_own_one(
     cluster: Cluster,
@@ -353,6 +344,14 @@ class TestHandover:
         start_producer(cluster, name)
         contents = read_contents(cluster, name).items()
         return sorted(index for (index, _), fields in contents if value in fields)
+
+    def test_commit_succeeds_on_a_new_connection(
+        self, cluster: Cluster, name: str, run_steps: RunSteps
+    ) -> None:
+        assert run_steps("begin()", format_keyed_send("first", [0, 1])) == ["ok", "ok"]
+        assert run_steps("producer.disconnect()", "producer.connect()") == ["ok", "ok"]
+        assert run_steps("transaction.commit()") == ["ok"]
+        assert self.list_committed_partitions(cluster, name, b"first") == [0, 1]
 
     @pytest.mark.parametrize("has_earlier_batch", [True, False])
     def test_second_send_hides_no_omitted_batch(

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+import signal
 from itertools import combinations
 from pathlib import Path
 
@@ -17,9 +17,9 @@ from support.transactions import start_producer
 from support.waiting import TIMEOUT_S, wait_until
 
 
-def list_leader_ids(raw: RawClient) -> list[int]:
-    """Asks as aiokafka does, and returns the leaders of `orders` by partition."""
-    with contextlib.closing(raw.connect_node(client_id="billing")) as connection:
+def list_leader_ids(raw: RawClient, node_id: int | None = None) -> list[int]:
+    """Asks as aiokafka with the client ID `billing`. Returns the leaders of `orders`."""
+    with contextlib.closing(raw.connect_node(node_id, client_id="billing")) as connection:
         connection.call(ApiVersionsRequest(version=0))
         topics = [MetadataRequest.MetadataRequestTopic(name="orders")]
         # A node without a lease closes the connection.
@@ -27,6 +27,26 @@ def list_leader_ids(raw: RawClient) -> list[int]:
             [topic] = connection.call(MetadataRequest(version=5, topics=topics)).topics
             return [item.leader_id for item in topic.partitions]
     return []
+
+
+def select_replica_pair(cluster: Cluster, raw: RawClient) -> tuple[int, ...]:
+    """Creates `orders`, and returns two replicas of a partition that the controller can spare."""
+    cluster.create_topic("orders", 10)
+    cluster.wait_until_healthy()
+    voter_ids = set(cluster.get_status()["controller_replicas"])
+    partitions = wait_until(lambda: raw.list_known_partitions("orders"), "the partitions")
+    pairs = [pair for item in partitions for pair in combinations(item.replica_nodes, 2)]
+    return min(pairs, key=lambda pair: len(voter_ids.intersection(pair)))
+
+
+def test_aiokafka_is_told_that_a_partition_has_no_leader(tmp_path: Path) -> None:
+    """Its partitioner avoids that partition, and its consumers leave it out of their requests."""
+    with (
+        run_cluster(tmp_path, ["initial_shard_count=10"], node_count=5) as cluster,
+        contextlib.closing(RawClient(cluster)) as raw,
+    ):
+        cluster.kill_nodes(select_replica_pair(cluster, raw))
+        wait_until(lambda: -1 in list_leader_ids(raw), "a partition without a leader")
 
 
 async def fail_batch(producer: aiokafka.AIOKafkaProducer, topic: str, partition: int = 0) -> None:
@@ -88,63 +108,45 @@ def test_aiokafka_does_not_commit_without_a_first_batch_that_precedes_its_transa
     assert not read_contents(cluster, topic)
 
 
-class TestLeaderlessShard:
-    """One shard has lost two replicas. The others have leaders, and no further election."""
+@pytest.mark.parametrize("has_expired_batch", [False, True])
+def test_old_transaction_commits_unless_its_client_was_told_of_no_leader(
+    tmp_path: Path, has_expired_batch: bool
+) -> None:
+    """The transaction's own partition keeps its leader and its quorum."""
 
-    @pytest.fixture
-    def cluster(self, tmp_path: Path) -> Iterator[Cluster]:
-        with run_cluster(tmp_path, ["initial_shard_count=10"], node_count=5) as cluster:
-            yield cluster
-
-    @pytest.fixture
-    def raw(self, cluster: Cluster) -> Iterator[RawClient]:
-        with contextlib.closing(RawClient(cluster)) as raw:
-            cluster.create_topic("orders", 10)
+    async def run_transaction() -> None:
+        async with aiokafka.AIOKafkaProducer(
+            bootstrap_servers=cluster.bootstrap_servers,
+            transactional_id="orders",
+            client_id="billing" if has_expired_batch else "shipping",
+        ) as producer:
+            producer._sender._request_timeout_ms = 1
+            await producer.begin_transaction()
+            await producer.send_and_wait("orders", b"first", partition=partition)
+            for node in cluster.select_nodes(paused_ids):
+                node.send_signal(signal.SIGSTOP)
+            wait_until(lambda: -1 in list_leader_ids(raw, live_id), "a partition without a leader")
+            for node in cluster.select_nodes(paused_ids):
+                node.send_signal(signal.SIGCONT)
             cluster.wait_until_healthy()
-            voter_ids = set(cluster.get_status()["controller_replicas"])
-            partitions = wait_until(lambda: raw.list_known_partitions("orders"), "the partitions")
-            pairs = [pair for item in partitions for pair in combinations(item.replica_nodes, 2)]
-            killed_ids = set(min(pairs, key=lambda pair: len(voter_ids.intersection(pair))))
-            cluster.kill_nodes(killed_ids)
-            expected = [killed_ids <= set(item.replica_nodes) for item in partitions]
-            wait_until(
-                lambda: [node_id == -1 for node_id in list_leader_ids(raw)] == expected,
-                "the elections",
-            )
-            yield raw
+            if has_expired_batch:
+                await fail_batch(producer, "orders", partition)
+            await producer.commit_transaction()
 
-    def test_aiokafka_is_told_that_a_partition_has_no_leader(self, raw: RawClient) -> None:
-        """Its partitioner avoids that partition, and its consumers send no request for it."""
-        wait_until(lambda: -1 in list_leader_ids(raw), "a partition without a leader")
-
-    @pytest.mark.parametrize("has_expired_batch", [False, True])
-    def test_old_transaction_commits_unless_metadata_has_lacked_a_leader(
-        self, cluster: Cluster, raw: RawClient, has_expired_batch: bool
-    ) -> None:
-        def has_coordinator(key: str) -> bool:
-            with contextlib.closing(raw.connect_node()) as connection:
-                connection.call(ApiVersionsRequest(version=0))
-                request = FindCoordinatorRequest(version=2, key=key, key_type=1)
-                return bool(connection.call(request).error_code == 0)
-
-        async def run_transaction() -> None:
-            async with aiokafka.AIOKafkaProducer(
-                bootstrap_servers=cluster.bootstrap_servers, transactional_id=transactional_id
-            ) as producer:
-                producer._sender._request_timeout_ms = 1
-                await producer.begin_transaction()
-                await producer.send_and_wait("orders", b"first", partition=partition)
-                if has_expired_batch:
-                    await producer.client.force_metadata_update()
-                    await fail_batch(producer, "orders", partition)
-                await producer.commit_transaction()
-
-        leader_ids = wait_until(lambda: list_leader_ids(raw), "the leaders")
-        partition = leader_ids.index(max(leader_ids))
-        transactional_id = next(filter(has_coordinator, (f"key-{index}" for index in range(100))))
-        expectation = pytest.raises(aiokafka.errors.KafkaError)
-        with expectation if has_expired_batch else contextlib.nullcontext():
-            asyncio.run(asyncio.wait_for(run_transaction(), TIMEOUT_S))
+    with (
+        run_cluster(tmp_path, ["initial_shard_count=10"], node_count=5) as cluster,
+        contextlib.closing(RawClient(cluster)) as raw,
+    ):
+        paused_ids = set(select_replica_pair(cluster, raw))
+        live_id = min(cluster.nodes.keys() - paused_ids)
+        partition = min(
+            wait_until(lambda: raw.list_known_partitions("orders"), "the partitions"),
+            key=lambda item: (item.leader_id in paused_ids, paused_ids <= set(item.replica_nodes)),
+        ).partition_index
+        with contextlib.suppress(aiokafka.errors.KafkaError):
+            asyncio.run(run_transaction())
+        start_producer(cluster, "orders")
+        assert len(read_contents(cluster, "orders")) == (0 if has_expired_batch else 1)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -174,6 +176,7 @@ def test_old_transaction_survives_a_handover_but_no_restart(
             leader_ids = set(get_leader_ids().values())
             node_id = max(leader_ids - {find_coordinator()}, default=max(leader_ids))
             if is_restarted:
+                cluster.stop_nodes([node_id])
                 cluster.restart_nodes([node_id])
                 cluster.wait_until_healthy()
             else:

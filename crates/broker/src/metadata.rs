@@ -243,7 +243,7 @@ pub(crate) async fn describe_metadata(
     record_metadata(client, version, || {
         topics.iter().any(hides_leaders)
             || sources.iter().any(|(_, source)| source.lacks_leader(&routes))
-    })?;
+    });
     let mut response = MetadataResponse::default()
         .with_brokers(describe_brokers!(routes, MetadataResponseBroker, with_node_id))
         .with_cluster_id(Some(client.access.cluster.format_kafka_cluster_id().into()))

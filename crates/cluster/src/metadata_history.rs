@@ -73,7 +73,11 @@ impl Cluster {
             true => self.get_last_replay_move(),
             false => routes.view.absent_nodes.values().map(|node| node.detection_time).max(),
         };
-        if last_loss_time >= Some(start) {
+        // A minority of the nodes answers Metadata only while it leads a shard.
+        let may_have_minority = !routes.view.absent_nodes.is_empty()
+            && (0..routes.map.topology.active_shard_count)
+                .any(|shard_id| routes.find_shard_leader(shard_id).1.is_none());
+        if last_loss_time >= Some(start) || may_have_minority {
             return true;
         }
         let calls = routes.list_brokers().into_iter().map(|broker| async move {

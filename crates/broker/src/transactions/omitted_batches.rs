@@ -53,24 +53,12 @@ pub(crate) fn hides_leaders(topic: &MetadataResponseTopic) -> bool {
 }
 
 /// Call it before a Metadata response is sent. `lacks_leader` tells whether it lacks one.
-pub(crate) fn record_metadata(
-    client: &Client,
-    version: i16,
-    lacks_leader: impl FnOnce() -> bool,
-) -> std::io::Result<()> {
-    let cluster = &client.access.cluster;
-    if client.profile.may_be_kafkajs_producer() {
-        cluster.record_metadata_response(get_metadata_slot(client));
-    } else if client.profile.may_be_aiokafka_producer(version) && lacks_leader() {
-        // No commit asks a node that the majority takes for absent.
-        if !cluster.gossip.get_view().has_majority {
-            return Err(
-                client.refuse_connection("this node reaches no majority of the nodes".into())
-            );
-        }
-        cluster.record_metadata_response(get_metadata_slot(client));
+pub(crate) fn record_metadata(client: &Client, version: i16, lacks_leader: impl FnOnce() -> bool) {
+    if client.profile.may_be_kafkajs_producer()
+        || (client.profile.may_be_aiokafka_producer(version) && lacks_leader())
+    {
+        client.access.cluster.record_metadata_response(get_metadata_slot(client));
     }
-    Ok(())
 }
 
 /// What a connection has added to one transaction.
