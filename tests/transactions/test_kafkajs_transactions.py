@@ -416,6 +416,34 @@ class TestHandover:
         self.drain_node(cluster, raw, name, max(set(leader_ids.values()) - {coordinator_id}))
         assert set(run_steps("begin()", *sends, "transaction.commit()")) == {"ok"}
 
+    # The loss needs the new leader's answer before kafkajs's first retry.
+    @pytest.mark.xfail(strict=False, raises=AssertionError, reason="docs/known-issues.md")
+    def test_metadata_from_before_the_first_transaction_hides_no_batch(
+        self, cluster: Cluster, raw: RawClient, name: str, coordinator_id: int, run_steps: RunSteps
+    ) -> None:
+        leader_ids = self.get_leader_ids(raw, name)
+        run_steps("producer.send({ topic, messages: [{ value: 'plain' }] })")
+        self.drain_node(cluster, raw, name, max(set(leader_ids.values()) - {coordinator_id}))
+        sends = [format_keyed_send(value, leader_ids) for value in ["first", "second"]]
+        results = run_steps("begin()", *sends, "transaction.commit()")
+        expected = sorted(leader_ids) if results[-1] == "ok" else []
+        assert self.list_committed_partitions(cluster, name, b"first") == expected, results
+
+    # Likewise, it needs the other nodes' answers.
+    @pytest.mark.xfail(strict=False, raises=AssertionError, reason="docs/known-issues.md")
+    def test_lost_request_of_a_send_without_keys_loses_no_record(
+        self, cluster: Cluster, proxy: HookProxy, name: str, run_steps: RunSteps
+    ) -> None:
+        def discard_request(link: Link, request: bytes) -> bytes | None:
+            return link.close() if proxy.hooks.pop(PRODUCE, None) else request
+
+        values = [str(index) for index in range(9)]
+        proxy.hooks = {PRODUCE: discard_request}
+        results = run_steps("begin()", f"send(...{values})", "transaction.commit()")
+        start_producer(cluster, name)
+        stored = sorted(value.decode() for _, _, value, _ in read_contents(cluster, name).values())
+        assert stored == (values if results[-1] == "ok" else []), results
+
     def test_addition_that_is_lost_with_its_coordinator_hides_no_batch(
         self,
         cluster: Cluster,

@@ -23,8 +23,8 @@ pub struct Broker {
     pub(crate) coordinators: Coordinators,
     /// When ListGroups last closed a connection, by principal key. Production's and the agents'.
     pub(crate) listing_disconnects: [parking_lot::Mutex<BTreeMap<u64, Instant>>; 2],
-    /// An agent's ListTransactions holds it until it has reserved the memory of its result.
-    pub(crate) transaction_listing_lock: tokio::sync::Mutex<()>,
+    /// By traffic class. ListTransactions holds it until it has reserved the memory of its result.
+    pub(crate) transaction_listing_locks: [tokio::sync::Mutex<()>; 2],
     /// Rotates the replicas that consumers are sent to.
     pub(crate) redirect_count: AtomicUsize,
     pub(crate) coalescer: FetchCoalescer,
@@ -39,7 +39,7 @@ impl Broker {
             metrics: BrokerMetrics::default(),
             coordinators: Coordinators::new(&operations.access, &storage),
             listing_disconnects: Default::default(),
-            transaction_listing_lock: Default::default(),
+            transaction_listing_locks: Default::default(),
             redirect_count: AtomicUsize::new(0),
             coalescer: FetchCoalescer::new(operations.access.cluster.config.production_threads),
             alias_clients: AliasClients::default(),

@@ -8,6 +8,9 @@
 | `agent_transactions_fill_disk.py`, `agent_transactions_exceed_memory.py` | Production was refused; nodes took 1.2 GB | No command passed admission, and the limits counted participants | New producers and additions are refused like appends to forks. From protocol 7, long names count against the limit. |
 | `transaction_listings_exceed_memory.py` | Twice the memory limit | Each listing reserved 128 KiB | Agents collect one listing at a time, and reserve its size before the next starts. |
 
+A service's listings still reserved nothing: 300 of them took a node with a limit of 256 MiB from 87 to 1,456 MiB. They now take turns likewise, with their own lock and production's budget for large responses.
+2,000 listings of an agent are never refused, and took that node to 129 MiB.
+
 The refusal is `COORDINATOR_LOAD_IN_PROGRESS`, which clients already get during an election. Commits, aborts and epoch bumps are never refused.
 
 **Measured** on 32 cores with a load average above 100. With the index and before ends were paced, production's slowest append beside 100 wide aborts took 2.2 and 0.8 s in two runs, against 0.9 s beside commits. A profile of the second had no scan left. An unoptimized build took 12 s then, and 10 s with paced ends, so it still fails that script; the cause is untraced. The listings' peak was 184 MiB, and that of the open transactions 312 MiB in an unoptimized build, both with a limit of 256.

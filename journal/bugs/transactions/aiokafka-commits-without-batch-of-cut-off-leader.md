@@ -1,14 +1,23 @@
-# aiokafka commits without an expired batch if the cut-off leader keeps its term (open)
+# aiokafka committed without an expired batch if the cut-off leader kept its term
 
 **Found by** a model-written tester of [the check of its commits](aiokafka-commits-without-expired-batch.md): `aiokafka_commits_without_batch_of_cut_off_leader`. Release 0.4 has it too.
 
-**Symptom.** On five nodes, a network partition separates the three replicas of a shard from the client and from the controller's majority. A transaction's second batch expires, which only its future reports.
-After the partition ends, the commit succeeds with the first record alone.
+**Symptom.** On five nodes, a network partition separated the three replicas of a shard from the client and from the controller's majority. A transaction's second batch expired, which only its future reported.
+After the partition had ended, the commit succeeded with the first record alone.
 
-**Cause.** `may_lack_expired_batch` takes an unchanged term to mean that Metadata has always named a leader. But the leader -1 comes from the answering node's view of its peers, and needs no election.
-By reading, a fork's last known partitions can have it too while the controller is unavailable.
+**Cause.** The check took an unchanged term to mean that Metadata had always named a leader. But the leader -1 comes from the answering node's view of its peers, and needs no election.
+A fork's last known partitions have it too, and a topic's error has the same effect.
 
-**Fixes to try,** not built. The shard records the latest time at which the controller did not see its leader, and an old transaction that spans that time counts as having a new leader.
-Or the node that sends -1 to aiokafka tells the controller.
+**Fix.** The check uses the responses themselves. Each node records when it last sent aiokafka Metadata that lacked a leader, by principal and client ID, in a table of fixed size.
+The commit of a transaction that is older than the timeout asks all nodes. A node that has started or failed meanwhile counts as one that has sent such a response. So do absent nodes while a shard has no leader,
+since they can be a minority that still serves. [kafkajs's commits](kafkajs-second-send-hides-omitted-batch.md) use the same table.
 
-**Test.** The script is an expected failure.
+A first batch can also expire while its addition waits, before its transaction starts. After an abort its gap is accepted. The age of such a transaction now counts from the end of the previous one.
+
+**Failed attempt.** A node without a majority closed the connection instead of naming no leader. The script's client then got no Metadata from the two nodes that had the controller.
+
+**Tests.** `test_old_transaction_commits_unless_its_client_was_told_of_no_leader`, `test_old_transaction_survives_a_handover_but_no_restart` and
+`test_aiokafka_does_not_commit_without_a_first_batch_that_precedes_its_transaction` in `tests/transactions/test_leaderless_partitions.py`. The forks' case has no test.
+
+**Cost.** 64 KiB on each node, and one call to each node for such a commit. Not measured. A handover no longer fails a transaction, and the age limit is 40 s by default instead of 20 s.
+But any node's failure fails an older one, and so does a partition without a leader in any of the producer's topics.

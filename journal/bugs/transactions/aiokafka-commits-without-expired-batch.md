@@ -12,7 +12,7 @@
 | --- | --- |
 | The only one of its partition | The partition was added, and has no batch. |
 | One before a stored batch | The gap in the sequences. After an abort a first batch may have a gap, so the next row's age decides then. |
-| The last of several | The partition has a new leader, and the transaction is older than half of the timeout in its Produce requests. |
+| The last of several | The transaction is older than the timeout in its Produce requests, and [Metadata has lacked a leader](aiokafka-commits-without-batch-of-cut-off-leader.md). At first a new term stood for that. |
 
 A batch expires only at the full timeout, and a later batch is younger than its transaction. So an ordinary election fails no short transaction.
 
@@ -23,10 +23,7 @@ A batch expires only at the full timeout, and a later batch is younger than its 
 
 Doing that only for transactional producers is impossible, since aiokafka asks any node for Metadata.
 
-**Not covered,** by reasoning: an expired first batch with a stored successor, after an abort, if the coordinator was unavailable for most of the timeout too.
-A tester also showed the loss for [a leader that is cut off and keeps its term](aiokafka-commits-without-batch-of-cut-off-leader.md).
-
 **Tests.** `tests/transactions/test_leaderless_partitions.py`.
 
 **Cost.** Each commit of aiokafka takes a confirmed read in the coordinator and in each shard of its partitions. Not measured.
-A change of leader fails a transaction that takes over 20 s by default, even if it is whole. So does an empty `send_batch` to a partition without other records.
+An empty `send_batch` to a partition without other records fails the transaction.

@@ -7,13 +7,12 @@
 **Cause.** kafkajs sends no retry to a node that has answered another part of the send (`brokersWithoutResponse` in `sendMessages.js`). The partition's new leader was such a node.
 
 **Fix.** From protocol 7, a node asks the participants before it passes on a commit of kafkajs. It refuses the commit if an added partition has no batch.
-With several partitions, it also refuses if one's shard or term has changed since its first batch: the omitted batch can be a later one that no node has seen.
-For a client of replay nodes, leaders move without a new term. So its connection must also have added all partitions, under the current set of replay nodes.
+The omitted batch can also be a later one that no node has seen, which [a second rule](kafkajs-second-send-hides-omitted-batch.md) covers.
 
 **Rejected,** by reasoning. Forwarding the batch to the new leader, or recording its refusal, needs a former leader that is alive.
 
 **Test.** `test_commit_lacks_no_partition_whose_leader_has_moved`.
 
 **Cost.** Each commit of kafkajs takes a confirmed read in the coordinator and in each shard of its partitions. Not measured.
-An election during a transaction with several partitions fails its commit even if it is whole, and kafkajs then needs a new producer. So do a reconnection to a replay node that coordinates it, and a retry that moves records without keys away from a partition.
+A retry that moves records without keys away from a partition fails the commit, and kafkajs then needs a new producer.
 The same holds for kafka-python and sarama if they send no software name, and have their own client ID.

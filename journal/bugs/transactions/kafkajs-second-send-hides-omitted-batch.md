@@ -6,19 +6,35 @@
 
 **Cause.** kafkajs omitted that batch, and reused its sequence. The second send gave the partition a first batch in the new term, which passed the check.
 
-**Fix.** The check also compares with the leader that the client has last used. One byte of a kafkajs session's ID stands for its node, and a log keeps the session of each producer's last batch.
-A batch through another node marks the open transaction, whose commit is refused if it has several partitions. That covers replay nodes and splits too, by reasoning.
+**First fix, replaced.** A log compared the term and the node of a batch with those of the producer's previous one. That missed a first batch, an archived producer, a move away and back, and node IDs that differ by 255.
+It also failed a whole transaction after any election.
 
-**What remains.** The log knows no earlier node if the producer's epoch has no batch there, or if the producer was archived. It knows the wrong one if the leader has moved away and back, and the client has read Metadata between.
-These options were reasoned, and not built:
+**Fix.** An omission needs two events: a leader moves after the client has read Metadata, and the client reads Metadata again during the transaction. The commit is refused only if both can have happened.
 
-| Option | Why not |
+- InitProducerId stores a version of each shard's leader, which includes splits and the set of replay nodes. Beyond 128 shards, several share one.
+- Each node [records its Metadata responses](aiokafka-commits-without-batch-of-cut-off-leader.md), and the commit asks all nodes once a version differs.
+
+**A further loss,** found by reading kafkajs while this was fixed. The coordinator also leads a partition of a send, and dies between two of its additions. The retry omits that partition, which never became a participant.
+So if the commit's connection has not carried all additions, or one has failed, any shard's new version refuses it.
+
+**What remains.**
+
+| Case | Why |
 | --- | --- |
-| Compare with the term at the partition's addition | The move precedes the addition, which waits for a leader. |
-| Let the former leader forward the batch, or record its refusal | It needs that node alive. A forwarded copy can also arrive after an abort. |
-| Refuse after any election since InitProducerId | It is complete, but needs the terms of all shards with each transactional ID. |
+| The producer has read the topic's Metadata before InitProducerId, for a send outside a transaction, and the leader moves between the two | No request shows the age of the client's Metadata. |
+| By reasoning: the first addition of a send is lost, and the others reach the coordinator on a new connection before the retry | That connection has then carried all known additions. |
+| A send has records without keys for several nodes, and one request fails without any move | kafkajs [partitions the retry again](kafkajs-loses-records-after-abort.md), and repeats only that node's share. Refusing after any Metadata would fail each producer whose first transaction sends to two topics in turn. |
+| A whole transaction is refused after a retry at a new leader | See below. |
+| A whole transaction is refused after its coordinator has moved | The new coordinator has no instant of its start, and cannot exclude a lost addition. Release 0.4 refuses a first EndTxn there too. |
 
-**Test.** `test_second_send_hides_no_omitted_batch`. Its case without an earlier batch is expected to fail.
+After a leader's crash, the nodes receive the same requests in these histories. The client has added P and Q, and stored a batch in each. P's leader then dies, the client reads Metadata, and Q gets a batch.
 
-**Cost.** After a leader has moved, the producer's next transaction in that partition fails if it has several partitions, even if it is whole. kafkajs then needs a new producer.
-A kafkajs session's ID has 24 random bits instead of 32. Not measured.
+1. That send was for P and Q. P's batch was lost with its leader, and the retry has omitted it.
+2. It was for Q alone, and the client's Metadata had expired.
+
+So one of them must be refused although it is whole. A live former leader could forward the batch instead, which was not built.
+
+**Tests.** `TestHandover` in `tests/transactions/test_kafkajs_transactions.py`. All remaining cases but the second are expected failures there.
+
+**Cost.** Up to 512 bytes for each transactional ID of kafkajs. After a move, each commit of several partitions calls all nodes, until the producer is replaced. Not measured.
+A move fails at most one transaction of a producer, which can be a much later one.

@@ -149,20 +149,21 @@ async fn list_own_states(client: &Client) -> Result<Vec<(String, CoordinatorSumm
     }
 }
 
-/// The size of a listing is unknown beforehand, so agents collect one at a time.
+/// The size of a listing is unknown beforehand, so a node collects one at a time for each class.
 async fn list_reserved_states(
     client: &Client,
     response_permit: &mut Option<MemoryPermit>,
 ) -> Result<Vec<(String, CoordinatorSummary)>> {
-    if !client.principal.is_agent() {
-        return list_own_states(client).await;
-    }
-    let _guard = client.broker.transaction_listing_lock.lock().await;
+    let memory_use = match client.principal.is_agent() {
+        true => MemoryUse::ForkResponse,
+        false => MemoryUse::LargeProductionResponse,
+    };
+    let lock = &client.broker.transaction_listing_locks[memory_use.get_class() as usize];
+    let _guard = lock.lock().await;
     let states = list_own_states(client).await?;
     let byte_count = states.iter().map(|(id, _)| LISTED_STATE_BYTES + 2 * id.len()).sum();
-    let (access, memory_use) = (&client.access, MemoryUse::ForkResponse);
     *response_permit =
-        access.reserve_memory_if_large(&client.principal, memory_use, byte_count).await;
+        client.access.reserve_memory_if_large(&client.principal, memory_use, byte_count).await;
     Ok(states)
 }
 
