@@ -104,6 +104,28 @@ def test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection(
         asyncio.run(asyncio.wait_for(process_records(), 2 * TIMEOUT_S))
 
 
+def test_aiokafka_with_its_own_assignment_replaces_a_reset_on_a_new_connection(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    confluent.create_topic(name, 1)
+    confluent.produce_values(name, {0: [b"order"]})
+    cluster.run_text_command("group", "reset-offsets", name, f"--topic={name}", "--to=start")
+    partition = aiokafka.TopicPartition(name, 0)
+
+    async def process_record() -> None:
+        async with aiokafka.AIOKafkaConsumer(
+            bootstrap_servers=proxy.bootstrap_servers, group_id=name, enable_auto_commit=False
+        ) as consumer:
+            consumer.assign([partition])
+            await consumer.getone()
+            proxy.close_connections()
+            await consumer.commit()
+            assert await consumer.committed(partition) == 1
+
+    with contextlib.closing(HookProxy(cluster)) as proxy:
+        asyncio.run(asyncio.wait_for(process_record(), 2 * TIMEOUT_S))
+
+
 def test_replay_node_remembers_that_its_client_has_lost_its_membership(
     cluster: Cluster, confluent: ConfluentClient, name: str
 ) -> None:

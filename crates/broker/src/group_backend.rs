@@ -287,6 +287,7 @@ impl GroupBackend for Backend {
                     offsets.iter_mut().for_each(|(_, offset)| offset.is_reset = false);
                 }
                 GroupCommand::ClearMemberships { marks_offsets, .. } => *marks_offsets = false,
+                GroupCommand::StoreMembership { records_history, .. } => *records_history = false,
                 _ => {}
             }
         }

@@ -140,6 +140,9 @@ pub enum GroupCommand {
         key: GroupKey,
         scope: Scope,
         membership: Option<Arc<Membership>>,
+        /// See [`crate::GroupStore::may_have_had_members`]. It needs `Feature::ResetMarks`.
+        #[tag(189)]
+        records_history: bool,
     } = 2,
     DeleteGroup {
         key: GroupKey,

@@ -15,6 +15,7 @@ mod coordinator;
 mod copied_offsets;
 mod group;
 mod limits;
+mod member_history;
 mod offset_table;
 mod quota;
 mod request_history;

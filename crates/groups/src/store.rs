@@ -8,6 +8,7 @@ use bytes::Bytes;
 use crate::consumer::EpochFloor;
 use crate::consumer_protocol::PROTOCOL_TYPE;
 use crate::limits::MAX_DELETED_TOPICS_OF_AGENTS;
+use crate::member_history::MemberHistory;
 use crate::offset_table::OffsetTable;
 use crate::stored_group::{EntryId, Header, InitialOffsetUse};
 use crate::{
@@ -62,6 +63,8 @@ pub struct GroupStore {
     is_restored_uid_changed: bool,
     epoch_floor: EpochFloor,
     checkpointed_epoch_floor: EpochFloor,
+    member_history: MemberHistory,
+    is_member_history_changed: bool,
 }
 
 impl GroupStore {
@@ -74,7 +77,9 @@ impl GroupStore {
             GroupCommand::DeleteOffsets { key, partitions } => {
                 self.delete_offsets(&key, &partitions);
             }
-            GroupCommand::StoreMembership { key, scope, membership } => {
+            GroupCommand::StoreMembership { key, scope, membership, records_history } => {
+                self.is_member_history_changed |=
+                    records_history && self.member_history.record_group(&key);
                 self.store_membership(&key, scope, membership, now_ms);
             }
             GroupCommand::DeleteGroup { key } => self.delete_group(&key),
@@ -142,7 +147,9 @@ impl GroupStore {
             std::mem::replace(&mut self.checkpointed_epoch_floor, self.epoch_floor);
         let epoch_floor = (previous_floor != self.epoch_floor)
             .then(|| encode_store_entry(EntryId::EpochFloor, &self.epoch_floor.0));
-        changes.chain(restored_uid).chain(epoch_floor)
+        let member_history = std::mem::take(&mut self.is_member_history_changed)
+            .then(|| encode_store_entry(EntryId::MemberHistory, &self.member_history));
+        changes.chain(restored_uid).chain(epoch_floor).chain(member_history)
     }
 
     /// Returns all checkpoint entries.
@@ -152,6 +159,7 @@ impl GroupStore {
             checkpointed_groups: checkpointed_groups.collect(),
             is_restored_uid_changed: self.restored_uid.is_some(),
             checkpointed_epoch_floor: EpochFloor::default(),
+            is_member_history_changed: !self.member_history.is_empty(),
             ..self.clone()
         };
         store.take_changes()
@@ -188,6 +196,7 @@ impl GroupStore {
                 self.epoch_floor = EpochFloor(forklog_encoding::decode(&value)?);
                 self.checkpointed_epoch_floor = self.epoch_floor;
             }
+            EntryId::MemberHistory => self.member_history = forklog_encoding::decode(&value)?,
             EntryId::DeletedTopic(name) => {
                 let deleted = forklog_encoding::decode(&value)?;
                 self.update_group(&key, |group| group.deleted_topics.insert(name, deleted));
@@ -203,7 +212,9 @@ impl GroupStore {
     /// Returns the group of the checkpoint entry with `key`, or `None` if it is of the whole store.
     pub fn decode_group_key(key: &[u8]) -> Result<Option<GroupKey>, forklog_encoding::DecodeError> {
         let (key, entry_id): (GroupKey, EntryId) = forklog_encoding::decode(key)?;
-        Ok((!matches!(entry_id, EntryId::RestoredUid | EntryId::EpochFloor)).then_some(key))
+        let is_store_entry =
+            matches!(entry_id, EntryId::RestoredUid | EntryId::EpochFloor | EntryId::MemberHistory);
+        Ok((!is_store_entry).then_some(key))
     }
 
     /// Deletes a bounded number of the groups that `is_selected` accepts. Returns whether none remains.
@@ -253,6 +264,14 @@ impl GroupStore {
 
     pub fn get_group(&self, key: &GroupKey) -> Option<&Arc<StoredGroup>> {
         self.groups.get(key)
+    }
+
+    /// False only if no group of this key has had a classic member, even before a deletion. A
+    /// restored store lacks the members that joined after its backup.
+    pub fn may_have_had_members(&self, key: &GroupKey) -> bool {
+        self.restored_uid.is_some()
+            || self.member_history.may_contain_group(key)
+            || self.groups.get(key).is_some_and(|group| !group.header.protocol_type.is_empty())
     }
 
     pub(crate) fn get_epoch_floor(&self) -> EpochFloor {

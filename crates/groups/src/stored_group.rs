@@ -32,6 +32,8 @@ pub(crate) enum EntryId {
     RestoredUid = 70,
     /// Likewise.
     EpochFloor = 71,
+    /// Likewise.
+    MemberHistory = 72,
 }
 
 #[wire_format]
@@ -182,7 +184,7 @@ impl StoredGroup {
 
     fn encode_entry(&self, entry_id: &EntryId) -> Option<Bytes> {
         match entry_id {
-            EntryId::RestoredUid | EntryId::EpochFloor => None,
+            EntryId::RestoredUid | EntryId::EpochFloor | EntryId::MemberHistory => None,
             EntryId::Header => (!self.is_empty()).then(|| encode_value(&self.header)),
             EntryId::Membership(scope) => self.memberships.get(scope).map(encode_value),
             EntryId::Offset(partition) => {

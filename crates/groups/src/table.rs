@@ -222,7 +222,12 @@ impl GroupTable {
             self.latest_write_id += 1;
             entry.latest_write_id = self.latest_write_id;
             let membership = entry.group.classic.build_membership();
-            let command = GroupCommand::StoreMembership { key: key.clone(), scope, membership };
+            let command = GroupCommand::StoreMembership {
+                key: key.clone(),
+                scope,
+                membership,
+                records_history: true,
+            };
             self.writes.push((create_write(Some(self.latest_write_id)), command));
         }
         if is_admitted && let Some((changes, silences)) = entry.group.consumer.start_write() {

@@ -34,6 +34,7 @@ fn create_membership(key: GroupKey, scope: Scope, has_member: bool) -> GroupComm
         key,
         scope,
         membership: has_member.then(|| Arc::new(membership)),
+        records_history: false,
     }
 }
 
@@ -128,6 +129,23 @@ proptest! {
 }
 
 #[test]
+fn member_history_outlives_its_group_in_checkpoints_and_snapshots() {
+    let (mut store, key) = (GroupStore::default(), create_key(0));
+    let (scope, membership) = (Scope::Primary, None);
+    store.apply(GroupCommand::StoreMembership { key, scope, membership, records_history: true }, 0);
+    assert!(store.get_group(&create_key(0)).is_none());
+    for entries in [Vec::from_iter(store.take_changes()), store.encode_all_entries().collect()] {
+        let mut restored = GroupStore::default();
+        for (key, value) in entries {
+            assert_eq!(GroupStore::decode_group_key(&key).unwrap(), None);
+            restored.restore_entry(&key, value.unwrap()).unwrap();
+        }
+        let results = [0, 1].map(|index| restored.may_have_had_members(&create_key(index)));
+        assert_eq!(results, [true, false]);
+    }
+}
+
+#[test]
 fn changes_contain_only_the_committed_partition() {
     let mut store = GroupStore::default();
     store.apply(create_membership(create_key(0), Scope::Primary, true), 0);
@@ -198,10 +216,21 @@ fn branches_keep_only_their_latest_topic_deletions() {
         let (key, scope) = (create_key(topic_id), Scope::Primary);
         let members = vec![MemberRecord { log_ids: vec![topic_id, 0], ..Default::default() }];
         let membership = Some(Arc::new(Membership { members, ..Default::default() }));
-        store.apply(GroupCommand::StoreMembership { key: key.clone(), scope, membership }, 0);
+        store.apply(
+            GroupCommand::StoreMembership {
+                key: key.clone(),
+                scope,
+                membership,
+                records_history: false,
+            },
+            0,
+        );
         let (namespace, name) = (key.namespace.clone(), "orders".into());
         store.apply(GroupCommand::RecordBranchTopicDeletion { namespace, topic_id, name }, 0);
-        store.apply(GroupCommand::StoreMembership { key, scope, membership: None }, 0);
+        store.apply(
+            GroupCommand::StoreMembership { key, scope, membership: None, records_history: false },
+            0,
+        );
     }
     let kept_ids = (1..=1030).filter(|&id| store.get_group(&create_key(id)).is_some());
     assert!(kept_ids.eq(7..=1030));

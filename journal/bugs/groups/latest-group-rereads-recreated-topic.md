@@ -9,7 +9,15 @@
 **Fix.** That stays for a group that had committed in the old topic. For any other, the coordinator records the first such OffsetFetch while the group has members.
 The next member that joins or leaves then ends the rule. A classic member can keep its position and fetch no offset, which the first attempt missed. So a LeaveGroup after the recreation ends the rule too.
 
-**What remains.** If such a member crashes, or another joins first, the group reads the topic once more.
+**What remains.** If such a member crashes, or another joins first, the group reads the topic once more: `first_offset_of_a_group_without_commits_ends_when_its_member_crashes`, an expected failure.
+
+**Proof offered.** A running member has committed nothing, its topic is recreated, it fetches the new records, and it crashes. Its successor sends OffsetFetch.
+
+1. The member had processed those records, and the application never commits. The first offset repeats them.
+2. It had not, and would have committed afterwards. No offset makes `latest` skip them, although a running group must start a recreated topic at its first record.
+
+The nodes have received the same requests, and an error would keep the successor from ever starting. A join has the same histories, with a member that has not yet processed its fetch.
+Only the first offset loses no record, and delivery without commits is at least once.
 
 **Rejected,** by reasoning. Ending it once the group is empty misses a rolling restart. Ending it at the first OffsetFetch would skip records for the other members, or after a lost response.
 

@@ -17,21 +17,26 @@ From protocol 7, an offset has a mark if a client other than aiokafka has set it
 aiokafka's commit without a generation cannot replace it on a connection that has not fetched the group's offsets. The next accepted commit clears the mark.
 A mark for the whole group was rejected by reasoning: another library that commits other partitions would refuse aiokafka after each reconnection.
 
-**What remains** needs that lost connection too. The offset has no mark if it was deleted, if the backup lacks it, if aiokafka has reset it, or if a member has committed since the reset.
-The commit then equals that of an aiokafka consumer with its own assignment after a reconnection. Refusing both would stop such a consumer for good, since it never fetches its offsets again.
+**A regression of that mark,** by a model-written tester: a consumer with its own assignment fetched a reset offset, and reconnected before its first commit. All its commits then failed, since it never fetches again.
+Now the mark counts only in a group that may have had members. A first attempt took that from the group's state, which the store forgets when members leave without offsets, so such a member undid a reset again.
+So each shard has a Bloom filter of the groups that have had classic members (`groups/src/member_history.rs`). A false positive, or a restore, gives the refusal.
+Clearing the mark at aiokafka's OffsetFetch was rejected: an operator who checks the reset with aiokafka would remove the protection.
 
-Two wider rules were not built. Refusing all such commits after a restore until a member has joined also refuses the reset with a stock tool, just when it is needed.
-Refusing by client ID and host refuses an admin client that has its library's default ID.
+**What remains** needs that lost connection, and a group that has had members. The offset has no mark if it was deleted, if the backup lacks it, if aiokafka has reset it, or if a member has committed since the reset.
+And a marked offset still refuses a consumer with its own assignment.
 
-**Tests.** `test_running_aiokafka_member_continues_from_the_restored_offset`, `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection`, `former_member_on_a_new_connection_replaces_no_reset_or_restored_offset` and `test_replay_node_remembers_that_its_client_has_lost_its_membership`.
+**Proof offered.** Member M sends LeaveGroup, and its connection closes. An operator deletes or resets the offset. On a new connection, aiokafka then commits 100 without a generation, from M's host and with its client ID.
+
+1. It is M. It left at `max_poll_interval_ms`, and closed the idle connection. The commit undoes the operator's change, and the group skips records.
+2. M has exited. A new process calls `assign`, `seek` and `commit`, as a reset tool or a consumer with its own assignment does. There was no fault.
+
+All requests up to the commit are equal. Accepting it fails the first history. A retriable error or a close only postpones the choice, since both senders repeat the same bytes.
+A final error fails the second for ever, since that client never joins or fetches by itself. Accepting a later attempt fails the first, whose application can repeat `commit()` before it polls and joins.
+So one of the two bugs remains for each state of the offset. The nodes refuse where an operator has chosen a position, and accept elsewhere.
+
+**Tests.** `test_aiokafka_with_its_own_assignment_replaces_a_reset_on_a_new_connection`, the two expected failures in `former_members.rs`, `test_running_aiokafka_member_continues_from_the_restored_offset`, `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection`, `former_member_on_a_new_connection_replaces_no_reset_or_restored_offset` and `test_replay_node_remembers_that_its_client_has_lost_its_membership`.
 
 **Cost.** An evicted aiokafka member gets the records since its last commit again. A former aiokafka member that assigns its own partitions at explicit offsets must fetch the group's offsets before it commits.
-So must an aiokafka consumer with its own assignment whose first commit after a reset is on a new connection. Its commits on such a connection take a confirmed read, and a mark takes 13 bytes on disk. Not measured.
+So must an aiokafka consumer with its own assignment whose first commit after a reset is on a new connection, if the group may have had members. The filter takes 8 KiB in each shard with classic members. Its commits on such a connection take a confirmed read, and a mark takes 13 bytes on disk. Not measured.
 
 The rule first applied to all clients, which [refused their own assignments](../groups/former-member-cannot-commit-after-election.md).
-
-**Open:** `aiokafka_assignment_never_commits_after_reset`, by a model-written tester. A consumer with its own assignment fetches a reset offset, and reconnects before its first commit. All its commits then fail, since it never fetches again.
-`aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members` shows it, and is expected to fail.
-
-**Failed attempt.** The mark counted only in a group that has had members. But the store forgets a group that its members leave without offsets, so such a member undid a reset again, which skips records.
-Storing aiokafka's fetch with the mark should fix both, and needs a new command. That was not built.

@@ -8,7 +8,7 @@ use kafka_protocol::messages::OffsetCommitRequest;
 
 use super::topic_ids::Resolution;
 use crate::shard::Shard;
-use crate::{GroupBackend, GroupKey, KafkaResult, PartitionId, RequestContext};
+use crate::{GroupBackend, GroupKey, GroupStore, KafkaResult, PartitionId, RequestContext};
 
 /// Of the two clients that retry refusals, `forklog-client` sends a later version.
 const MAX_AIOKAFKA_COMMIT_VERSION: i16 = 3;
@@ -28,7 +28,11 @@ pub(super) async fn check_reset_offsets<B: GroupBackend>(
     if !is_aiokafka_commit(context) || context.connection_flags.has_fetched_offsets(&key.group_id) {
         return Ok(());
     }
-    let Some(group) = shard.read_group(key.clone()).await?.group else { return Ok(()) };
+    let key = key.clone();
+    let read_group = move |store: &GroupStore| {
+        store.get_group(&key).filter(|_| store.may_have_had_members(&key)).cloned()
+    };
+    let Some(group) = shard.read_store(read_group).await? else { return Ok(()) };
     for (topic, resolution) in request.topics.iter().zip(resolutions) {
         let Ok(Some(log)) = resolution else { continue };
         for partition in &topic.partitions {

@@ -5,6 +5,7 @@ use kafka_protocol::ResponseError::*;
 
 use crate::client::*;
 use crate::consumer::*;
+use crate::offsets::{delete_group, delete_offset};
 
 /// As aiokafka does before it joins again.
 async fn commit_without_generation(member: &Client, offset: i64) -> KafkaResult<()> {
@@ -177,12 +178,49 @@ async fn former_member_with_its_own_assignment_commits_after_a_failover() {
     }
 }
 
-/// See `docs/known-issues.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "UnknownMemberId")]
 async fn aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members() {
     let operator = Client::start_production();
     reset_offset(&operator).await;
-    assert_eq!(reconnect_aiokafka(&operator).fetch_offset("orders").await, Ok(0));
     assert_eq!(commit_as_aiokafka(&reconnect_aiokafka(&operator), "orders", 1).await, Ok(()));
+}
+
+/// Returns a member that has committed the offset 1, and then left.
+async fn create_former_member() -> Client {
+    let mut member = Client::start_production();
+    rebalance_clients(&mut [&mut member]).await;
+    member.commit_offset("orders", 1).await.unwrap();
+    member.leave_group().await.unwrap();
+    member
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_member_on_a_new_connection_replaces_no_reset_of_a_deleted_group() {
+    let member = create_former_member().await;
+    delete_group(&member).await.unwrap();
+    reset_offset(&member).await;
+    assert_eq!(reconnect_aiokafka(&member).fetch_offset("orders").await, Ok(0));
+    let result = commit_as_aiokafka(&reconnect_aiokafka(&member), "orders", 100).await;
+    assert_eq!(result, Err(UnknownMemberId));
+}
+
+/// See `docs/known-issues.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Ok(())")]
+async fn former_member_on_a_new_connection_does_not_undo_a_deletion() {
+    let member = create_former_member().await;
+    delete_offset(&member, "orders").await.unwrap();
+    sleep_ms(1).await;
+    let result = commit_as_aiokafka(&reconnect_aiokafka(&member), "orders", 100).await;
+    assert_eq!(result, Err(UnknownMemberId));
+}
+
+/// See `docs/known-issues.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Err(UnknownMemberId)")]
+async fn aiokafka_with_its_own_assignment_replaces_a_reset_after_the_members_have_exited() {
+    let member = create_former_member().await;
+    reset_offset(&member).await;
+    assert_eq!(reconnect_aiokafka(&member).fetch_offset("orders").await, Ok(0));
+    assert_eq!(commit_as_aiokafka(&reconnect_aiokafka(&member), "orders", 1).await, Ok(()));
 }

@@ -118,3 +118,18 @@ async fn first_offset_of_a_group_without_commits_ends_with_a_member_of_the_new_t
     member.leave_group().await.unwrap();
     assert_eq!(member.fetch_offset("orders").await, Ok(-1));
 }
+
+/// See `docs/known-issues.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "right: Ok(-1)")]
+async fn first_offset_of_a_group_without_commits_ends_when_its_member_crashes() {
+    let mut member = Client::start_production();
+    rebalance_clients(&mut [&mut member]).await;
+    drop_orders(&member);
+    member.backend.create_topic("orders", SUCCESSOR_ID, false);
+    member.send_heartbeat().await.unwrap();
+    sleep_ms(2 * SESSION_TIMEOUT_MS).await;
+    let mut successor = member.create_peer(&["orders"]);
+    rebalance_clients(&mut [&mut successor]).await;
+    assert_eq!(successor.fetch_offset("orders").await, Ok(-1));
+}
