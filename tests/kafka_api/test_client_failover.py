@@ -22,7 +22,7 @@ from kafka.protocol.metadata import ApiVersionsRequest
 from support.clients import ConfluentClient, KafkaPythonClient
 from support.cluster import Cluster, run_cluster
 from support.java import build_java_command
-from support.raw import ErrorCode, RawClient, build_batch, build_produce
+from support.raw import ErrorCode, RawClient, build_batch, build_metadata, build_produce
 from support.waiting import TIMEOUT_S, wait_until
 
 PARTITION_COUNT = 48
@@ -140,6 +140,18 @@ def test_librdkafka_admin_client_leaves_a_controller_that_has_stopped(
         # Without topics, only a new connection or the refresh after 5 minutes has new metadata.
         topic = NewTopic(f"{name}-{index}", 1)
         admin.create_topics([topic], request_timeout=TIMEOUT_S / 2)[topic.topic].result()
+
+
+def test_librdkafka_connection_that_has_only_read_offsets_ends_with_its_controller(
+    cluster: Cluster, raw: RawClient, topic: str
+) -> None:
+    controller_id = raw.connect_node(1).call(build_metadata(topic)).controller_id
+    connection = raw.connect_node(min(cluster.nodes.keys() - {controller_id}))
+    software = {"client_software_name": "librdkafka", "client_software_version": "2.16.0"}
+    connection.call(ApiVersionsRequest(version=3, **software))
+    connection.list_offset(topic, -1)
+    cluster.stop_nodes([controller_id])
+    assert connection.receive_frame() is None
 
 
 def test_kafka_python_follows_a_leader_that_its_metadata_lacks(

@@ -48,7 +48,9 @@ impl NamedController {
 pub(crate) fn infer_named_controller(client: &mut Client, key: ApiKey) {
     use ApiKey::*;
     let is_administration = matches!(key, ListGroups | DescribeGroups | ConsumerGroupDescribe)
-        || matches!(key, DeleteGroups | OffsetDelete | DeleteRecords | DescribeConfigs);
+        || matches!(key, DeleteGroups | OffsetDelete | DeleteRecords | DescribeConfigs)
+        // A consumer with its own assignment sends these too, and only reconnects.
+        || matches!(key, ListOffsets | OffsetFetch | OffsetCommit);
     if is_administration && matches!(client.named_controller, NamedController::Unknown) {
         let node_id = select_controller(&client.create_routes(), client).0 as NodeId;
         client.named_controller.record_metadata(client.profile.get_library(), node_id);

@@ -9,7 +9,11 @@ opens no new one while another is up.
 
 **Fix.** All nodes name the same controller to a client, so a node also computes it at a connection's first administration request.
 
-**What remains.** A connection that has carried only ListOffsets, OffsetFetch or OffsetCommit stays open, since it can be a consumer's.
+That first left out a connection that had carried only ListOffsets, OffsetFetch or OffsetCommit, since it can be a consumer's. It now counts too: a consumer only reconnects.
+`test_librdkafka_connection_that_has_only_read_offsets_ends_with_its_controller` shows it.
+
+**What remains.** If the controller is silent, the client's connection to it stays up, and the client sends its next request there: `admin_waits_for_silent_controller`.
+**Proof offered:** an idle client whose only connection is to that node sends no live node anything before its timeout, and a server cannot open a connection to a client.
 
 **Test.** `test_librdkafka_admin_client_leaves_a_controller_that_has_stopped`, which now also has clients that list groups. Of the 120 clients, 2 still failed, for the reason below.
 
