@@ -172,6 +172,13 @@ impl ClientProfile {
         self.may_be_kafkajs() || self.has_api_versions_0
     }
 
+    /// Whether the end of a connection after its last response leaves the client's other records
+    /// intact. kafka-python discards that response and repeats its batches, and kafkajs renumbers retries.
+    pub fn tolerates_produce_shutdown(&self) -> bool {
+        matches!(self.library, ClientLibrary::Librdkafka | ClientLibrary::Java)
+            || (self.has_api_versions_0 && !self.is_kafka_python)
+    }
+
     /// Whether the client sends the parts of a batch that MESSAGE_TOO_LARGE has refused.
     pub fn splits_large_batches(&self) -> bool {
         self.library == ClientLibrary::Java || self.is_kafka_python

@@ -7,7 +7,8 @@ use forklog_admission::MemoryUse;
 use forklog_api::{ADMIN_API_KEY, LINK_API_KEY};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{
-    ApiKey, FindCoordinatorRequest, RequestHeader, SaslAuthenticateResponse, SaslHandshakeResponse,
+    ApiKey, FindCoordinatorRequest, ProduceRequest, RequestHeader, SaslAuthenticateResponse,
+    SaslHandshakeResponse,
 };
 use futures::FutureExt;
 use tokio::time::Instant;
@@ -34,7 +35,13 @@ impl Connection {
     ) -> io::Result<()> {
         let (size, start_time) = (body.len(), Instant::now());
         self.client.named_controller.record_request(ApiKey::Produce);
-        let request = self.decode_call(ApiKey::Produce, header.request_api_version, body).await?;
+        let request: ProduceRequest =
+            self.decode_call(ApiKey::Produce, header.request_api_version, body).await?;
+        if self.shutdown.has_started() && request.acks != 0 {
+            // Its sender gets no response, and repeats it.
+            (self.reader.permit, self.call_permit) = (None, None);
+            return Ok(());
+        }
         let Self { client, reader, produce_session, .. } = self;
         let pending =
             produce_session.start_request(client, reader, header, request, start_time).await?;

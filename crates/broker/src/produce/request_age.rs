@@ -1,7 +1,8 @@
-//! Dates an idempotent producer's requests, for the check of reused names.
+//! Dates a producer's requests, for the check of reused names.
 //!
 //! A response does not show that the next request is later, since the client can have sent both long
-//! ago. The repetition of a refused batch does: its sender has read the refusal.
+//! ago. The repetition of a refused batch does: its sender has read the refusal. Without a producer
+//! ID, a repetition cannot be recognized, so the refusal ends the connection.
 
 use forklog_cluster::Result;
 use forklog_core::compute_digest;
@@ -11,6 +12,7 @@ use forklog_kafka::records::BatchHeader;
 use forklog_logs::Target;
 
 use crate::client::Client;
+use crate::responses::is_refused_as_late;
 
 /// A further refusal ends the connection, since the next one needs no repetition.
 const MAX_REFUSAL_COUNT: usize = 4096;
@@ -53,12 +55,14 @@ impl RequestAge {
             origin.catalog_index = self.catalog_index.max(client.handshake_index.unwrap_or(0));
         }
         let result = dated_client.check_name_not_reused(target).await;
-        match iter_batch_digests(topic).next().filter(|_| result.is_err()) {
+        match iter_batch_digests(topic).next() {
+            _ if result.is_ok() => {}
             Some(digest) if self.refusals.len() < MAX_REFUSAL_COUNT => {
                 self.refusals.insert(digest, client.access.cluster.get_catalog_index());
             }
-            Some(_) => client.record_late_refusal(),
-            None => {}
+            // A fork needs the controller anyway, but a topic's check must not need it again.
+            None if target.is_fork() && !is_refused_as_late(&result) => {}
+            _ => client.record_late_refusal(),
         }
         result
     }

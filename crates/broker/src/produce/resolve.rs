@@ -112,9 +112,9 @@ impl TargetResolver {
         }
         let names_id = !data.topic_id.is_nil() || client.profile.get_bound_fork_id().is_some();
         // kafkajs gives a retry new sequences.
-        let is_repeatable =
-            acks != 0 && RequestAge::is_repeatable(data) && !client.profile.may_be_kafkajs();
-        match is_repeatable && !names_id {
+        let is_repeatable = RequestAge::is_repeatable(data) && !client.profile.may_be_kafkajs();
+        let can_prove_age = is_repeatable || client.profile.tolerates_produce_shutdown();
+        match can_prove_age && acks != 0 && !names_id {
             true => Box::pin(self.age.check_name_not_reused(client, target, data)).await?,
             false => client.check_name_not_reused(target).await?,
         }
