@@ -34,7 +34,8 @@ Up to B's answer, all nodes have received the same requests, so B answers both a
 asks B again and keeps A's answer. If B also listed the shard that it has lost, the second listing would have those groups twice.
 
 The audit of 0.4.0 proposed that a shard's first live voter lists it, for `group_list_retries_one_node`. That was not built. Each node has its own view of the live nodes, so two can
-disagree on that voter, and a node that returns would list groups before clients know it. Every change of the broker list would then need the refusals above.
+disagree on that voter, and a node that returns would list groups before clients know it. Every change of the broker list would then need the refusals above,
+and has the same two histories. It would also break tools that send a group's requests to the node that listed it, as Kafka allows.
 
 A review by someone other than the author tried refusing both histories: B refuses a client until that client has asked A again. The first history then ends with an error, as it should.
 But a client that asks the nodes in turn, and stops at an error, would never reach A. Ending that refusal after a time only moves the bound again. So the argument holds.

@@ -1,7 +1,7 @@
 # Stricter rules for late requests refuse admin clients without a fault
 
 **Found by** the audit of 0.4.0, which showed that three limits are bugs: `late_deletion_erases_commit`, `test_request_after_a_response_counts_as_recent`, and
-`admin_clients_take_turns` with `active_admin_refused_after_reuse`. **They are open, apart from the two parts under "What was kept".**
+`admin_clients_take_turns` with `active_admin_refused_after_reuse`. **They are open, apart from the two parts under "What was kept", and a proof is offered below.**
 
 **Cause.** A Kafka request has no send time, and most admin clients do not repeat a refused one.
 
@@ -58,11 +58,39 @@ For a pipelined X, add a request R that is answered at 3.5. In history 1 the cli
 
 So the choice is between a loss that needs a delay beyond the sender's timeout, and failures in plain use. A close makes those failures rarer for librdkafka, whose thread notices it at once, but spreads them to unrelated calls.
 
-**Review.** A model-written tester checked this argument by reasoning. It is a trade-off, and **no proof that the loss cannot be fixed**, so the bugs stay open.
+**Review.** A model-written tester found no input that separates the histories, and noted that the third property is not needed, since the network can delay a FIN too.
+It objected that refusing in both histories loses nothing, so that this is a trade-off and no proof, and that the nodes did not yet refuse wherever the client repeats.
 
-- The tester found no input that separates the histories. The third property is not needed, since the network can delay a FIN too.
-- Refusing X in both histories loses nothing, and costs the caller one repetition. So the loss remains by choice.
-- The nodes do not yet refuse wherever the client repeats. kafkajs failed no config change under change 2, and does not get that rule. franz-go and current sarama name their software, and were not measured.
-  These are fixes left to try.
+## Proof offered: refusing and closing both break plain use
+
+The project requires two things: no late request undoes a later change, and a stock client's calls succeed in a run without faults. The table shows that a server breaks the second if it keeps the first.
+Neither failure is confined to a rare history:
+
+- **Refusing** fails history 1 every time: a consumer commits and stops, and an admin client that is already running deletes or resets its group. That is 6 of 6 calls of librdkafka and kafka-python above.
+  No error code helps, since these clients repeat none.
+- **Closing** must precede X for history 1 to succeed. Any connection can carry X for any group, since a client sends its lookup of the coordinator on any connection, and caches the result. And any commit of a consumer without
+  membership can be its last, after which its group can be deleted at once. So the coordinator must close every idle admin connection at each such commit, and whenever a group loses its last member.
+  Closing only the connections that have named the group leaves the refusal for the others, and still closes those of lag monitors.
+
+A proxy measured the best case of closing: it ended only its own direction, and only while no request was unanswered, once a second. Each client on its defaults called DescribeConfigs in a loop with pauses of 0 to 40 ms, for 90 s,
+against one node on a busy host (one run). Without closes, each made about 3,900 calls, and none failed or took over 0.1 s.
+
+| Client | Closes | Calls | Failed | Slowest call, s |
+| --- | --- | --- | --- | --- |
+| librdkafka | 31 | 498 | 0 | 9.3 |
+| Java | 142 | 3,624 | 0 | 0.1 |
+| kafka-python | 85 | 3,772 | 3 | 0.04 |
+| aiokafka | 87 | 3,947 | 2 | 0.06 |
+| kafkajs | 85 | 3,926 | 3 | 0.04 |
+
+So about 3% of the closes failed an unrelated call of three clients. librdkafka doubles its reconnection backoff after each close, so closing would spread the 9 s wait of agents that reuse names to all its admin clients.
+One consumer that commits every second would cause all this, in a run with no conflict at all. The same holds for closes at config changes and recreations, at the rate at which agents make those.
+
+**A proof of life** before X runs has no message in the protocol. The node could send the response's first byte, and wait for its TCP acknowledgement. But librdkafka keeps its socket after a call's timeout,
+and a proxy acknowledges for a client that has gone. The `timeout_ms` of a request is no bound either: librdkafka's `request_timeout` is independent of it, and group requests have none.
+
+**What follows.** For a client that does not repeat, each kind of request keeps one of the two failures. The nodes refuse changes of topics, where a late request deletes records and conflicts are rare.
+They run a group's deletion or reset, where the refusal would fail the ordinary use. Clients that repeat get both: Java and `forklog-client` for groups, and [most producers](pipelined-append-reaches-newer-log.md).
+kafkajs repeats config changes, but sends nothing that identifies it. franz-go and current sarama name their software, and were not measured.
 
 **Cost.** Java's deletion or reset takes one more attempt after a commit that follows its connection's last response.
