@@ -83,5 +83,5 @@ None compares two clocks.
 | Timer | Why |
 | --- | --- |
 | A refused connection drains for 250 ms to 1 s | It only spares the client's other requests a disconnection. |
-| A listener that has not seen its backlog empty for 250 ms dates new connections earlier | The kernel accepts connections for a paused process. |
+| A listener that has not seen its backlog empty for 250 ms dates new connections earlier | The kernel accepts connections for a paused process. It also [reports their age](../bugs/late-requests/stalled-listener-refuses-new-connection.md). |
 | A group request waits 20 ms for the end of its stream | It only adds refusals that nobody waits for. |

@@ -44,8 +44,8 @@ from support.raw import (
 from support.waiting import TIMEOUT_S, wait_until
 
 DELETE_TOPICS_API_KEY = 20
-# MAX_BACKLOG_AGE in crates/access/src/late_requests/backlog.rs.
-MAX_BACKLOG_AGE_S = 0.25
+# PROPAGATION_TIMEOUT in crates/cluster/src/map.rs.
+PROPAGATION_TIMEOUT_S = 1
 
 
 @pytest.fixture(scope="module")
@@ -225,21 +225,35 @@ def test_new_connections_that_reuse_a_name_are_refused_only_after_a_stall(
         lambda: apis[1].append_values(fork, ["value"]),
         lambda: apis[2].fetch_json("DELETE", f"/v1/forks/{fork}"),
     ]
-    # A node has seen its backlog empty since the request before its previous one.
-    start_times = collections.deque(maxlen=2 * len(requests) + 1)
+    # The oldest is at or before the start of the last creation.
+    start_times = collections.deque(maxlen=len(requests) + 1)
     refusal_count = 0
     for send_request in requests * 50:
         start_times.append(time.monotonic())
         try:
             send_request()
         except AssertionError as error:
-            # A node that the host has stalled must refuse, as after a pause.
-            may_have_stalled = time.monotonic() - start_times[0] > MAX_BACKLOG_AGE_S
+            # A node that the host has stalled for the whole broadcast of a creation must refuse.
+            may_have_stalled = time.monotonic() - start_times[0] > PROPAGATION_TIMEOUT_S
             if not (may_have_stalled and "the request may be outdated" in str(error)):
                 raise
             refusal_count += 1
             send_request()
     assert refusal_count <= len(requests), "more refusals than one stall of the host explains"
+
+
+def test_connection_that_follows_a_reuse_is_not_refused_after_a_pause(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, node_count=1) as cluster:
+        cluster.create_topic("orders", 1)
+        node = cluster.get_node()
+        api = HttpClient(node.http_address)
+        api.create_fork("what-if", "orders")
+        for _ in range(3):
+            api.fetch_json("DELETE", "/v1/forks/what-if")
+            api.create_fork("what-if", "orders", reuse_name=True)
+            node.pause()
+            threading.Timer(0.5, node.resume).start()
+            api.append_values("what-if", ["value"])
 
 
 def test_pipelined_http_request_is_as_old_as_the_one_before_it(

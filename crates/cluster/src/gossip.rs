@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::catalog_index::CatalogIndexHistory;
 use crate::clock::ClusterClock;
 use crate::liveness::ReceivedReport;
 use crate::view::ClusterView;
@@ -31,6 +32,7 @@ pub struct Gossip {
     pub map_changed: Notify,
     /// The highest catalog index that this node has had from the controller itself.
     pub request_catalog_index: AtomicU64,
+    pub(crate) catalog_index_history: CatalogIndexHistory,
     /// On a storage node, while a disk is short of space: the forks that hold most.
     pub largest_forks: ArcSwap<Vec<forklog_api::ForkUsage>>,
 }
@@ -52,6 +54,7 @@ impl Gossip {
             view_changed: Notify::new(),
             map_changed: Notify::new(),
             request_catalog_index: AtomicU64::new(0),
+            catalog_index_history: CatalogIndexHistory::default(),
             largest_forks: ArcSwap::default(),
         }
     }

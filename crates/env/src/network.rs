@@ -55,6 +55,22 @@ impl WindowMonitor {
         let _ = socket2::SockRef::from(&descriptor).set_tcp_cork(true);
     }
 
+    /// When the kernel completed the connection, to within one of its ticks. Call it before any write.
+    pub fn get_connect_time(self) -> Option<tokio::time::Instant> {
+        let (descriptor, now) = (self.0?, tokio::time::Instant::now());
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: `tcp_info` has only integers, and the call writes at most `length` bytes of it.
+        let info = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (level, pointer) = (libc::IPPROTO_TCP, (&raw mut info).cast());
+            (libc::getsockopt(descriptor, level, libc::TCP_INFO, pointer, &mut length) == 0)
+                .then_some(info)?
+        };
+        // An emulated kernel can leave most fields 0, which no connection's segment size is.
+        let age_ms = (info.tcpi_snd_mss > 0).then_some(info.tcpi_last_data_sent)?;
+        now.checked_sub(std::time::Duration::from_millis(age_ms.into()))
+    }
+
     /// Whether unsent bytes wait although none is in flight, because the peer does not read.
     pub fn is_closed(self) -> bool {
         let Some(descriptor) = self.0 else { return false };

@@ -101,14 +101,17 @@ pub(crate) async fn accept_connections(
 ) -> Infallible {
     let mut slots =
         ConnectionSlots::new(Listener::Http.get_connection_limit(max_connections) as usize);
-    let get_index = move || node.get().map(NodeHandle::get_catalog_index).unwrap_or_default();
+    let index_node = node.clone();
+    let get_index = move || index_node.get().map(NodeHandle::get_catalog_index).unwrap_or_default();
     let mut backlog = BacklogMonitor::new(Instant::now(), get_index.clone());
     loop {
         let (result, catalog_index) = backlog.observe_accept(listener.accept()).await;
         match result {
             Ok((stream, _)) => {
                 let _ = stream.set_nodelay(true);
-                let origin = OriginTracker::new(&environment, catalog_index)
+                let connect_index = (node.get().zip(backlog.find_connect_time(&stream)))
+                    .map_or(0, |(node, time)| node.find_catalog_index(time));
+                let origin = OriginTracker::new(&environment, catalog_index.max(connect_index))
                     .with_age(backlog.get_stall_duration());
                 // Further connections wait in the listener's backlog.
                 let slot = Arc::new(slots.acquire_slot().await);

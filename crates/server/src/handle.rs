@@ -110,6 +110,11 @@ impl NodeHandle {
         self.0.cluster.get_catalog_index()
     }
 
+    /// A catalog index that was committed at about `time`.
+    pub fn find_catalog_index(&self, time: tokio::time::Instant) -> u64 {
+        self.0.cluster.find_catalog_index(time)
+    }
+
     /// Whether an append to `name`, or an unfiltered read of it, is in the production class.
     pub fn is_production_work(&self, principal: &Principal, name: &str) -> bool {
         let topic = self.0.access.directory.find_topic(&TopicKey::Name(name.to_owned()));

@@ -58,13 +58,15 @@ pub async fn start_node(
         wait_for_later_members(&storage.membership).await;
     }
     let (broker, cluster) = (services.broker.clone(), services.cluster.clone());
-    let mut backlog = BacklogMonitor::new(bind_time, move || cluster.get_catalog_index());
     environment.spawn(Pool::Background, async move {
+        let mut backlog = BacklogMonitor::new(bind_time, || cluster.get_catalog_index());
         let _directory_lock = directory_lock;
         loop {
             let ((stream, address), catalog_index) =
                 backlog.observe_accept(accept_connection(&mut kafka_listener)).await;
-            broker.serve_client(stream, address, catalog_index);
+            let connect_time = backlog.find_connect_time(&*stream);
+            let connect_index = connect_time.map_or(0, |time| cluster.find_catalog_index(time));
+            broker.serve_client(stream, address, catalog_index.max(connect_index));
         }
     });
     Ok(NodeHandle(services))

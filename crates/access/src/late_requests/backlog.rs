@@ -4,6 +4,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use forklog_env::Stream;
 use futures::FutureExt;
 use tokio::time::{Instant, timeout};
 
@@ -30,6 +31,13 @@ impl<F: Fn() -> u64> BacklogMonitor<F> {
     /// How long the last accepted connection can have waited in the backlog of a stalled listener.
     pub fn get_stall_duration(&self) -> Duration {
         Some(self.empty_at.0.elapsed()).filter(|age| *age > MAX_BACKLOG_AGE).unwrap_or_default()
+    }
+
+    /// When the last accepted connection was completed, if the listener has stalled. The catalog index
+    /// of that time can be above the one that [`Self::observe_accept`] has returned.
+    pub fn find_connect_time(&self, stream: &dyn Stream) -> Option<Instant> {
+        let has_stalled = !self.get_stall_duration().is_zero();
+        has_stalled.then(|| stream.get_window_monitor().get_connect_time())?
     }
 
     /// Returns the result of `accept`, and a catalog index from before that connection.
