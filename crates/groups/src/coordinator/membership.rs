@@ -342,7 +342,7 @@ impl<B: GroupBackend> Coordinator<B> {
         drop(topics);
         drop((subscription, permit));
         let response = wait_for_reply(reply).await?;
-        context.connection_flags.set_former_member(&key.group_id, false);
+        context.connection_flags.record_join(&key.group_id);
         Ok(response)
     }
 

@@ -285,7 +285,9 @@ impl<B: GroupBackend> Coordinator<B> {
         let group = group.as_deref();
         let named_logs = names.iter().zip(logs.clone());
         let named_logs = named_logs.filter_map(|((name, _), log)| Some((name.as_str(), log?)));
-        let deleted_topics = (group.filter(|group| group.has_members()))
+        // A monitor's request does not show that a member has read a recreated topic.
+        let is_member = context.connection_flags.has_joined_group(group_id);
+        let deleted_topics = (group.filter(|group| is_member && group.has_members()))
             .map_or(Vec::new(), |group| group.list_unused_deletions(named_logs));
         if !deleted_topics.is_empty() {
             let command = GroupCommand::RecordInitialOffsetFetch { key, deleted_topics };

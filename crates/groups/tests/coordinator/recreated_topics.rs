@@ -119,6 +119,20 @@ async fn first_offset_of_a_group_without_commits_ends_with_a_member_of_the_new_t
     assert_eq!(member.fetch_offset("orders").await, Ok(-1));
 }
 
+#[tokio::test(start_paused = true)]
+async fn offset_fetch_of_a_monitor_does_not_end_the_first_offset() {
+    let mut member = Client::start_production();
+    rebalance_clients(&mut [&mut member]).await;
+    drop_orders(&member);
+    member.backend.create_topic("orders", SUCCESSOR_ID, false);
+    let first_offset = Ok(get_first_offset(SUCCESSOR_ID));
+    assert_eq!(member.create_peer(&[]).fetch_offset("orders").await, first_offset);
+    sleep_ms(2 * SESSION_TIMEOUT_MS).await;
+    let mut successor = member.create_peer(&["orders"]);
+    rebalance_clients(&mut [&mut successor]).await;
+    assert_eq!(successor.fetch_offset("orders").await, first_offset);
+}
+
 /// See `docs/known-issues.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "right: Ok(-1)")]
