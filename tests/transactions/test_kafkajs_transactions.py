@@ -167,6 +167,16 @@ def test_reconnection_within_a_transaction_after_an_abort_loses_no_record(
     assert stored == ["other"] * 3
 
 
+def test_other_records_do_not_replace_an_oversized_batch(
+    cluster: Cluster, name: str, run_steps: RunSteps
+) -> None:
+    """kafkajs gives them its sequences, as kafka-python does to the parts of that batch."""
+    cluster.create_topic(name, 1, "max.message.bytes=10000")
+    oversized = "send('x'.repeat(6000), 'y'.repeat(6000))"
+    results = run_steps("begin()", oversized, "send('a', 'b')", "transaction.commit()")
+    assert results == ["ok", "MESSAGE_TOO_LARGE", "ok", "INVALID_TXN_STATE"]
+
+
 def select_group_id(raw: RawClient, name: str) -> str:
     """Returns a group with another coordinator than the transactional ID `name` has."""
     connection = raw.connect_node()

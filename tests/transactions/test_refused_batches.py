@@ -13,6 +13,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.proxy import HookProxy
+from support.tcp_proxy import Link
 from support.transactions import read_committed, start_producer, write_value
 from support.waiting import TIMEOUT_S
 
@@ -123,16 +124,42 @@ def test_commit_fails_after_the_recreation_of_a_topic(
     assert read_committed(cluster, topic) == []
 
 
-@pytest.mark.parametrize("api_version", [None, (2, 3)])
+@pytest.mark.parametrize(
+    "config",
+    [{}, {"api_version": (2, 3)}, {"api_version": (2, 3), "client_id": "billing"}],
+    ids=["default", "api_version", "client_id"],
+)
 def test_kafka_python_commits_the_parts_of_an_oversized_batch(
-    cluster: Cluster, name: str, limited_topic: str, api_version: tuple[int, int] | None
+    cluster: Cluster, name: str, limited_topic: str, config: dict[str, Any]
 ) -> None:
     values = [bytes([index]) * 4000 for index in range(3)]
-    producer = KafkaPythonProducer(cluster, name, api_version=api_version, linger_ms=200)
+    producer = KafkaPythonProducer(cluster, name, linger_ms=200, **config)
     with contextlib.closing(producer):
         producer.run_call("begin_transaction")
         commit_records(producer, [(limited_topic, value) for value in values])
     assert read_committed(cluster, limited_topic) == values
+
+
+@pytest.mark.xfail(strict=True, raises=kafka.errors.KafkaError, reason="docs/known-issues.md")
+def test_unrecognized_kafka_python_reconnects_after_an_abort(
+    cluster: Cluster, name: str, topic: str
+) -> None:
+    def discard_request(link: Link, _: bytes) -> None:
+        proxy.hooks = {}
+        link.close()
+
+    with contextlib.closing(HookProxy(cluster)) as proxy:
+        producer = KafkaPythonProducer(proxy, name, api_version=(2, 3), client_id="billing")
+        with contextlib.closing(producer):
+            for value in [b"aborted", b"first"]:
+                producer.run_call("begin_transaction")
+                producer.run_call("send", topic, value)
+                producer.run_call("flush")
+                if value == b"aborted":
+                    producer.run_call("abort_transaction")
+            proxy.hooks = {PRODUCE: discard_request}
+            commit_records(producer, [(topic, b"second")])
+    assert read_committed(cluster, topic) == [b"first", b"second"]
 
 
 def test_unrecognized_kafka_python_reports_no_commit_after_a_sequence_error(

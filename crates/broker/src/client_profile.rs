@@ -13,6 +13,7 @@ const KAFKA_PYTHON_PRODUCER_PREFIX: &str = "kafka-python-producer-";
 /// sarama's default. With a `Version` below 2.4, it sends no software name either.
 const SARAMA_CLIENT_ID: &str = "sarama";
 const MAX_KAFKAJS_END_TXN_VERSION: i16 = 1;
+const MAX_KAFKAJS_PRODUCE_VERSION: i16 = 7;
 const MAX_AIOKAFKA_END_TXN_VERSION: i16 = 2;
 /// `forklog-client` sends at least these three versions, and aiokafka older ones.
 const MIN_FORKLOG_METADATA_VERSION: i16 = 12;
@@ -216,6 +217,12 @@ impl ClientProfile {
         self.may_be_kafkajs()
             && end_txn_version <= MAX_KAFKAJS_END_TXN_VERSION
             && client_id != SARAMA_CLIENT_ID
+    }
+
+    /// Whether [`Self::may_omit_batches`] holds for the commit that follows such a Produce request.
+    pub fn has_checked_commit(&self, produce_version: i16, client_id: &str) -> bool {
+        produce_version <= MAX_KAFKAJS_PRODUCE_VERSION
+            && self.may_omit_batches(MAX_KAFKAJS_END_TXN_VERSION, client_id)
     }
 
     pub fn may_be_librdkafka_producer(&self) -> bool {

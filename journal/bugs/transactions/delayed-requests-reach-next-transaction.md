@@ -19,6 +19,8 @@ A group's leader records each abort, and refuses the offsets of that epoch from 
 
 **What remains.** kafkajs's EndTxn is still refused on a connection that has been idle since before its coordinator moved there: a delayed EndTxn of the previous transaction looks the same. Its additions are not refused for a move alone, since a retry can lose records, so one that is delayed while the coordinator moves away and back can still time out a transaction.
 
+A move during the transaction now fails its commit in any case, since [an addition can be lost](kafkajs-second-send-hides-omitted-batch.md). `test_addition_is_late_after_its_coordinator_has_moved_away_and_back` is an expected failure.
+
 Two fixes of that EndTxn were reasoned, and not built. kafkajs starts no transaction after a failed EndTxn, so its own needs no confirmation. But other clients without a software name repeat theirs,
 and a wrong guess would commit a part of a transaction. Or the other nodes could refuse its FindCoordinator, which precedes each EndTxn, until it asks the coordinator on that connection.
 That is safe, but would stop any client without a name that keeps asking one node.

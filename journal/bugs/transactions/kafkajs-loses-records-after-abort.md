@@ -33,6 +33,7 @@ A review by someone other than its author tried to break this argument, against 
 | Refuse the batch once, and commit only if it is then repeated | A send without keys is not repeated alike. Its transaction aborts, and that abort needs the next confirmation. |
 | Do that only in a log that was added to the aborted transaction and got no batch | It passes the test above, and fixes nothing else: the delayed batch can follow a stored one, on the same connection. Each failed send would fail another transaction. |
 | Confirm only batches with keys | The retry partitions the whole send again, so one that mixes both kinds would lose records without a fault. |
+| Refuse the commit if the client has [read Metadata](kafkajs-second-send-hides-omitted-batch.md) in the transaction | kafkajs reads it after a closed connection, but not after a request's timeout. It also reads it without any fault, for each new topic. |
 | Use the batch's timestamps | The application can set them, and no request has the client's time of the abort. |
 
 **Tests.** `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` and `test_delayed_batch_that_arrives_first_commits_only_if_it_equals_the_own_one` in `tests/transactions/test_kafkajs_transactions.py`.

@@ -23,7 +23,7 @@ So if the commit's connection has not carried all additions, or one has failed, 
 | --- | --- |
 | The producer has read the topic's Metadata before InitProducerId, for a send outside a transaction, and the leader moves between the two | No request shows the age of the client's Metadata. |
 | By reasoning: the first addition of a send is lost, and the others reach the coordinator on a new connection before the retry | That connection has then carried all known additions. |
-| A send has records without keys for several nodes, and one request fails without any move | kafkajs [partitions the retry again](kafkajs-loses-records-after-abort.md), and repeats only that node's share. Refusing after any Metadata would fail each producer whose first transaction sends to two topics in turn. |
+| A send has records without keys for several nodes, and one request fails without any move | kafkajs [partitions the retry again](kafkajs-loses-records-after-abort.md), and repeats only that node's share. Refusing after any Metadata would fail each producer whose first transaction sends to two topics in turn. To try: kafkajs connects before it adds a partition, so a batch on a connection that is younger than that addition follows a retry. |
 | A whole transaction is refused after a retry at a new leader | See below. |
 | A whole transaction is refused after its coordinator has moved | The new coordinator has no instant of its start, and cannot exclude a lost addition. Release 0.4 refuses a first EndTxn there too. |
 

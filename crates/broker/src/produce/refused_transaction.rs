@@ -21,14 +21,17 @@ pub(super) struct TransactionalSender {
     principal: Principal,
     profile: ClientProfile,
     transactional_id: String,
+    /// A log records its refused batches, and its commit asks that log.
+    has_checked_commit: bool,
 }
 
 impl TransactionalSender {
-    pub fn new(client: &Client, request: &ProduceRequest) -> Option<Box<Self>> {
+    pub fn new(client: &Client, request: &ProduceRequest, version: i16) -> Option<Box<Self>> {
         let transactional_id = request.transactional_id.as_ref()?.to_string();
         let (principal, profile) = (client.principal.clone(), client.profile);
+        let has_checked_commit = profile.has_checked_commit(version, &client.client_id);
         (client.access.cluster.supports(Feature::TransactionGuards))
-            .then(|| Box::new(Self { principal, profile, transactional_id }))
+            .then(|| Box::new(Self { principal, profile, transactional_id, has_checked_commit }))
     }
 
     /// Returns the producer of a transactional batch whose records its client will not send again.
@@ -42,7 +45,9 @@ impl TransactionalSender {
         let is_final = if error.is(ResponseError::OutOfOrderSequenceNumber) {
             append.is_gap_confirmed
         } else if error.is(ResponseError::MessageTooLarge) {
-            header.record_count == 1 || !self.profile.splits_large_batches()
+            let is_known_to_log =
+                self.has_checked_commit && append.shard_error == Some(AppendError::NotStored);
+            header.record_count == 1 || !(is_known_to_log || self.profile.splits_large_batches())
         } else if append.shard_error == Some(AppendError::NoOpenTransaction) {
             // Unless the client has added an earlier log of the name, the batch's transaction has ended.
             target.as_ref().is_ok_and(Target::may_have_predecessor)

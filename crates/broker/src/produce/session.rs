@@ -78,7 +78,7 @@ impl ProduceSession {
                 self.added_logs.prepare_transaction(client, request, &topics, deadline);
             transaction_key_digest = Some(Box::pin(preparation).await);
         }
-        let sender = TransactionalSender::new(client, &request);
+        let sender = TransactionalSender::new(client, &request, header.request_api_version);
         let context = BatchContext {
             presumes_session: sender.is_some()
                 && client.profile.may_be_kafkajs()

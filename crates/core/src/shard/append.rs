@@ -249,7 +249,8 @@ impl Shard {
             self.confirm_session(item, produced)?;
         }
         if item.is_lookup() {
-            let appended = self.look_up_batch(item.log_id, produced)?;
+            let lookup = self.look_up_batch(item.log_id, produced);
+            let appended = lookup.inspect_err(|_| self.record_refused_batch(item, produced))?;
             return self.check_transactional_retry(item, &header, appended).map(|()| appended);
         }
         self.check_run_count(item.log_id, parent_end)?;
@@ -283,7 +284,7 @@ impl Shard {
             appended.base_offset = self.get_visible_offset(item.log_id, appended.base_offset);
         }
         if header.is_transactional && !appended.is_retry {
-            self.record_transactional_batch(item, header.producer_id, own_end, append_time_ms);
+            self.record_transactional_batch(item, produced, own_end, append_time_ms);
         }
         self.check_transactional_retry(item, &header, appended)?;
         // A retry can have other timestamps than the stored batch.

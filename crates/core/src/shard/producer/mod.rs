@@ -64,7 +64,7 @@ pub struct EarlierBatch {
 }
 
 /// Sequences wrap from 2^31 - 1 to 0.
-fn add_sequences(sequence: i32, count: i32) -> i32 {
+pub(super) fn add_sequences(sequence: i32, count: i32) -> i32 {
     sequence.wrapping_add(count) & i32::MAX
 }
 

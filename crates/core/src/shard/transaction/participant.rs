@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use forklog_encoding::wire_format;
-use forklog_kafka::records::{BatchHeader, GAP_TIMESTAMP, StoredBatch, create_marker};
+use forklog_kafka::records::{BatchHeader, Fingerprint, GAP_TIMESTAMP, StoredBatch, create_marker};
 
 use super::aborts::LastAbort;
 use super::{Outcome, Participant, Transaction, TransactionId};
 use crate::shard::append::create_batch;
+use crate::shard::producer::{ProducedBatch, add_sequences, is_sequence_after};
 use crate::shard::{
     AppendError, AppendItem, Appended, FollowedLogs, SessionId, Shard, ShardOutput,
 };
@@ -36,6 +37,17 @@ pub struct OpenTransaction {
     /// That batch has a timeout, and skips sequences after an abort. Any other gap is refused.
     #[tag(192)]
     has_gap: bool,
+    /// See [`Shard::record_refused_batch`].
+    #[tag(194)]
+    refused_end: Option<BatchEnd>,
+}
+
+/// The sequence and the fingerprint of a batch's last record.
+type BatchEnd = (i32, Fingerprint);
+
+fn find_batch_end(ProducedBatch { header, evidence, .. }: ProducedBatch) -> Option<BatchEnd> {
+    let sequence = add_sequences(header.base_sequence, header.record_count - 1);
+    Some((sequence, evidence?.content.digest.last_fingerprint))
 }
 
 /// What the logs of one shard know about the batches of an open transaction.
@@ -55,7 +67,8 @@ impl Shard {
         self.transactions.open.range((log_id, 0)..=(log_id, i64::MAX)).map(|(_, open)| open)
     }
 
-    /// Returns `None` if a log that is not dropped has no batch of the open transaction `id`.
+    /// Returns `None` if a log that is not dropped has no batch of the open transaction `id`, or lacks
+    /// the records of a refused one.
     pub fn summarize_batches(
         &self,
         id: TransactionId,
@@ -65,7 +78,8 @@ impl Shard {
         let mut summary = BatchSummary { term, batch_timeout_ms: None, has_gap: false };
         for log_id in log_ids.filter(|log_id| !self.is_closed(log_id.owner_id)) {
             let open = self.transactions.open.get(&(log_id, id.producer_id));
-            let open = open.filter(|o| o.transaction.id == id && o.first_offset.is_some())?;
+            let open = open.filter(|o| o.transaction.id == id && o.first_offset.is_some());
+            let open = open.filter(|open| open.refused_end.is_none())?;
             summary.batch_timeout_ms = summary.batch_timeout_ms.or(open.batch_timeout_ms);
             summary.has_gap |= open.has_gap;
         }
@@ -123,6 +137,7 @@ impl Shard {
                 presumed_session_id: None,
                 batch_timeout_ms: None,
                 has_gap: false,
+                refused_end: None,
             };
             self.transactions.open.insert(key, open);
         }
@@ -218,6 +233,21 @@ impl Shard {
         open.filter(is_match).map(drop).ok_or(AppendError::NoOpenTransaction)
     }
 
+    /// With [`AppendItem::presumes_session`], records that the transaction lacks the batch. Sequences have
+    /// no gap, so it has all parts of that batch once it has the last record under the same sequence.
+    pub(in crate::shard) fn record_refused_batch(
+        &mut self,
+        item: &AppendItem,
+        produced: ProducedBatch,
+    ) {
+        let Some(end) = find_batch_end(produced).filter(|_| item.presumes_session) else { return };
+        let open = self.transactions.open.get_mut(&(item.log_id, produced.header.producer_id));
+        let open = open.expect("the transaction is open");
+        if open.refused_end.is_none_or(|(sequence, _)| is_sequence_after(end.0, sequence)) {
+            open.refused_end = Some(end);
+        }
+    }
+
     /// Fails for the retry of a batch that an earlier transaction has stored, and may have aborted.
     #[inline]
     pub(in crate::shard) fn check_transactional_retry(
@@ -245,13 +275,18 @@ impl Shard {
     pub(in crate::shard) fn record_transactional_batch(
         &mut self,
         item: &AppendItem,
-        producer_id: i64,
+        produced: ProducedBatch,
         own_offset: i64,
         time_ms: i64,
     ) {
-        let size = item.batch_size as usize;
+        let (producer_id, size) = (produced.header.producer_id, item.batch_size as usize);
         self.index_transactional_batch((item.log_id, own_offset), producer_id, (size, time_ms));
         let key = (item.log_id, producer_id);
+        let refused_end = self.transactions.open[&key].refused_end;
+        if refused_end.is_some() && refused_end == find_batch_end(produced) {
+            self.transactions.open.get_mut(&key).expect("the transaction is open").refused_end =
+                None;
+        }
         if self.transactions.open[&key].first_offset.is_none() {
             let open = self.transactions.open.get_mut(&key).expect("the transaction is open");
             open.first_offset = Some(own_offset);
