@@ -117,8 +117,7 @@ def test_partition_stops_by_the_new_configs_of_a_source_that_reports_no_purge(
         check_stop_after_purge(link, "compact")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_configs(
+def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_policy(
     tmp_path: Path, target: Cluster, name: str
 ) -> None:
     with (
@@ -126,6 +125,36 @@ def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_conf
         open_link(source, target, name) as link,
     ):
         check_stop_after_purge(link, "delete")
+        link.run_command("resume", "--accept-data-loss")
+        link.wait_for_partitions("state", ["following"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_tombstone_retention(
+    tmp_path: Path, target: Cluster, name: str
+) -> None:
+    with (
+        run_cluster(tmp_path, binary=get_release_binary("0.4"), node_count=1) as source,
+        open_link(source, target, name) as link,
+    ):
+        create_topic(source, name, 1, COMPACTION)
+        write_keys(link, ("deleted", "1"), ("kept", "1"))
+        link.create()
+        link.start_process()
+        link.wait_for_equal_contents()
+        link.kill_processes()
+        alter_topic(source, name, {"delete.retention.ms": "100"})
+        write_keys(link, ("deleted", None))
+        wait_for_removal(link, 2)
+        alter_topic(source, name, {"delete.retention.ms": "86400000"})
+        link.start_process()
+        wait_until(
+            lambda: link.list_partitions("end_offset") != [2]
+            or link.list_partitions("state") == ["stopped"],
+            "the next report",
+            interval_s=0.1,
+        )
+        assert link.list_partitions("state") == ["stopped"]
 
 
 def test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused(

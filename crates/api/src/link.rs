@@ -248,6 +248,8 @@ pub struct ReadDetails {
     pub lacks_last_record: bool,
     /// With `lacks_last_record`, see [`PartitionOffsets::split_epochs`](crate::PartitionOffsets).
     pub split_epochs: Option<Vec<i32>>,
+    /// The holes are certain to be from compaction, and the source reports no `purged_offset`.
+    pub has_unreported_purge: bool,
 }
 
 #[wire_format]

@@ -50,11 +50,13 @@ impl TopicCompaction {
         details.tombstone_retention_ms = self.tombstone_retention_ms;
         // Only forklog has holes for other reasons, such as aborts.
         let Some(offsets) = offsets else {
-            details.is_compacted = true;
+            (details.is_compacted, details.has_unreported_purge) = (true, !self.is_forklog);
             return;
         };
         details.is_compacted = offset.max(offsets.start_offset) < offsets.compaction_horizon;
         details.purged_offset = offsets.purged_offset;
+        // Release 0.4 describes neither its splits nor its purges.
+        details.has_unreported_purge = details.is_compacted && offsets.split_epochs.is_none();
         details.stable_offset = match report.tombstone_retention_ms {
             None if details.is_compacted => offsets.compaction_horizon,
             _ => details.stable_offset,

@@ -148,7 +148,15 @@ fn check_tombstones(
     }
     let accepted_time_ms = position.compaction.accepted_loss_time_ms.unwrap_or(i64::MIN);
     let lag_ms = time_ms - position.complete_time_ms.max(accepted_time_ms);
-    let retention_ms = find_hole_retention(position, report)?;
+    let Some(retention_ms) = find_hole_retention(position, report) else {
+        // The holes of the first copy can precede the link, and an accepted loss covers its range.
+        let is_new_range = position.has_first_copy && end_offset >= position.compaction.offsets.end;
+        return (is_new_range && report.details.as_ref()?.has_unreported_purge).then(|| {
+            "the source was compacted under configs that the link has not seen, so it may have \
+             removed tombstones that the copy lacks"
+                .into()
+        });
+    };
     (lag_ms > retention_ms).then(|| {
         format!(
             "the copy was {lag_ms} ms behind a source with delete.retention.ms={retention_ms}, \
