@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from support.cluster import Cluster, run_cluster
 from support.links import (
@@ -17,6 +18,7 @@ from support.links import (
     open_consumer,
     open_link,
     produce_records,
+    read_contents,
 )
 from support.transactions import start_producer, write_value
 from support.waiting import TIMEOUT_S, wait_until
@@ -244,3 +246,55 @@ def test_group_above_64_mib_is_copied(tmp_path: Path, name: str) -> None:
 
         wait_until(lambda: has_metadata(partition_count - 1), "the last offset", 120, interval_s=1)
         assert has_metadata(0) and has_metadata(partition_count // 2)
+
+
+def test_branch_skips_no_input_whose_output_an_added_topic_lacks(link: Link) -> None:
+    source, name, output = link.source, link.name, f"{link.name}-output"
+    for topic in (name, output):
+        create_topic(source, topic)
+        produce_records(source, topic, 10)
+    commit_offsets(source, name, name, {0: 10})
+    link.create()
+    link.start_process()
+    wait_for_offset(link, name, 10)
+    link.kill_processes()
+    link.create(f"--topics={output}")
+    arguments = ["branch", "create", name, f"--topics={name},{output}", f"--copy-groups={name}"]
+    assert "first copy" in link.target.attempt_command(*arguments).stderr
+    link.target.run_command("branch", "create", f"{name}-plain", f"--topics={name},{output}")
+    link.start_process()
+    link.wait_for_partitions("state", ["following"] * 2)
+    link.target.run_command(*arguments)
+
+
+@pytest.mark.parametrize(
+    "configs",
+    [
+        {},
+        pytest.param(
+            {"retention.bytes": "1000000000"},
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="docs/known-issues.md"
+            ),
+        ),
+    ],
+)
+def test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention(
+    link: Link, configs: dict[str, str]
+) -> None:
+    source, name = link.source, link.name
+    create_topic(source, name, 1, configs | {"retention.ms": "3600000"})
+    produce_records(source, name, 10)
+    link.create()
+    link.start_process()
+    link.wait_for_equal_contents()
+    link.kill_processes()
+    # This stands for the hour after which the copy's retention deletes the records.
+    link.target.run_text_command("topic", "alter", name, "--config=retention.ms=100")
+    wait_until(lambda: not read_contents(link.target, name), "the deletion", interval_s=0.2)
+    admin = open_admin(source)
+    entry = ConfigEntry("retention.ms", "-1", incremental_operation=AlterConfigOpType.SET)
+    resource = ConfigResource("topic", name, incremental_configs=[entry])
+    admin.incremental_alter_configs([resource])[resource].result()
+    assert "has deleted the offsets 0 to 9" in link.get_error("cutover")
+    link.run_command("cutover", "--accept-deleted-records")

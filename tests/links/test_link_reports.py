@@ -149,8 +149,10 @@ def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_tomb
         alter_topic(source, name, {"delete.retention.ms": "86400000"})
         link.start_process()
         wait_until(
-            lambda: link.list_partitions("end_offset") != [2]
-            or link.list_partitions("state") == ["stopped"],
+            lambda: (
+                link.list_partitions("end_offset") != [2]
+                or link.list_partitions("state") == ["stopped"]
+            ),
             "the next report",
             interval_s=0.1,
         )

@@ -52,6 +52,7 @@ impl MapDependence {
             }
             ReadRecords(_)
             | WaitForRecords { .. }
+            | DescribePartitions { .. }
             | GetGroupLag { .. }
             | CreateFork(_)
             | DropFork { .. }

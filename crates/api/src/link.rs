@@ -143,6 +143,9 @@ pub struct LinkPosition {
     /// See [`CopyStep::SetOffsetsError`]. Responses omit it too.
     #[tag(3)]
     pub offsets_error: Option<String>,
+    /// The source's end offset that completed the first copy, or 0. Responses omit it too.
+    #[tag(4)]
+    pub first_copy_end_offset: i64,
 }
 
 /// Which of a copy's records can be a part of a transaction whose other records the link lacks.

@@ -13,16 +13,18 @@ use forklog_api::{
 };
 use forklog_client::{ClientError, Connection, OffsetQuery, Result};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Clients;
 use crate::cursor::{Action, Assignment, Cursor};
 use crate::error_log::ErrorLog;
 use crate::fetch_session::FetchSession;
-use crate::source_compaction::{TopicCompaction, read_compactions};
+use crate::source_compaction::{HoleOffsets, TopicCompaction, read_compactions};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// After this, batches count as transactional instead of waiting for the source's description.
+const ORIGIN_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Node IDs. `None` if the partitions have no leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +41,8 @@ pub(crate) struct CopierContext {
     pub failure: Notify,
     /// The target's protocol version has [`SourceReport::details`].
     pub accepts_details: AtomicBool,
+    /// False until the source's configs have shown it.
+    pub is_source_forklog: AtomicBool,
     /// The copies can have transactions that are not confirmed as whole.
     pub has_recent_transactions: AtomicBool,
     /// The copies of the topics to which no link of the source appends. That never changes.
@@ -116,6 +120,12 @@ pub(crate) async fn run_copier(
         (copier.session, copier.changes) = Default::default();
         sleep(RETRY_DELAY).await;
     }
+}
+
+/// A missing last copied record counts too.
+fn has_holes(change: &CopyChange) -> bool {
+    let CopyStep::Append(report) = &change.step else { return false };
+    report.details.as_ref().is_some_and(|details| details.has_holes || details.lacks_last_record)
 }
 
 /// Returns whether each of `changes` was applied. Their fetch began at `fetch_time`.
@@ -241,8 +251,25 @@ impl Copier {
             }
             self.handle_action(index, action);
         }
-        self.complete_reports().await;
+        self.explain_holes().await;
+        self.mark_copied_transactions().await;
         self.add_heartbeats(target).await
+    }
+
+    fn get_topic_name(&self, index: usize) -> String {
+        self.cursors[index].assignment.partition.topic.to_string()
+    }
+
+    /// Selects the partitions of the cursors at `indexes`.
+    fn create_queries(&self, indexes: &[usize]) -> BTreeMap<String, HoleOffsets> {
+        let mut topics = BTreeMap::<_, HoleOffsets>::new();
+        for &index in indexes {
+            let change = self.changes.get(&index).filter(|change| has_holes(change));
+            let offset = change.map_or(i64::MAX, |change| change.expected_offset);
+            let partition = self.cursors[index].assignment.id.partition;
+            topics.entry(self.get_topic_name(index)).or_default().insert(partition, offset);
+        }
+        topics
     }
 
     /// Calls `update` with each of the cursors at `indexes`, and the current state of its topic.
@@ -251,16 +278,9 @@ impl Copier {
         indexes: Vec<usize>,
         update: impl Fn(&mut Self, usize, &TopicCompaction),
     ) {
-        let get_name = |&index: &usize| self.cursors[index].assignment.partition.topic.to_string();
-        let names = Vec::from_iter(indexes.iter().map(get_name));
-        let mut topics = BTreeMap::<_, BTreeSet<_>>::new();
-        for (&index, name) in indexes.iter().zip(&names) {
-            let partition = self.cursors[index].assignment.id.partition;
-            topics.entry(name.clone()).or_default().insert(partition);
-        }
-        let results = read_compactions(&self.context.clients.source, topics).await;
-        for (index, name) in indexes.into_iter().zip(names) {
-            match &results[&name] {
+        let results = read_compactions(&self.context, self.create_queries(&indexes)).await;
+        for index in indexes {
+            match &results[&self.get_topic_name(index)] {
                 Ok(compaction) => update(self, index, compaction),
                 Err(error) => {
                     self.changes.remove(&index);
@@ -281,25 +301,40 @@ impl Copier {
         .await
     }
 
-    /// A report of a hole, also at the last copied record, needs the source's state from after its fetch.
-    /// So do the batches of a source that is itself a copy, which do not show their transactions.
-    async fn complete_reports(&mut self) {
-        let has_holes = |change: &CopyChange| matches!(&change.step, CopyStep::Append(SourceReport { details: Some(d), .. }) if d.has_holes || d.lacks_last_record);
-        let changes = self.changes.iter().filter(|(_, change)| {
-            has_holes(change)
-                || (!change.batches.is_empty()
-                    && self.context.may_have_linked_source(change.partition_id.topic_id))
-        });
+    fn update_report(&mut self, index: usize, compaction: &TopicCompaction) {
+        let change = self.changes.get_mut(&index).expect("the index is of a change");
+        if let CopyStep::Append(report) = &mut change.step {
+            compaction.update_report(change.partition_id.partition, change.expected_offset, report);
+            self.context.record_source_kind(change.partition_id, compaction);
+        }
+    }
+
+    /// A report of a hole needs the source's state from after its fetch.
+    async fn explain_holes(&mut self) {
+        let changes = self.changes.iter().filter(|(_, change)| has_holes(change));
         let indexes = changes.map(|(index, _)| *index).collect();
-        self.query_compactions(indexes, |copier, index, compaction| {
-            let change = copier.changes.get_mut(&index).expect("the index is of a change");
-            if let CopyStep::Append(report) = &mut change.step {
-                let partition = change.partition_id.partition;
-                compaction.update_report(partition, change.expected_offset, report);
-                copier.context.record_source_kind(change.partition_id, compaction);
+        self.query_compactions(indexes, Self::update_report).await
+    }
+
+    /// The batches of a source that is itself a copy do not show their transactions.
+    async fn mark_copied_transactions(&mut self) {
+        let changes = self.changes.iter().filter(|(_, change)| {
+            !change.batches.is_empty()
+                && !has_holes(change)
+                && self.context.may_have_linked_source(change.partition_id.topic_id)
+        });
+        let indexes = Vec::from_iter(changes.map(|(index, _)| *index));
+        let read = read_compactions(&self.context, self.create_queries(&indexes));
+        let results = timeout(ORIGIN_QUERY_TIMEOUT, read).await.unwrap_or_default();
+        for index in indexes {
+            if let Some(Ok(compaction)) = results.get(&self.get_topic_name(index)) {
+                self.update_report(index, compaction);
+            } else if let Some(CopyStep::Append(SourceReport { details: Some(details), .. })) =
+                self.changes.get_mut(&index).map(|change| &mut change.step)
+            {
+                details.has_transactions = true;
             }
-        })
-        .await
+        }
     }
 
     fn handle_result(

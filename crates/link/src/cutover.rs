@@ -16,6 +16,7 @@ use crate::groups::{
     read_source_offsets,
 };
 use crate::process::run_process;
+use crate::retention::check_deleted_records;
 use crate::source_topics::follow_topics;
 use crate::start_offsets::{check_deleted_input, complete_group_offsets};
 
@@ -27,6 +28,8 @@ pub struct CutoverOptions {
     pub max_wait: Duration,
     /// The groups whose own offsets in the target take precedence over the source's.
     pub kept_group_patterns: Vec<String>,
+    /// The copy may have deleted records that the source retains.
+    pub accepts_deleted_records: bool,
 }
 
 /// The source's end offsets have not changed since `time`, when the copies were `copies`.
@@ -178,6 +181,9 @@ impl Cutover<'_> {
         let mut groups = read_source_offsets(self.clients, link, OffsetRead::Final).await?;
         let kept_group_patterns = &self.options.kept_group_patterns;
         check_deleted_input(self.clients, link, &mut groups, kept_group_patterns).await?;
+        if !self.options.accepts_deleted_records {
+            check_deleted_records(self.clients, link).await?;
+        }
         let ends = &self.idle_source.as_ref().expect("the clusters were compared").ends;
         let mut group_ids = commit_offsets(self.clients, link, groups, ends).await?;
         group_ids.retain(|id| !matches_any_pattern(kept_group_patterns, id));

@@ -27,6 +27,7 @@ mod failover;
 mod fetch_session;
 mod groups;
 mod process;
+mod retention;
 mod source_compaction;
 mod source_topics;
 mod start_offsets;

@@ -71,6 +71,7 @@ pub(crate) async fn run_process(
         failure: Notify::new(),
         accepts_details: false.into(),
         has_recent_transactions: false.into(),
+        is_source_forklog: false.into(),
         original_topic_ids: Default::default(),
     };
     let mut process = Process {

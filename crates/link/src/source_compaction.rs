@@ -1,7 +1,8 @@
 //! Asks the source what its compaction can have removed, and what it has copied from another cluster.
 //! Its configs show compaction only for the present.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use forklog_api::{
     AdminErrorKind, AdminRequest, AdminResponse, FORK_PROMOTE_ENABLE, PartitionOffsets,
@@ -10,11 +11,16 @@ use forklog_api::{
 use forklog_client::{Client, ClientError, Result};
 use futures::StreamExt;
 
+use crate::copier::CopierContext;
 use crate::groups::CONCURRENT_REQUEST_COUNT;
 use crate::source_topics::{get_tombstone_retention_ms, select_configs};
 
+/// By partition, the offset from which a fetch can have had holes. `i64::MAX` stands for none.
+pub(crate) type HoleOffsets = BTreeMap<u32, i64>;
+
 pub(crate) struct TopicCompaction {
-    tombstone_retention_ms: Option<i64>,
+    /// `None` if no hole is from compaction.
+    configs: Option<BTreeMap<String, String>>,
     is_forklog: bool,
     /// Only a forklog source describes its partitions.
     partitions: BTreeMap<u32, PartitionOffsets>,
@@ -45,9 +51,11 @@ impl TopicCompaction {
         if !details.has_holes {
             return;
         }
-        report.tombstone_retention_ms =
-            report.tombstone_retention_ms.into_iter().chain(self.tombstone_retention_ms).min();
-        details.tombstone_retention_ms = self.tombstone_retention_ms;
+        if let Some(retention_ms) = self.configs.as_ref().map(get_tombstone_retention_ms) {
+            report.tombstone_retention_ms =
+                report.tombstone_retention_ms.into_iter().chain(retention_ms).min();
+            details.tombstone_retention_ms = retention_ms;
+        }
         // Only forklog has holes for other reasons, such as aborts.
         let Some(offsets) = offsets else {
             (details.is_compacted, details.has_unreported_purge) = (true, !self.is_forklog);
@@ -85,42 +93,57 @@ async fn describe_whole_topic(source: &Client, name: &str) -> Result<Vec<Partiti
     }
 }
 
+/// Returns `None` for release 0.4.
 async fn describe_partitions(
     source: &Client,
     name: &str,
-    partitions: BTreeSet<u32>,
-) -> Result<Vec<PartitionOffsets>> {
+    offsets: &HoleOffsets,
+) -> Result<Option<Vec<PartitionOffsets>>> {
+    let partitions = offsets.keys().copied().collect();
     match execute_admin!(source, DescribePartitions { name: name.into(), partitions }) {
-        Err(ClientError::Admin(error)) if error.kind == AdminErrorKind::InvalidArgument => {
-            describe_whole_topic(source, name).await
-        }
-        result => result,
+        Err(ClientError::Admin(error)) if error.kind == AdminErrorKind::InvalidArgument => Ok(None),
+        result => result.map(Some),
     }
 }
 
+/// A forklog source needs its controller only for the configs, and they matter only below the horizon.
 async fn read_compaction(
-    source: &Client,
+    context: &CopierContext,
     name: &str,
-    indexes: BTreeSet<u32>,
+    offsets: HoleOffsets,
 ) -> Result<TopicCompaction> {
-    let configs = source.describe_configs(name).await?;
-    let is_forklog = configs.contains_key(FORK_PROMOTE_ENABLE);
+    let (source, mut configs) = (&context.clients.source, None);
+    let mut is_forklog = context.is_source_forklog.load(Relaxed);
+    if !is_forklog {
+        is_forklog =
+            configs.insert(source.describe_configs(name).await?).contains_key(FORK_PROMOTE_ENABLE);
+        context.is_source_forklog.fetch_or(is_forklog, Relaxed);
+    }
     let partitions = match is_forklog {
-        true => describe_partitions(source, name, indexes).await?,
-        false => Vec::new(),
+        true => describe_partitions(source, name, &offsets).await?,
+        false => Some(Vec::new()),
+    };
+    let is_compacted = |partition: &PartitionOffsets| {
+        offsets.get(&partition.partition).is_some_and(|&o| o < partition.compaction_horizon)
+    };
+    if configs.is_none() && partitions.as_ref().is_none_or(|list| list.iter().any(is_compacted)) {
+        configs = Some(source.describe_configs(name).await?);
+    }
+    let partitions = match partitions {
+        Some(partitions) => partitions,
+        None => describe_whole_topic(source, name).await?,
     };
     let partitions = partitions.into_iter().map(|offsets| (offsets.partition, offsets)).collect();
-    let tombstone_retention_ms = get_tombstone_retention_ms(&select_configs(configs));
-    Ok(TopicCompaction { tombstone_retention_ms, is_forklog, partitions })
+    Ok(TopicCompaction { configs: configs.map(select_configs), is_forklog, partitions })
 }
 
 /// `topics` has the partitions to describe, by the name of their topic.
 pub(crate) async fn read_compactions(
-    source: &Client,
-    topics: BTreeMap<String, BTreeSet<u32>>,
+    context: &CopierContext,
+    topics: BTreeMap<String, HoleOffsets>,
 ) -> BTreeMap<String, Result<TopicCompaction>> {
-    let reads = Vec::from_iter(topics.into_iter().map(|(name, indexes)| async move {
-        let result = read_compaction(source, &name, indexes).await;
+    let reads = Vec::from_iter(topics.into_iter().map(|(name, offsets)| async move {
+        let result = read_compaction(context, &name, offsets).await;
         (name, result)
     }));
     futures::stream::iter(reads).buffered(CONCURRENT_REQUEST_COUNT).collect().await
@@ -143,8 +166,7 @@ mod tests {
             let details =
                 Some(ReadDetails { stable_offset: 9, has_holes: true, ..ReadDetails::default() });
             let mut report = SourceReport { details, ..SourceReport::default() };
-            let compaction =
-                TopicCompaction { tombstone_retention_ms: None, is_forklog: true, partitions };
+            let compaction = TopicCompaction { configs: None, is_forklog: true, partitions };
             compaction.update_report(0, offset, &mut report);
             let details = report.details.unwrap();
             assert_eq!((details.is_compacted, details.stable_offset), expected);

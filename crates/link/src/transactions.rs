@@ -38,8 +38,9 @@ async fn read_source_copies(
         link.topics.iter().filter(|topic| context.may_have_linked_source(topic.topic_id)),
     );
     let queries = topics.iter().map(|topic| &topic.source);
-    let queries = queries.map(|t| (t.name.clone(), (0..t.partition_count).collect()));
-    let mut descriptions = read_compactions(&context.clients.source, queries.collect()).await;
+    let queries = queries
+        .map(|t| (t.name.clone(), (0..t.partition_count).map(|index| (index, i64::MAX)).collect()));
+    let mut descriptions = read_compactions(context, queries.collect()).await;
     let (mut copies, mut link_epochs) = (BTreeMap::new(), BTreeSet::new());
     for topic in topics {
         let description = descriptions.remove(&topic.source.name).expect("it was queried")?;

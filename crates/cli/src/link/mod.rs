@@ -107,6 +107,9 @@ struct CutoverArguments {
     /// Groups that continue from their offsets in this cluster, such as those that have already moved here
     #[arg(long = "keep-offsets", value_name = "PATTERN,...", value_delimiter = ',')]
     kept_group_patterns: Vec<String>,
+    /// Cut over although the copy has deleted records that the source retains
+    #[arg(long = "accept-deleted-records")]
+    accepts_deleted_records: bool,
     /// Fail over at once without the source, and lose what was not copied
     #[arg(long = "accept-data-loss", alias = "force")]
     accepts_data_loss: bool,
@@ -170,7 +173,13 @@ async fn run_process(arguments: ExistingLink, target: &Client) -> anyhow::Result
 }
 
 async fn cut_over(
-    CutoverArguments { max_wait, kept_group_patterns, accepts_data_loss, link: arguments }: CutoverArguments,
+    CutoverArguments {
+        max_wait,
+        kept_group_patterns,
+        accepts_deleted_records,
+        accepts_data_loss,
+        link: arguments,
+    }: CutoverArguments,
     target: &Client,
     output: &mut Output,
 ) -> anyhow::Result<()> {
@@ -185,7 +194,7 @@ async fn cut_over(
                    after its last read."
         });
     }
-    let options = CutoverOptions { max_wait, kept_group_patterns };
+    let options = CutoverOptions { max_wait, kept_group_patterns, accepts_deleted_records };
     let clients = arguments.create_clients(&link, target)?;
     forklog_link::cut_over(&clients, name, &options, |reason| eprintln!("waiting: {reason}"))
         .await?;

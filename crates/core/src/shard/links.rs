@@ -196,6 +196,9 @@ fn record_report(position: &mut LinkPosition, report: SourceReport, end_offset: 
             return;
         }
         position.complete_time_ms = position.complete_time_ms.max(time_ms);
+        if !position.has_first_copy && report.details.is_some() {
+            position.first_copy_end_offset = source_end;
+        }
         (position.has_first_copy, position.accepts_data_loss) = (true, false);
     }
 }

@@ -27,6 +27,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 
 use super::group_offsets::{encode_copied_offsets, query_current_offsets};
+use super::linked_outputs::check_linked_outputs;
 use super::management::describe_branch;
 use super::rerun::{
     add_missing_offsets, check_edits_follow_offsets, check_rerun_options,
@@ -304,6 +305,7 @@ async fn commit_branch(
         } else {
             Vec::from_iter(forks.into_iter().map(|prepared| prepared.fork))
         };
+        Box::pin(check_linked_outputs(&access.cluster, options, &forks, &groups)).await?;
         let inputs = topics.iter().zip(&forks).filter(|(topic, _)| is_rerun_topic(options, topic));
         let (rerun_topics, inputs): (Vec<_>, Vec<_>) =
             inputs.map(|(topic, fork)| (topic.to_string(), fork)).unzip();

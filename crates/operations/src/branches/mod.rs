@@ -2,6 +2,7 @@
 
 mod creation;
 mod group_offsets;
+mod linked_outputs;
 mod management;
 mod rerun;
 mod start;

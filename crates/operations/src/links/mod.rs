@@ -84,6 +84,7 @@ async fn dispatch_request(
             let class = TrafficClass::Production;
             let mut states = read_copies(cluster, class, partition_ids, READ_TIMEOUT).await;
             for position in states.iter_mut().flatten().map(|state| &mut state.position) {
+                position.first_copy_end_offset = 0;
                 (position.compaction, position.transactions, position.offsets_error) =
                     Default::default();
             }

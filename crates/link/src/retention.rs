@@ -1,0 +1,55 @@
+//! A copy deletes by the last retention that the link has read, which the source can have raised since.
+
+use anyhow::{Result, ensure};
+use forklog_api::Link;
+use forklog_client::{OffsetQuery, TopicPartition};
+
+use crate::Clients;
+use crate::administration::read_copies;
+use crate::source_topics::select_configs;
+use crate::start_offsets::read_starts;
+
+const RETENTION_CONFIGS: [&str; 3] = ["cleanup.policy", "retention.bytes", "retention.ms"];
+
+/// Fails if a copy with its source's retention has deleted a record that the source's `retention.ms`
+/// keeps. Kafka deletes whole segments, so an earlier start of the source does not show that.
+pub(crate) async fn check_deleted_records(
+    Clients { source, target }: &Clients,
+    link: &Link,
+) -> Result<()> {
+    let starts = read_starts(target, link).await?;
+    let copies = read_copies(target, link).await?;
+    let now_ms = copies.iter().map(|copy| copy.read_time_ms).max().unwrap_or(0);
+    let mut partitions = Vec::from_iter(link.iter_partitions().zip(&copies));
+    partitions.retain(|((_, id), copy)| starts.get(id) > Some(&copy.position.first_offset));
+    for partitions in partitions.chunk_by(|left, right| left.0.1.topic_id == right.0.1.topic_id) {
+        let topic = &partitions[0].0.0.source;
+        let (name, configs) = (&topic.name, &topic.configs);
+        let local_configs = select_configs(target.describe_configs(name).await?);
+        let deletes = configs.get("cleanup.policy").is_none_or(|policy| policy.contains("delete"));
+        let get_limit = |key: &str| {
+            configs.get(key)?.parse::<i64>().ok().filter(|limit| deletes && *limit >= 0)
+        };
+        if RETENTION_CONFIGS.iter().any(|key| configs.get(*key) != local_configs.get(*key))
+            || get_limit("retention.bytes").is_some()
+        {
+            continue;
+        }
+        let min_timestamp = get_limit("retention.ms").map_or(0, |ms| (now_ms - ms).max(0));
+        let queries = Vec::from_iter(partitions.iter().map(|((_, id), _)| {
+            (TopicPartition::new(name, id.partition as i32), OffsetQuery::Timestamp(min_timestamp))
+        }));
+        for (((_, id), _), retained) in partitions.iter().zip(source.list_offsets(&queries).await?)
+        {
+            ensure!(
+                !(0..starts[id]).contains(&retained.offset),
+                "the copy has deleted the offsets {} to {} of partition {} of {name}, which the source \
+                 retains: drop the topic here and link it again, or add --accept-deleted-records",
+                retained.offset,
+                starts[id] - 1,
+                id.partition
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! A link copies group offsets only behind the records of all its topics. Those that it had copied before
+//! a topic was added can pass inputs whose outputs are in that topic's first copy.
+
+use forklog_api::{BranchOptions, LinkState, LinkedPartitionId};
+use forklog_cluster::protocol::GroupOffsets;
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_core::catalog::NewFork;
+use forklog_core::fork::CopiedOffset;
+
+use crate::links::{READ_TIMEOUT, find_topic_link, read_copies};
+
+/// Refuses `forks` if one ends within the first copy of a linked topic, and one of `groups` has passed
+/// a record of an earlier topic of that link.
+pub(super) async fn check_linked_outputs(
+    cluster: &Cluster,
+    options: &BranchOptions,
+    forks: &[NewFork],
+    groups: &GroupOffsets,
+) -> Result<()> {
+    // A continuous fork receives the outputs later.
+    for fork in forks.iter().filter(|fork| !fork.prefixes.is_continuous()) {
+        let topic_id = fork.parent_id;
+        let Some(link) = find_topic_link(cluster, topic_id) else { continue };
+        let Some(topic) = link.topics.iter().find(|t| t.topic_id == topic_id) else { continue };
+        // An added topic has a higher ID.
+        let passes_input = |CopiedOffset { partition: id, offset, .. }: &CopiedOffset| {
+            id.topic_id < topic_id
+                && link.has_partition(LinkedPartitionId { topic_id: id.topic_id, partition: 0 })
+                && (forks.iter().find(|input| input.parent_id == id.topic_id))
+                    .is_some_and(|input| *offset > input.prefixes.get(id.index).start)
+        };
+        let group = groups.iter().find(|(_, offsets)| offsets.iter().any(passes_input));
+        let name = &topic.source.name;
+        let Some((group_id, _)) = group.filter(|_| !options.offsets.contains_key(name)) else {
+            continue;
+        };
+        let partitions = 0..topic.initial_partition_count;
+        let ids =
+            Vec::from_iter(partitions.map(|partition| LinkedPartitionId { topic_id, partition }));
+        let copies = read_copies(cluster, TrafficClass::Fork, &ids, READ_TIMEOUT).await;
+        for (id, copy) in ids.iter().zip(copies) {
+            let position = copy?.position;
+            // After a failover, no first copy can complete, and the operator has decided on the groups.
+            let is_pending = !position.has_first_copy && link.state != LinkState::CutOver;
+            if is_pending || fork.prefixes.get(id.partition).end < position.first_copy_end_offset {
+                return Err(RequestError::refused(format!(
+                    "{name}: the branch would end within the link's first copy of partition {}, so the group {group_id:.249} can have passed inputs whose outputs it lacks; branch after that copy is complete, or omit the group from copy_groups",
+                    id.partition
+                )));
+            }
+        }
+    }
+    Ok(())
+}
