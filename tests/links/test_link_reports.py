@@ -117,6 +117,7 @@ def test_partition_stops_by_the_new_configs_of_a_source_that_reports_no_purge(
         check_stop_after_purge(link, "compact")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_policy(
     tmp_path: Path, target: Cluster, name: str
 ) -> None:
@@ -125,8 +126,6 @@ def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_poli
         open_link(source, target, name) as link,
     ):
         check_stop_after_purge(link, "delete")
-        link.run_command("resume", "--accept-data-loss")
-        link.wait_for_partitions("state", ["following"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")

@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use forklog_api::{
-    AdminErrorKind, AdminRequest, AdminResponse, FORK_PROMOTE_ENABLE, PartitionOffsets,
-    SourceReport, execute_admin,
+    AdminErrorKind, FORK_PROMOTE_ENABLE, PartitionOffsets, SourceReport, execute_admin,
 };
 use forklog_client::{Client, ClientError, Result};
 use futures::StreamExt;
@@ -21,7 +20,6 @@ pub(crate) type HoleOffsets = BTreeMap<u32, i64>;
 pub(crate) struct TopicCompaction {
     /// `None` if no hole is from compaction.
     configs: Option<BTreeMap<String, String>>,
-    is_forklog: bool,
     /// Only a forklog source describes its partitions.
     partitions: BTreeMap<u32, PartitionOffsets>,
 }
@@ -42,8 +40,8 @@ impl TopicCompaction {
         let Some(details) = &mut report.details else { return };
         let offsets = self.find_partition(partition);
         // Release 0.4 lists no splits, so each counts as a forced recovery.
-        let split_epochs = offsets.and_then(|offsets| offsets.split_epochs.clone());
-        details.split_epochs = self.is_forklog.then(|| split_epochs.unwrap_or_default());
+        details.split_epochs =
+            offsets.map(|offsets| offsets.split_epochs.clone().unwrap_or_default());
         let origin = offsets.and_then(|offsets| offsets.copy_origin);
         details.has_transactions |= origin.is_some_and(|origin| {
             origin.link_epoch.is_some() && offset < origin.transactions.end_offset
@@ -58,13 +56,11 @@ impl TopicCompaction {
         }
         // Only forklog has holes for other reasons, such as aborts.
         let Some(offsets) = offsets else {
-            (details.is_compacted, details.has_unreported_purge) = (true, !self.is_forklog);
+            (details.is_compacted, details.has_unreported_purge) = (true, true);
             return;
         };
         details.is_compacted = offset.max(offsets.start_offset) < offsets.compaction_horizon;
         details.purged_offset = offsets.purged_offset;
-        // Release 0.4 describes neither its splits nor its purges.
-        details.has_unreported_purge = details.is_compacted && offsets.split_epochs.is_none();
         details.stable_offset = match report.tombstone_retention_ms {
             None if details.is_compacted => offsets.compaction_horizon,
             _ => details.stable_offset,
@@ -73,23 +69,6 @@ impl TopicCompaction {
             details.is_compacted = true;
             details.stable_offset = details.stable_offset.max(origin.compacted_offset);
         }
-    }
-}
-
-/// Release 0.4 describes only whole topics. While a partition has no leader, the result is empty, so
-/// each hole counts as compacted. It makes one attempt, since a later one can find that state.
-async fn describe_whole_topic(source: &Client, name: &str) -> Result<Vec<PartitionOffsets>> {
-    source.invalidate_topic_metadata(name);
-    let metadata = source.get_topic_metadata(name).await?;
-    let leaders =
-        (0..metadata.partitions.len() as i32).map(|index| metadata.get_leader(index).ok());
-    let Some(&[node_id, ..]) = leaders.collect::<Option<Vec<_>>>().as_deref() else {
-        return Ok(Vec::new());
-    };
-    let request = AdminRequest::DescribeTopic { name: name.into() };
-    match source.get_connection(node_id).await?.execute_admin(&request).await? {
-        AdminResponse::DescribeTopic(description) => Ok(description.partitions),
-        _ => Err(ClientError::MalformedResponse("it is no description of a topic".into())),
     }
 }
 
@@ -129,12 +108,11 @@ async fn read_compaction(
     if configs.is_none() && partitions.as_ref().is_none_or(|list| list.iter().any(is_compacted)) {
         configs = Some(source.describe_configs(name).await?);
     }
-    let partitions = match partitions {
-        Some(partitions) => partitions,
-        None => describe_whole_topic(source, name).await?,
-    };
+    // Release 0.4 reports no horizon, so only its configs show compaction.
+    let create_default = |&partition| PartitionOffsets { partition, ..PartitionOffsets::default() };
+    let partitions = partitions.unwrap_or_else(|| offsets.keys().map(create_default).collect());
     let partitions = partitions.into_iter().map(|offsets| (offsets.partition, offsets)).collect();
-    Ok(TopicCompaction { configs: configs.map(select_configs), is_forklog, partitions })
+    Ok(TopicCompaction { configs: configs.map(select_configs), partitions })
 }
 
 /// `topics` has the partitions to describe, by the name of their topic.
@@ -163,13 +141,15 @@ mod tests {
             ([(0, offsets.clone())].into(), 4, (true, 5)),
             ([(0, offsets)].into(), 5, (false, 9)),
         ] {
+            let is_kafka = partitions.is_empty();
             let details =
                 Some(ReadDetails { stable_offset: 9, has_holes: true, ..ReadDetails::default() });
             let mut report = SourceReport { details, ..SourceReport::default() };
-            let compaction = TopicCompaction { configs: None, is_forklog: true, partitions };
+            let compaction = TopicCompaction { configs: None, partitions };
             compaction.update_report(0, offset, &mut report);
             let details = report.details.unwrap();
             assert_eq!((details.is_compacted, details.stable_offset), expected);
+            assert_eq!(details.has_unreported_purge, is_kafka);
         }
     }
 }

@@ -11,7 +11,7 @@ lies below that. A new fork's point inside it is refused, in whichever way it wa
 
 A source that is itself a copy describes the end of its range, which its own copy takes over.
 
-**What remains.** Holes that were copied before protocol version 7, or through a cluster of release 0.4, are unknown.
+**What remains.** Holes that were copied before protocol version 7, or through a cluster of release 0.4, are unknown. So are those of a source of release 0.4 whose policy no longer compacts.
 
 **Test.** `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused`.
 

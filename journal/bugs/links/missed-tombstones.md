@@ -16,16 +16,17 @@ the lowest value since it last reached the source's end, so raising the config a
 compaction horizon before the first record. A tombstone below that horizon had already replaced its key, and one below the copy's end was copied. The partition stops if the purged
 offset exceeds both. That needs neither a clock nor a config.
 
-**Third fix.** Kafka and release 0.4 report no such offset. But a hole of Kafka, and one below the horizon of release 0.4, proves a pass. If the link has seen no policy that allows one,
-the partition stops. The holes of the first copy are exempt, since their pass can precede the link.
+**Third fix.** Kafka and release 0.4 report no such offset. But a hole of Kafka proves a pass. If the link has seen no policy that allows one,
+the partition stops. The holes of the first copy are exempt, since their pass can precede the link. No real Kafka broker was run. The same rule failed for release 0.4,
+which serves aborts as holes and reports no horizon.
 
-**What remains.** A `delete.retention.ms` that is lowered and raised again, and a policy that changes twice during the first copy. The source's fetch has the same hole for a purged tombstone and for an overwritten value, and its configs are as before.
+**What remains.** A `delete.retention.ms` that is lowered and raised again, and a policy that changes twice in release 0.4 or during the first copy. The source's fetch has the same hole for a purged tombstone and for an overwritten value, and its configs are as before.
 Two remedies were reasoned about, and not built. Stopping at each hole after any unobserved time would stop nearly every first copy, and a change can fit between two reads.
 Comparing all keys of the source and the copy after a hole would work, and reads the whole partition each time.
 
 **Tests.** `link_stops_at_a_hole_after_a_delayed_report_or_a_raised_tombstone_retention`, `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs`,
-`link_stops_only_at_a_purge_beyond_its_end_and_the_horizon_of_its_first_read`, `test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_policy`.
-Its counterpart for `delete.retention.ms` is an expected failure.
+`link_stops_only_at_a_purge_beyond_its_end_and_the_horizon_of_its_first_read`, `link_stops_at_a_hole_of_kafka_without_a_known_policy_unless_it_is_in_the_first_copy`.
+`test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_policy` and its counterpart for `delete.retention.ms` are expected failures.
 
 **Cost.** Tagged fields at protocol version 7, one read of the target every 2 s for each copier, and one DescribeConfigs for each topic of a fetch with holes. A forklog source
 also describes the topic then, and before a first copy. Not measured.

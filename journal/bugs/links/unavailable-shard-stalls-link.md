@@ -6,11 +6,10 @@
 
 **Cause.** After a fetch with holes, and before a first copy, the copier described the whole topic. That needs all its shards, and the copier waited for the retries.
 
-**Fix.** It sends `DescribePartitions` with only the partitions that it needs. Release 0.4 refuses that request. The copier then describes the whole topic, unless a partition has no leader.
-In that case each hole counts as compacted, as for a Kafka source.
+**Fix.** It sends `DescribePartitions` with only the partitions that it needs. Release 0.4 refuses that request. Its description of the whole topic has no compaction horizon, so the copier reads only its configs.
 
 **Failed attempt.** A timeout of 2 s for the description of a 0.4 source took 50 s to copy three offsets, probably because the abandoned requests blocked their connection.
 
 **Test.** `test_unavailable_shard_of_the_source_stops_only_its_own_partitions`, with both releases as the source.
 
-**Cost.** If a 0.4 source serves a hole while another partition of the topic has no leader, forks are refused in that range as for a compacted topic. Not measured.
+**Cost.** None.

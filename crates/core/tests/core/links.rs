@@ -225,6 +225,26 @@ fn link_stops_only_at_a_purge_beyond_its_end_and_the_horizon_of_its_first_read()
 }
 
 #[test]
+fn link_stops_at_a_hole_of_kafka_without_a_known_policy_unless_it_is_in_the_first_copy() {
+    for (first_end_offset, expected) in [(9, true), (1, false)] {
+        let mut shard = LinkedShard::new();
+        assert_eq!(shard.append_record(0, first_end_offset), Some(true));
+        let details = Some(ReadDetails {
+            stable_offset: 9,
+            has_holes: true,
+            is_compacted: true,
+            has_unreported_purge: true,
+            ..Default::default()
+        });
+        let step = CopyStep::Append(SourceReport { end_offset: 9, details, ..Default::default() });
+        assert_eq!(shard.apply_step(1, step.clone()), Some(expected));
+        shard.apply_step(1, CopyStep::Resume { accepts_data_loss: true });
+        shard.apply_step(1, step.clone());
+        assert_eq!(shard.apply_step(2, step), Some(true));
+    }
+}
+
+#[test]
 fn link_stops_at_a_purge_after_an_accepted_one_although_it_has_not_caught_up() {
     for (later_purged_offset, delay_ms, expected) in
         [(5, 500, true), (6, 0, false), (5, 501, false)]
