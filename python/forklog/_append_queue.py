@@ -157,6 +157,12 @@ def _list_client_queues(api: HttpApi | None) -> list[AppendQueue]:
         return [queue for key, queues in items if api in (None, key[0]) for queue in queues]
 
 
+def list_unflushed_topics(api: HttpApi, branch_name: str) -> list[str]:
+    """Returns the topics in whose forks of that branch the client can have queued records."""
+    prefix, names = f"{branch_name}:", (queue.key[1] for queue in _list_client_queues(api))
+    return [name.removeprefix(prefix) for name in names if name.startswith(prefix)]
+
+
 def wait_for_client_queues(api: HttpApi | None) -> None:
     """`api` identifies the client. `None` selects all clients. It raises no record's failure."""
     _flush_queues(_list_client_queues(api))

@@ -4,6 +4,7 @@ import os
 import threading
 import weakref
 
+from forklog._flushing_blocks import has_exit_check
 from forklog._http import HttpApi
 from forklog.errors import DeliveryError, ForklogError
 
@@ -62,9 +63,9 @@ class HandleFailures:
         with _lock:
             self._forwarded_errors.add(error)
 
-    def _count_observed_errors(self) -> int:
+    def _has_unobserved_errors(self) -> bool:
         raised_count = sum(error.__traceback__ is not None for error in self._forwarded_errors)
-        return self._observed_count + raised_count
+        return self._observed_count + raised_count < self._own_record_count
 
     def raise_failures(self, *, includes_other_handles: bool) -> None:
         with _lock:
@@ -76,6 +77,15 @@ class HandleFailures:
                     f"{_describe_failures(self._record_count, cause)}; "
                     f"every flush of this handle fails, so {first_step}open another to go on"
                 ) from cause
+
+    def defer_failures(self) -> None:
+        """Replaces `raise_failures` while an exception leaves a block. The failures that the
+        program has not received stay unreported, or are raised if the process has no exit check."""
+        with _lock:
+            if not self._has_unobserved_errors():
+                _unreported_handles.pop(self, None)
+            elif self in _unreported_handles and not has_exit_check():
+                self.raise_failures(includes_other_handles=False)
 
     def forget_dropped_log(self, *, includes_unbound: bool) -> None:
         """Later handles of the name, and `Client.close`, do not report this log's failures."""
@@ -95,9 +105,17 @@ class HandleFailures:
 def has_unobserved_failures() -> bool:
     """Whether a record has a failure that no handle, future or client has returned."""
     with _lock:
-        return any(
-            item._count_observed_errors() < item._own_record_count for item in _unreported_handles
-        )
+        return any(handle._has_unobserved_errors() for handle in _unreported_handles)
+
+
+def defer_client_failures(api: HttpApi) -> None:
+    """Like `HandleFailures.defer_failures`, for all handles of a client."""
+    with _lock:
+        for handle in list(_unreported_handles):
+            if handle._key[0] is api and not handle._has_unobserved_errors():
+                del _unreported_handles[handle]
+    if not has_exit_check():
+        raise_unreported_failures(api)
 
 
 def raise_unreported_failures(api: HttpApi | None) -> None:

@@ -21,8 +21,11 @@ def unregister_block(owner: object) -> None:
         _open_blocks.remove(block)
 
 
+def has_exit_check() -> bool:
+    """Returns whether the process's exit waits for the records, and reports their failures."""
+    return not multiprocessing.current_process().daemon
+
+
 def is_flush_guaranteed(*owners: object) -> bool:
     """Returns whether the process's exit, or a block of one of `owners`, waits for the records."""
-    return not multiprocessing.current_process().daemon or any(
-        (os.getpid(), owner) in _open_blocks for owner in owners
-    )
+    return has_exit_check() or any((os.getpid(), owner) in _open_blocks for owner in owners)

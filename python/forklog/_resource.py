@@ -1,12 +1,10 @@
 """The `with` protocol of topics, forks and branches."""
 
-import contextlib
 from abc import ABC, abstractmethod
 from types import TracebackType
 from typing import TypeVar
 
 from forklog._flushing_blocks import register_block, unregister_block
-from forklog.errors import ForklogError
 
 Self = TypeVar("Self", bound="Resource")
 
@@ -28,9 +26,9 @@ class Resource(ABC):
         traceback: TracebackType | None,
     ) -> None:
         unregister_block(self)
-        # A failure here must not hide the exception that is leaving the block.
-        with contextlib.suppress(ForklogError) if error else contextlib.nullcontext():
-            self._exit_block(has_failed=error is not None)
+        self._exit_block(has_failed=error is not None)
 
     @abstractmethod
-    def _exit_block(self, has_failed: bool) -> None: ...
+    def _exit_block(self, has_failed: bool) -> None:
+        """With `has_failed`, an exception is leaving the block. Only a record's failure that
+        nothing else would report may replace it."""

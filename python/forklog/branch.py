@@ -4,12 +4,12 @@ import contextlib
 from collections.abc import Mapping
 from typing import Any
 
-from forklog._append_queue import AppendQueue
+from forklog._append_queue import AppendQueue, list_unflushed_topics
 from forklog._http import HttpApi, build_path
 from forklog._resource import Resource
 from forklog._settings import Settings
 from forklog._values import Duration, encode_duration_ms
-from forklog.errors import NotFoundError
+from forklog.errors import ForklogError, NotFoundError
 from forklog.fork import Fork
 from forklog.topic import Topic
 
@@ -57,20 +57,32 @@ class Branch(Resource):
 
     def drop(self) -> None:
         """Drops the branch if it still exists, which revokes its credential."""
-        topics = [self.get_topic(name) for name in list(self._queues)]
+        topics = self._open_used_topics()
         for topic in topics:
             topic._discard_records()
         self._api.close()
+        is_dropped = False
         with contextlib.suppress(NotFoundError):
             self._owner_api.send_request(
                 "DELETE", build_path("branches", self.name), expected_id=self._id
             )
+            is_dropped = True
         for topic in topics:
-            topic._stop_appender()
+            # Only then is it known that the owner's handles denoted this branch, not a newer one.
+            topic._stop_appender(includes_unbound=is_dropped)
+
+    def _open_used_topics(self) -> list[Topic]:
+        """Includes the forks for which only the owner's handles have queued records."""
+        names = [*self._queues, *list_unflushed_topics(self._owner_api, self.name)]
+        return [self.get_topic(name) for name in dict.fromkeys(names)]
 
     def _exit_block(self, has_failed: bool) -> None:
+        if has_failed:
+            with contextlib.suppress(ForklogError):
+                self.drop()
+            return
         try:
-            for name in () if has_failed else list(self._queues):
-                self.get_topic(name).flush()
+            for topic in self._open_used_topics():
+                topic.flush()
         finally:
             self.drop()

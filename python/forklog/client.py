@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from forklog._append_queue import wait_for_client_queues
-from forklog._failures import raise_unreported_failures
+from forklog._failures import defer_client_failures, raise_unreported_failures
 from forklog._flushing_blocks import register_block, unregister_block
 from forklog._http import MAX_ANALYSIS_TIME_S, HttpApi
 from forklog._settings import Settings, build_kafka_config
@@ -23,7 +23,7 @@ from forklog._values import (
     encode_time,
 )
 from forklog.branch import Branch
-from forklog.errors import ForklogError, InvalidArgumentError
+from forklog.errors import InvalidArgumentError
 from forklog.fork import Fork, generate_name
 from forklog.models import ForkMode, ForkSummary, QueryResult
 from forklog.topic import Topic
@@ -71,9 +71,12 @@ class Client:
 
     def __exit__(self, error_type: object, *_: object) -> None:
         unregister_block(self._api)
-        # A failure here must not hide the exception that is leaving the block.
-        with contextlib.suppress(ForklogError) if error_type else contextlib.nullcontext():
+        if error_type is None:
             self.close()
+        else:
+            with contextlib.closing(self._api):
+                wait_for_client_queues(self._api)
+                defer_client_failures(self._api)
 
     def close(self) -> None:
         """Flushes every handle, and closes the idle connections. It drops no fork."""

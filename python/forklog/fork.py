@@ -13,7 +13,7 @@ from forklog._values import (
     decode_model,
     encode_duration_ms,
 )
-from forklog.errors import NotFoundError, PermissionDeniedError, PromotionError
+from forklog.errors import ForklogError, NotFoundError, PermissionDeniedError, PromotionError
 from forklog.models import ConflictCheck, ContentDiff, ForkDiff, ForkSummary, PromotionReport
 from forklog.topic import Topic
 
@@ -131,7 +131,9 @@ class Fork(Topic):
         With `recursive`, all descendants are dropped with it, atomically. A missing fork then
         raises `NotFoundError`, since its descendants can remain.
         """
-        self._discard_records()
+        # Without an ID, the name can be a topic's, whose records must survive the refusal.
+        if self._id is not None:
+            self._discard_records()
         try:
             if recursive:
                 with self._queue.discard_descendant_records():
@@ -161,9 +163,14 @@ class Fork(Topic):
         )
 
     def _exit_block(self, has_failed: bool) -> None:
+        if has_failed:
+            try:
+                self.drop()
+            except ForklogError:
+                super()._exit_block(has_failed)
+            return
         try:
             # Nothing will read these records, but their failure would otherwise go unnoticed.
-            if not has_failed:
-                self.flush()
+            self.flush()
         finally:
             self.drop()

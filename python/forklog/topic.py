@@ -295,4 +295,8 @@ class Topic(Resource):
         return self.name if branch_name == own_branch_name else f"{own_branch_name}:{self.name}"
 
     def _exit_block(self, has_failed: bool) -> None:
-        self.flush()
+        if has_failed:
+            self._queue.flush_log()
+            self._failures.defer_failures()
+        else:
+            self.flush()

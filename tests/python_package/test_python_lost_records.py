@@ -42,6 +42,10 @@ def test_query_leaves_a_failure_to_flush_and_close(cluster: Cluster, topic: str)
         ("with contextlib.suppress(forklog.DeliveryError): append(); topic.flush()", 0),
         ("append().exception(); append()", 120),
         ("append(); sys.stderr.close()", 120),
+        ("with client: append(); sys.exit(0)", 120),
+        ("with topic: append(); sys.exit(0)", 120),
+        ("with contextlib.suppress(ZeroDivisionError), client, topic: append(); 1 / 0", 120),
+        ("with contextlib.suppress(forklog.DeliveryError), client: append().result()", 0),
         ("asyncio.run(wait_for_record())", 120),
         ("with contextlib.suppress(forklog.DeliveryError): asyncio.run(await_record())", 0),
         ("futures.wait([f := append()]); futures.wait([f], None, futures.FIRST_EXCEPTION)", 120),
@@ -62,7 +66,8 @@ from concurrent import futures
 output = open({str(path)!r}, "w")
 atexit.register(output.write, "cleaned up")
 import forklog
-topic = forklog.Client({cluster.bootstrap_servers!r}, client_id="service").get_topic({topic!r})
+client = forklog.Client({cluster.bootstrap_servers!r}, client_id="service")
+topic = client.get_topic({topic!r})
 append = functools.partial(topic.append_record, "refused", timestamp_ms={REFUSED_TIMESTAMP_MS})
 async def wait_for_record(): await asyncio.wait([asyncio.wrap_future(append())])
 async def await_record(): await asyncio.wrap_future(append())
@@ -88,6 +93,16 @@ async def await_record(): await asyncio.wrap_future(append())
         ("fork", "with client: assert not append().done()", ["queued"]),
         ("fork", "with topic: pass\n    append()", ["queued"]),
         ("fork", f"append(timestamp_ms={REFUSED_TIMESTAMP_MS})", []),
+        ("fork", "with suppress(ZeroDivisionError), topic: append(); 1 / 0", ["queued"]),
+        *[
+            (
+                "fork",
+                f"with suppress(ZeroDivisionError), {owner}: "
+                f"append(timestamp_ms={REFUSED_TIMESTAMP_MS}); 1 / 0",
+                [],
+            )
+            for owner in ("topic", "client")
+        ],
     ],
 )
 def test_pool_delivers_or_reports_the_records_of_its_tasks(
@@ -104,6 +119,7 @@ def test_pool_delivers_or_reports_the_records_of_its_tasks(
     path.write_text(f"""
 import forklog, functools, multiprocessing.util, signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 client = forklog.Client(
     {cluster.bootstrap_servers!r}, client_id="service", kafka_config={{"linger.ms": 20_000}}
 )
@@ -216,9 +232,37 @@ def test_refused_drop_keeps_the_failures_of_its_fork(
         timeout_s=3,
         kafka_config={"linger.ms": 60_000, "message.timeout.ms": 120_000},
     )
-    handle = client.get_fork(fork)
+    fork_id = api.fetch_json("GET", f"/v1/forks/{fork}")["id"]
+    handle = forklog.Fork(client._settings, client._api, fork, fork_id)
     handle.append_record("queued")
     with pytest.raises(forklog.UnavailableError):
         handle.drop()
     with pytest.raises(forklog.DeliveryError):
+        client.close()
+
+
+def test_refused_drop_of_a_topic_keeps_its_queued_records(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    config = {"linger.ms": 20_000}
+    with forklog.Client(cluster.bootstrap_servers, client_id="app", kafka_config=config) as client:
+        client.get_topic(topic).append_record("queued")
+        with pytest.raises(forklog.InvalidArgumentError, match="not a fork"):
+            client.get_fork(topic).drop()
+    assert api.read_values(topic) == ["queued"]
+
+
+def test_exception_in_a_block_defers_only_the_failures_that_were_not_received(
+    cluster: Cluster, topic: str
+) -> None:
+    client = forklog.Client(cluster.bootstrap_servers, client_id="service")
+    with pytest.raises(forklog.DeliveryError), client.get_topic(topic) as handle:
+        handle.append_record("refused", timestamp_ms=REFUSED_TIMESTAMP_MS).result()
+    client.get_topic(topic).flush()
+    with pytest.raises(KeyError), client.get_topic(topic) as handle:
+        handle.append_record("refused", timestamp_ms=REFUSED_TIMESTAMP_MS)
+        raise KeyError
+    with pytest.raises(forklog.DeliveryError):
+        client.get_topic(topic).flush()
+    with pytest.raises(forklog.DeliveryError, match="1 records"):
         client.close()

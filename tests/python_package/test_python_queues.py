@@ -44,6 +44,21 @@ def test_branch_and_its_owner_read_the_records_that_the_other_has_queued(
     assert [record.value for record in confluent.read_topic(name)] == [b"first", b"second"]
 
 
+@pytest.mark.parametrize("has_block", [False, True])
+def test_end_of_a_branch_leaves_no_record_in_the_queues_of_its_owner(
+    client: forklog.Client, topic: str, has_block: bool
+) -> None:
+    branch = client.branch([topic])
+    future = branch.get_fork(topic).append_record("queued")
+    if has_block:
+        with branch:
+            pass
+    else:
+        branch.drop()
+    assert future.done() and (future.exception() is None) == has_block
+    client.close()
+
+
 def test_drop_of_a_stale_branch_keeps_the_records_of_a_newer_one(
     client: forklog.Client, topic: str
 ) -> None:
