@@ -1,6 +1,7 @@
 """The diff by content."""
 
 import forklog
+import pytest
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster
@@ -87,6 +88,28 @@ def test_refuses_offsets_that_the_parent_has_compacted(
     api.create_fork(f"{fork}-later", name)
     api.append_records(f"{fork}-later", create_records("c=1"))
     assert get_counts(api, f"{fork}-later") == [0, 0, 1, 0]
+
+
+@pytest.mark.parametrize("parent_mode", [None, "severed", "continuous"])
+def test_compares_a_transaction_that_the_fork_point_cuts(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str, parent_mode: str | None
+) -> None:
+    api.append_values(topic, ["earlier"] * 3)
+    parent = f"{fork}-parent" if parent_mode else topic
+    if parent_mode:
+        api.create_fork(parent, topic, mode=parent_mode)
+        api.append_values(topic, ["earlier"])
+    producer = start_producer(cluster, fork)
+    write_value(producer, parent, b"cut")
+    api.append_values(parent, ["shared"] * 5000)
+    api.create_fork(fork, parent)
+    assert get_counts(api, fork) == [0, 0, 0, 0]
+    producer.commit_transaction(TIMEOUT_S)
+    wait_until(lambda: get_counts(api, fork) == [0, 0, 0, 1], "the transaction's marker")
+    api.create_fork(f"{fork}-child", fork)
+    assert get_counts(api, f"{fork}-child") == [0, 0, 0, 0]
+    api.append_values(fork, ["cut"])
+    assert get_counts(api, fork) == [1, 0, 0, 0]
 
 
 def test_skips_the_open_own_transaction_of_a_continuous_fork(

@@ -14,7 +14,7 @@ use forklog_logs::Target;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::run_within_limits;
-use super::unmatched::{Difference, Position, Summary, UnmatchedRecords};
+use super::unmatched::{Difference, Position, Summary, UnmatchedRecords, subtract_digests};
 use crate::forks::resolve_fork;
 use crate::records::{
     Divergence, MAX_SCAN_BYTES, PartitionCut, TargetReader, check_range, find_divergence,
@@ -33,6 +33,8 @@ struct ComparedRanges {
     partition: u32,
     fork: Range<i64>,
     parent: Range<i64>,
+    /// It precedes both, and the sides differ there only in the transactions that the fork point cuts.
+    shared: Range<i64>,
 }
 
 #[derive(Clone, Copy)]
@@ -103,18 +105,20 @@ impl Sides<'_> {
             let edits = descriptor.find_own_edits(partition);
             let offset = edits.map_or(fork_offset, |edits| edits.first_offset);
             let parent = parent.unwrap_or(offset..offset);
+            let shared = divergence.cut_offset.unwrap_or(offset).min(offset)..offset;
             for (problem, end) in
                 [("no longer has", parent.start), ("has compacted", parent_horizon)]
             {
-                if end > offset {
+                if end > shared.start {
                     return Err(RequestError::refused(format!(
-                        "the parent {problem} its offsets {offset} to {} of partition {partition}, so the contents cannot be compared",
+                        "the parent {problem} its offsets {} to {} of partition {partition}, so the contents cannot be compared",
+                        shared.start,
                         end - 1
                     )));
                 }
             }
             let (fork, parent) = (offset..fork_end, offset..parent_end.unwrap_or(offset));
-            ranges.push(ComparedRanges { partition, fork, parent });
+            ranges.push(ComparedRanges { partition, fork, parent, shared });
             for (cuts, added) in cuts.iter_mut().zip([divergence.fork_cuts, divergence.parent_cuts])
             {
                 cuts.extend(added.into_iter().map(|cut| (partition, cut)));
@@ -123,12 +127,35 @@ impl Sides<'_> {
         Ok((ranges, cuts))
     }
 
+    /// Adds the parent's records in `offsets` that the fork has aborted. The others are not counted.
+    async fn add_cut_records(
+        self,
+        unmatched: &Mutex<UnmatchedRecords>,
+        partition: u32,
+        mut offsets: Range<i64>,
+    ) -> Result<()> {
+        let (filter, reducer) = (&Filter::ALL, &Reducer::Digests);
+        while !offsets.is_empty() {
+            let page = self.parent.reduce_page(partition, offsets.clone(), filter, reducer).await?;
+            let mut digests = page.output.to_vec();
+            while offsets.start < page.next_offset {
+                let page_offsets = offsets.start..page.next_offset;
+                let kept = self.fork.reduce_page(partition, page_offsets, filter, reducer).await?;
+                digests = subtract_digests(&digests, &kept.output);
+                offsets.start = kept.next_offset;
+            }
+            unmatched.lock().expect("no holder panics").add_digests(false, partition, &digests)?;
+        }
+        Ok(())
+    }
+
     /// Both sides advance together, so few records are unmatched while they agree.
     async fn compare_partition(
         self,
         unmatched: &Mutex<UnmatchedRecords>,
-        ComparedRanges { partition, mut fork, mut parent }: ComparedRanges,
+        ComparedRanges { partition, mut fork, mut parent, shared }: ComparedRanges,
     ) -> Result<()> {
+        self.add_cut_records(unmatched, partition, shared).await?;
         while !(fork.is_empty() && parent.is_empty()) {
             futures::try_join!(
                 add_page(unmatched, (self.fork, true), partition, &mut fork),

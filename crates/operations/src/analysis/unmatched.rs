@@ -40,6 +40,13 @@ impl DigestWriter {
     }
 }
 
+/// Returns those of `digests` that `others` lacks. Both are from a [`DigestWriter`] of one partition.
+pub(super) fn subtract_digests(digests: &[u8], others: &[u8]) -> Vec<u8> {
+    let others = BTreeSet::from_iter(others.as_chunks::<DIGEST_BYTES>().0);
+    let digests = digests.as_chunks::<DIGEST_BYTES>().0.iter();
+    digests.filter(|digest| !others.contains(digest)).flatten().copied().collect()
+}
+
 /// A partition and an offset.
 pub(super) type Position = (u32, i64);
 

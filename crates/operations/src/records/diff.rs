@@ -126,6 +126,9 @@ pub(crate) struct Divergence {
     /// The transactions to skip in each side. One that both have can end between the two queries.
     pub fork_cuts: Vec<TransactionCut>,
     pub parent_cuts: Vec<TransactionCut>,
+    /// No higher than the first record of a transaction that the fork point cuts, and that the
+    /// parent can have committed since.
+    pub cut_offset: Option<i64>,
 }
 
 pub(crate) async fn find_divergence(
@@ -160,8 +163,13 @@ pub(crate) async fn find_divergence(
         let parent_cuts = parent.map_or(&[][..], |parent| &parent.cuts);
         let has_parent_grown = parent.is_some_and(|parent| parent.end < inherited_end);
         let later_cuts = if has_parent_grown { &contents.cuts[..] } else { &[] };
+        let ended_cuts = prefix.cuts.iter().filter(|cut| !parent_cuts.contains(cut));
+        // A cut has its log's own offset, which can be far below that in a parent with merges.
+        let merged_start = parent.filter(|parent| parent.has_merged_records()).map(|p| p.start);
+        let lowest_offset = contents.start.max(merged_start.unwrap_or(0));
         Divergence {
             partition,
+            cut_offset: ended_cuts.map(|cut| cut.first_offset.max(lowest_offset)).min(),
             fork_cuts: [&contents.cuts, parent_cuts].concat(),
             parent_cuts: [parent_cuts, later_cuts].concat(),
             fork_offset: prefix.end,
