@@ -1,5 +1,6 @@
 """A read has every record that it should, or says that it does not."""
 
+import http.client
 import json
 import subprocess
 import threading
@@ -108,6 +109,33 @@ def test_readers_fail_after_compaction_has_passed_their_end(
         cursor = response.parse_json()["next_cursor"]
         assert cursor, "the search has ended without the key"
     assert b"was compacted beyond" in response.body
+
+
+def test_stream_fails_if_compaction_passes_its_requested_end(
+    cluster: Cluster, api: HttpClient, name: str
+) -> None:
+    """The values exceed the buffers of a socket, so the stream waits for the test."""
+    cluster.create_topic(name, 1, *COMPACTION_CONFIGS)
+    for index in range(40):
+        api.append_records(name, [{"key": str(index), "value": create_random_value(500_000)}])
+    api.append_records(name, [{"key": "target", "value": "first"}])
+    producer, path = start_producer(cluster, name), get_records_path(name)
+    producer.begin_transaction()
+    producer.produce(name, "later", "target")
+    assert producer.flush(TIMEOUT_S) == 0
+
+    def is_replaced() -> bool:
+        return "first" not in list_values(api.fetch_json("GET", path, offset=40))
+
+    with api.open_response("GET", f"{path}/stream", end_offset=41) as stream:
+        stream.readline()
+        producer.commit_transaction(TIMEOUT_S)
+        wait_until(is_replaced, "the removal of the first value")
+        with pytest.raises(http.client.IncompleteRead) as failure:
+            stream.read()
+    assert b"was compacted beyond" in failure.value.partial[-1000:]
+    with api.open_response("GET", f"{path}/stream", offset=39, end_offset=41) as stream:
+        assert len(stream.read().splitlines()) == 1
 
 
 def test_untouched_continuous_fork_equals_its_growing_parent(

@@ -122,8 +122,8 @@ pub(super) fn create_limits(
 struct PageReader {
     caller: Caller,
     request: ReadRequest,
-    /// Whether the request ends at the partition's end at the time of the first page.
-    reads_to_end: bool,
+    /// Whether the stream has an end that compaction had not passed at the time of the first page.
+    checks_compaction: bool,
     is_following: bool,
 }
 
@@ -132,7 +132,7 @@ impl PageReader {
         if !request.is_low_priority && request.filter == RecordFilter::default() {
             caller.select_class(&request.name);
         }
-        Self { caller: caller.clone(), request, reads_to_end: false, is_following: true }
+        Self { caller: caller.clone(), request, checks_compaction: false, is_following: true }
     }
 
     /// Waits for a record until `deadline`, without holding memory for it.
@@ -188,11 +188,11 @@ impl PageReader {
         }
     }
 
-    /// Returns `None` after the last page. A stream to the partition's end fails unless it has all
-    /// records, and each key of a compacted topic.
+    /// Returns `None` after the last page. A stream with an end fails unless it has all records,
+    /// or if compaction passes that end meanwhile.
     async fn read_next_page(&mut self) -> Result<Option<(RecordPage, Reservation)>, AdminError> {
         let is_done = self.is_done();
-        if is_done && !self.reads_to_end {
+        if is_done && !self.checks_compaction {
             return Ok(None);
         }
         self.request.needs_bounds = is_done;
@@ -321,7 +321,8 @@ pub(super) async fn stream_records(
         if let Some(bounds) = &page.bounds {
             let end_offset = reader.request.end_offset.unwrap_or(i64::MAX).min(bounds.end_offset);
             reader.request.end_offset = Some(end_offset);
-            (reader.reads_to_end, reader.is_following) = (end_offset == bounds.end_offset, false);
+            reader.checks_compaction = bounds.compaction_horizon <= end_offset;
+            reader.is_following = false;
         }
         ApiResult::Ok((encode_lines((page, reservation)), reader))
     });
