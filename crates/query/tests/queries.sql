@@ -69,3 +69,10 @@ SELECT instr(value, 'L1'), instr(offset, 1), instr(x'0102', x'02'), replace(key,
 SELECT ltrim(key, 'k1'), rtrim(value, ']}'), trim(offset, 1), unhex('41-42', '-'), instr(key, NULL) FROM a WHERE key LIKE 'K1%' OR value GLOB '*L2*'
 SELECT json_array(json_patch(value, '{"lane":null}')), json(jsonb_patch(value, '{"n":1}')) FROM a WHERE key NOT LIKE 'k!_%' ESCAPE '!'
 SELECT partition, sum(offset ORDER BY key), count(), max(key) FILTER (WHERE value ->> 'weight' > 3), sum(1) FROM a GROUP BY 1
+SELECT "count(*)" FROM (SELECT count(*) FROM a)
+SELECT * FROM (SELECT key, count(*), max(offset) FROM a GROUP BY key) WHERE "COUNT(*)" > 2 AND [max(offset)] > 1
+WITH x AS (SELECT value->>'lane', offset+1 FROM a UNION SELECT key, 0 FROM b) SELECT "value->>'lane'", sum(`offset+1`) FROM x GROUP BY 1
+SELECT * FROM (SELECT upper(key), count(*) FROM a GROUP BY 1) JOIN (SELECT upper(key), max(offset) FROM b GROUP BY 1) USING ("upper(key)")
+SELECT (SELECT count(*) FROM b WHERE offset < "count(*)") FROM (SELECT count(*) FROM a GROUP BY key)
+SELECT "key = 'k 1'" FROM (SELECT key = 'k1', key = 'k 1' FROM a)
+WITH x AS MATERIALIZED (SELECT * FROM a ORDER BY timestamp LIMIT 5), y AS NOT MATERIALIZED (SELECT key FROM b) SELECT count(*) FROM x JOIN y USING (key)

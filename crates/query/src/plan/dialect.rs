@@ -145,6 +145,10 @@ impl Dialect for ExactDialect {
         BASE.is_table_factor(keyword, parser)
     }
 
+    fn supports_cte_materialization(&self) -> bool {
+        true
+    }
+
     delegate_flags! {
         supports_aggregate_order_by_with_empty_args
         supports_bitwise_shift_operators

@@ -1,6 +1,7 @@
 //! Splits a query into fragments, each of which reads one log, and a final statement.
 
 mod bounds;
+mod column_names;
 mod dialect;
 mod expressions;
 mod lowering;

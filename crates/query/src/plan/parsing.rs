@@ -13,6 +13,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
+use super::column_names::ColumnNamer;
 use super::dialect::ExactDialect;
 use super::expressions::{get_function_name, parse_template};
 use super::{COLUMNS, GENERATED_PREFIX, format_record_table};
@@ -329,6 +330,7 @@ pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQu
     let has_natural_join = tokens
         .iter()
         .any(|t| matches!(&t.token, Token::Word(word) if word.keyword == Keyword::NATURAL));
+    let mut column_namer = ColumnNamer::new(&tokens);
     let statements =
         Parser::new(&ExactDialect).with_tokens_with_locations(tokens).parse_statements();
     let statements =
@@ -356,6 +358,7 @@ pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQu
     // A guard repeats its operand, so nested guards grow exponentially.
     let mut count = count_expressions(&query);
     check_expression_count(count)?;
+    let _ = sqlparser::ast::VisitMut::visit(&mut query, &mut column_namer);
     let result = visit_expressions_mut(&mut query, |expression| {
         if let Expr::Value(literal) = expression
             && let (Value::Boolean(value), true) = (&literal.value, has_boolean_alias)
