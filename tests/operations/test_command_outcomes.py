@@ -173,6 +173,73 @@ def test_until_end_continues_after_deleted_records_and_fails(
     assert "the output is incomplete" in errors
 
 
+def test_group_reports_once_that_all_its_unread_records_are_deleted(
+    cluster: Cluster, api: HttpClient, start: StartCommand, topic: str
+) -> None:
+    api.append_values(topic, ["read", "unread"])
+    command = f"consume {topic} --group {topic} --until-end"
+    assert finish_command(start(f"{command} --count 1"))[:2] == (0, "read\n")
+    cluster.run_command("topic", "delete-records", topic, "--before=0:2")
+    status, _, errors = finish_command(start(command))
+    assert status == 1 and "the output is incomplete" in errors
+    assert finish_command(start(command)) == (0, "", "")
+
+
+@pytest.mark.parametrize("is_trimmed", [False, True])
+def test_group_fails_after_a_recreation_only_if_it_misses_records_of_the_new_topic(
+    cluster: Cluster, api: HttpClient, start: StartCommand, name: str, is_trimmed: bool
+) -> None:
+    cluster.create_topic(name, 2)
+    api.append_values(name, ["old"])
+    process = start(f"consume {name} --group {name}", bufsize=0)
+    assert process.stdout and process.stdout.readline() == b"old\n"
+    process.send_signal(signal.SIGSTOP)
+    cluster.run_command("topic", "drop", name)
+    cluster.create_topic(name, 2)
+    end_offset = api.append_records(name, [{"value": "new"}])["base_offset"] + 1
+    process.send_signal(signal.SIGCONT)
+    assert process.stdout.readline() == b"new\n"
+
+    def is_committed() -> bool:
+        offsets = cluster.run_command("group", "describe", name)["offsets"]
+        return any(entry["committed_offset"] == end_offset for entry in offsets)
+
+    if is_trimmed:
+        wait_until(is_committed, "the commit")
+        process.send_signal(signal.SIGSTOP)
+        # A pending fetch returns the first of them.
+        api.append_values(name, ["fetched"])
+        append_large_records(api, name)
+        offset = api.append_records(name, [{"value": "last"}])["base_offset"]
+        cluster.run_command("topic", "delete-records", name, f"--before=0:{offset}")
+        process.send_signal(signal.SIGCONT)
+        assert b"last\n" in iter(process.stdout.readline, b"")
+    process.terminate()
+    status, _, errors = finish_command(process)
+    assert (status, "the output is incomplete" in errors) == (is_trimmed, is_trimmed), errors
+
+
+def test_group_ends_in_a_recreated_topic_without_records(
+    cluster: Cluster, api: HttpClient, start: StartCommand, topic: str
+) -> None:
+    api.append_values(topic, ["old"])
+    command = f"consume {topic} --group {topic} --until-end"
+    assert finish_command(start(command))[:2] == (0, "old\n")
+    cluster.run_command("topic", "drop", topic)
+    cluster.create_topic(topic, 1)
+    assert finish_command(start(command)) == (0, "", "")
+
+
+def test_json_has_all_text_as_strings(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    api.append_values(fork, [value := "\x01" * 4000])
+    assert cluster.run_command("consume", fork, "--until-end")["value"] == value
+    [difference] = cluster.run_command("fork", "diff", fork, "--content")["differences"]
+    assert difference["fork"]["value"] == value
+
+
 def test_evicted_member_does_not_undo_a_reset(
     cluster: Cluster, api: HttpClient, raw: RawClient, start: StartCommand, topic: str
 ) -> None:

@@ -1,6 +1,7 @@
 //! Records as the HTTP API, MCP and the administration requests carry them.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::fmt;
 
 use base64::display::Base64Display;
@@ -57,6 +58,19 @@ impl std::ops::Deref for Blob {
     }
 }
 
+thread_local! {
+    static ALLOWS_LONG_ESCAPES: Cell<bool> = const { Cell::new(false) };
+}
+
+/// While `serialize` runs, every [`Blob`] that is UTF-8 is a string. It suits a client, whose output
+/// counts against no node's memory.
+pub fn allow_long_escapes<T>(serialize: impl FnOnce() -> T) -> T {
+    let was_allowed = ALLOWS_LONG_ESCAPES.replace(true);
+    let result = serialize();
+    ALLOWS_LONG_ESCAPES.set(was_allowed);
+    result
+}
+
 /// Whether the escapes of the form `\u0000` would add more than Base64 does, and over 16 KiB.
 fn has_long_escapes(bytes: &[u8]) -> bool {
     let is_escaped = |byte: &&u8| matches!(byte, 0..=7 | 11 | 14..=31);
@@ -69,7 +83,7 @@ impl Serialize for Blob {
             return serializer.serialize_bytes(self);
         }
         if let Ok(text) = str::from_utf8(self)
-            && !has_long_escapes(self)
+            && (ALLOWS_LONG_ESCAPES.get() || !has_long_escapes(self))
         {
             return serializer.serialize_str(text);
         }

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, BufWriter, Stdout, Write};
 
+use forklog_api::allow_long_escapes;
 use serde::Serialize;
 
 /// The reader of standard output has exited, as `head` does. A command that only streams data ends
@@ -40,7 +41,10 @@ impl Output {
         value: &impl Serialize,
         format_text: impl FnOnce() -> String,
     ) -> anyhow::Result<()> {
-        let text = if self.is_json { serde_json::to_string(value)? } else { format_text() };
+        let text = match self.is_json {
+            true => allow_long_escapes(|| serde_json::to_string(value))?,
+            false => format_text(),
+        };
         self.print_line(text.trim_end())
     }
 

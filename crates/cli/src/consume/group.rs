@@ -15,9 +15,9 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::printer::RecordPrinter;
-use super::{ConsumeArguments, create_progress_error, is_end_of_stopped_fork};
+use super::{ConsumeArguments, create_progress_error, fetch_log_id, is_end_of_stopped_fork};
 use crate::output::OutputClosed;
-use crate::partitions::METADATA_INTERVAL;
+use crate::partitions::{METADATA_INTERVAL, OffsetResolver};
 
 const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
 /// The time after a signal for committing and leaving the group.
@@ -86,13 +86,17 @@ async fn print_group_records(
     let mut end_timer = interval(COMMIT_INTERVAL);
     end_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut progress_time, mut assignment_count) = (Instant::now(), 0);
+    // The ID of the log in which each partition was last reset. The others are in `topic`.
+    let mut reset_log_ids = BTreeMap::new();
     while !printer.is_complete() {
         let records = tokio::select! {
             records = consumer.receive() => Some(records),
-            _ = end_timer.tick(), if end_ranges.is_some() => None,
+            // It also notices an assignment that has no records.
+            _ = end_timer.tick() => None,
         };
         let positions = match records {
             Some(_) => BTreeMap::new(),
+            None if end_ranges.is_none() => BTreeMap::new(),
             None => timeout(join_timeout, consumer.wait_for_assignment()).await.with_context(
                 || format!("the group assigned no partitions within {join_timeout:?}"),
             )??,
@@ -108,12 +112,13 @@ async fn print_group_records(
             // A partition without a position has failed, and the next `receive` says why.
             Some(ranges) => {
                 positions.len() == consumer.get_assigned_partitions().len()
-                    && is_at_end(&positions, ranges)
+                    && is_at_end(client, &topic.name, &positions, ranges).await?
                     && !has_position_above_end(client, &positions, ranges).await?
             }
             None => false,
         };
         match records {
+            None if end_ranges.is_none() => {}
             None if is_finished => break,
             None if client.is_receiving_records()
                 && progress_time.elapsed() >= progress_timeout =>
@@ -125,7 +130,22 @@ async fn print_group_records(
                 create_progress_error(progress_timeout)
             ),
             Some(Err(error)) if error.error.get_code() == Some(ResponseError::OffsetOutOfRange) => {
-                printer.record_skip(&error);
+                // With `--until-end`, the dropped log's records are a part of the expected output.
+                let current_id = match end_ranges {
+                    None => fetch_log_id(client, &topic.name).await,
+                    Some(_) => None,
+                };
+                let is_recreated = current_id.is_some_and(|id| {
+                    let reset_id = reset_log_ids.insert(error.partition.clone(), id);
+                    reset_id.unwrap_or(topic.topic_id.as_u64_pair().1) != id
+                });
+                if is_recreated {
+                    tracing::warn!("{error}; continuing at the new log's start");
+                } else {
+                    printer.record_skip(&error);
+                }
+                // The committed offset can now go back, or belong to another log.
+                printer.next_offsets.retain(|key, _| Some(key) != error.partition.as_ref());
             }
             Some(Err(error)) if end_ranges.is_some() && is_end_of_stopped_fork(&error) => {}
             Some(records) => {
@@ -144,12 +164,13 @@ async fn print_group_records(
         {
             tracing::warn!("{} was dropped and created again", topic.name);
             topic = current;
+            reset_log_ids.clear();
         }
     }
     Ok(())
 }
 
-/// Whether a position is above the present end of a partition that has records. Its next fetch fails.
+/// Whether a position is above the present end of its partition. Its next fetch fails.
 async fn has_position_above_end(
     client: &Client,
     positions: &BTreeMap<TopicPartition, i64>,
@@ -157,7 +178,7 @@ async fn has_position_above_end(
 ) -> anyhow::Result<bool> {
     let is_suspect = |(partition, position): &(&TopicPartition, &i64)| {
         let range = ranges.get(&(partition.partition as u32));
-        range.is_some_and(|range| !range.is_empty() && **position > range.end)
+        range.is_some_and(|range| **position > range.end)
     };
     let (queries, positions): (Vec<_>, Vec<i64>) = (positions.iter().filter(is_suspect))
         .map(|(partition, position)| ((partition.clone(), OffsetQuery::Latest), *position))
@@ -166,14 +187,27 @@ async fn has_position_above_end(
     Ok(positions.into_iter().zip(ends).any(|(position, end)| position > end.offset))
 }
 
-fn is_at_end(
+async fn is_at_end(
+    client: &Client,
+    name: &str,
     positions: &BTreeMap<TopicPartition, i64>,
     ranges: &BTreeMap<u32, Range<i64>>,
-) -> bool {
-    positions.iter().all(|(partition, position)| {
-        let range = ranges.get(&(partition.partition as u32));
-        range.is_none_or(|range| range.is_empty() || *position >= range.end)
-    })
+) -> anyhow::Result<bool> {
+    let entries = positions.iter().filter_map(|(partition, position)| {
+        ranges.get(&(partition.partition as u32)).map(|range| (*position, range))
+    });
+    let unfinished = Vec::from_iter(entries.filter(|(position, range)| *position < range.end));
+    if unfinished.iter().any(|(_, range)| !range.is_empty()) {
+        return Ok(false);
+    }
+    // Unless the topic is recreated and has had no record, the next fetch reports deleted ones.
+    let mut resolver = OffsetResolver::new(client, name);
+    for (position, range) in unfinished {
+        if resolver.find_read_offset(position, range).await? < range.end {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Only a member commits: after an eviction, the offsets belong to a reset or to other members.

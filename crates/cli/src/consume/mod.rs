@@ -206,12 +206,15 @@ async fn check_same_log(
     error: &ConsumerError,
 ) -> anyhow::Result<()> {
     ensure!(error.error.get_code() == Some(ResponseError::OffsetOutOfRange), error.clone());
-    // Unlike Metadata, a description is confirmed.
-    let description = execute_admin!(client, DescribeTopic { name: topic.name.clone() });
-    let is_same_log =
-        description.is_ok_and(|current| current.topic_id == topic.topic_id.as_u64_pair().1);
-    ensure!(is_same_log, error.clone());
+    let current_id = fetch_log_id(client, &topic.name).await;
+    ensure!(current_id == Some(topic.topic_id.as_u64_pair().1), error.clone());
     Ok(())
+}
+
+/// Unlike Metadata, the result is confirmed. It is `None` after any error.
+async fn fetch_log_id(client: &Client, name: &str) -> Option<u64> {
+    let description = execute_admin!(client, DescribeTopic { name: name.into() });
+    description.ok().map(|description| description.topic_id)
 }
 
 /// `None` if a partition starts at a time.

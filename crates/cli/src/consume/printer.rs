@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use anyhow::ensure;
-use forklog_api::Blob;
+use forklog_api::{Blob, allow_long_escapes};
 use forklog_client::{ConsumerError, FetchedRecords, Record, TopicPartition};
 use serde::Serialize;
 
@@ -121,6 +121,6 @@ fn write_json(writer: &mut dyn Write, partition: i32, record: Record) -> io::Res
         value: record.value.map(Into::into),
         headers: headers.collect(),
     };
-    serde_json::to_writer(&mut *writer, &record)?;
+    allow_long_escapes(|| serde_json::to_writer(&mut *writer, &record))?;
     writer.write_all(b"\n")
 }

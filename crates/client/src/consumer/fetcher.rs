@@ -139,7 +139,10 @@ impl Fetcher {
         }
     }
 
-    fn add_cursor(&mut self, cursor: Cursor, offset: i64) {
+    fn add_cursor(&mut self, mut cursor: Cursor, offset: i64) {
+        if std::mem::take(&mut cursor.is_resetting) {
+            cursor.report_reset(offset.max(0));
+        }
         self.progress.set_initial_position(cursor.index, offset.max(0));
         if offset < cursor.end_offset {
             self.session.set_offset(&cursor.partition, offset);
@@ -153,7 +156,8 @@ impl Fetcher {
             cursor.report_error(error);
             match self.config.out_of_range_reset {
                 Some(position) if is_out_of_range => {
-                    (cursor.position, cursor.log_epoch) = (position, None)
+                    (cursor.position, cursor.log_epoch) = (position, None);
+                    cursor.is_resetting = true;
                 }
                 _ => return,
             }

@@ -131,6 +131,7 @@ pub(crate) fn start_fetching(
         partition: assignment.partition,
         position: assignment.start,
         log_epoch: None,
+        is_resetting: false,
         leader_hint: Default::default(),
         end_offset: assignment.end_offset.unwrap_or(i64::MAX),
         output: output.clone(),
@@ -209,8 +210,17 @@ async fn wait_until(changed: &Notify, is_satisfied: impl Fn() -> bool) {
     }
 }
 
-/// A cursor's index and its records.
-type Item = Result<(usize, FetchedRecords), ConsumerError>;
+enum Item {
+    /// A cursor's index and its records.
+    Records(usize, FetchedRecords),
+    Error(ConsumerError),
+    /// Where a cursor continues after `OffsetOutOfRange`, and the epoch of that log.
+    Reset {
+        index: usize,
+        offset: i64,
+        epoch: i32,
+    },
+}
 
 pub(crate) struct Receiver {
     items: mpsc::UnboundedReceiver<Item>,
@@ -221,13 +231,21 @@ pub(crate) struct Receiver {
 
 impl Receiver {
     pub async fn receive(&mut self) -> Option<Result<FetchedRecords, ConsumerError>> {
-        self.confirm_processing();
-        Some(self.items.recv().await?.map(|(index, records)| {
-            self.progress.release_buffer_space(records.get_byte_count());
-            let epoch = records.batches.last().map_or(-1, |batch| batch.leader_epoch);
-            self.unconfirmed = Some((index, records.next_offset, epoch));
-            records
-        }))
+        loop {
+            self.confirm_processing();
+            match self.items.recv().await? {
+                Item::Records(index, records) => {
+                    self.progress.release_buffer_space(records.get_byte_count());
+                    let epoch = records.batches.last().map_or(-1, |batch| batch.leader_epoch);
+                    self.unconfirmed = Some((index, records.next_offset, epoch));
+                    return Some(Ok(records));
+                }
+                Item::Error(error) => return Some(Err(error)),
+                Item::Reset { index, offset, epoch } => {
+                    self.unconfirmed = Some((index, offset, epoch));
+                }
+            }
+        }
     }
 
     /// Of the records last returned, only those below `end_offset` will count as processed.
@@ -253,6 +271,8 @@ struct Cursor {
     position: StartOffset,
     /// Identifies the log that `position` is in, once a node has told it.
     log_epoch: Option<i32>,
+    /// `position` is `out_of_range_reset`, and the receiver still has the earlier one.
+    is_resetting: bool,
     leader_hint: crate::client::LeaderHint,
     end_offset: i64,
     output: mpsc::UnboundedSender<Item>,
@@ -269,11 +289,18 @@ impl Cursor {
 
     fn deliver_records(&self, records: FetchedRecords) {
         self.progress.buffered_byte_count.fetch_add(records.get_byte_count(), Ordering::SeqCst);
-        _ = self.output.send(Ok((self.index, records)));
+        _ = self.output.send(Item::Records(self.index, records));
+    }
+
+    /// Moves the receiver's position to `offset`, since no record need follow a reset.
+    fn report_reset(&self, offset: i64) {
+        let (index, epoch) = (self.index, self.log_epoch.unwrap_or(-1));
+        _ = self.output.send(Item::Reset { index, offset, epoch });
     }
 
     fn report_error(&self, error: ClientError) {
-        _ = self.output.send(Err(ConsumerError { partition: Some(self.partition.clone()), error }));
+        let partition = Some(self.partition.clone());
+        _ = self.output.send(Item::Error(ConsumerError { partition, error }));
     }
 }
 
