@@ -108,6 +108,8 @@ define_features! {
     PromotionAge since 7,
     /// A restore clears the replay nodes' addresses, and the map names the UID of the last claim.
     RestoreIsolation since 7,
+    /// A node's object status has production's failed reads.
+    ObjectReadErrors since 7,
     /// A new cluster has its first UID in Kafka's cluster ID.
     UniqueClusterIds since 7,
     /// A forced recovery repeats a split whose import the child's survivor lacks.

@@ -26,17 +26,19 @@ use tokio::time::timeout;
 use crate::chunk::{check_index, get_chunk_key};
 use crate::hedging::{Hedger, Origin};
 use crate::read_ahead::ChunkLocator;
+use crate::read_failures::ReadFailures;
 use crate::reader::ObjectReader;
 
 /// Use it only on the pool of one traffic class.
 pub struct PeerReader {
     cluster: Arc<Cluster>,
     hedger: Hedger,
+    pub failures: ReadFailures,
 }
 
 impl PeerReader {
     pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
-        Arc::new(Self { cluster, hedger: Hedger::default() })
+        Arc::new(Self { cluster, hedger: Hedger::default(), failures: ReadFailures::default() })
     }
 
     async fn call_node<R: PeerRequest<Service = ShardCacheRequest>>(
@@ -129,6 +131,7 @@ impl PeerChunk {
 
     async fn read_any_origin<'a, T, S, N>(
         &'a self,
+        offsets: Range<i64>,
         read_object: impl Fn(&'a dyn ChunkSource) -> S,
         read_node: impl Fn(NodeId) -> N,
     ) -> Result<T, SegmentError>
@@ -136,7 +139,7 @@ impl PeerChunk {
         S: Future<Output = Result<T, SegmentError>>,
         N: Future<Output = Result<T, SegmentError>>,
     {
-        let ChunkAddress { shard_id, chunk, .. } = self.address;
+        let ChunkAddress { shard_id, log_id, chunk } = self.address;
         let object = self.object.as_deref().filter(|_| !self.is_object_unknown.load(Relaxed));
         let (read_object, read_node) = (&read_object, &read_node);
         let read = |origin| async move {
@@ -148,7 +151,11 @@ impl PeerChunk {
             result
         };
         let origins = self.reader.list_origins(shard_id, chunk.seal_index, object.is_some());
-        self.reader.hedger.read_any(origins, read).await
+        let result = self.reader.hedger.read_any(origins, read).await;
+        if object.is_some() {
+            self.reader.failures.record_result(log_id, offsets, &result);
+        }
+        result
     }
 }
 
@@ -168,7 +175,8 @@ impl ChunkSource for PeerChunk {
             let bytes = self.reader.call_node(node_id, ReadChunkIndex { address }).await?;
             Ok(ChunkIndex::decode(&bytes)?.into())
         };
-        self.read_any_origin(read_object, read_node).await
+        let offset = address.chunk.base_offset;
+        self.read_any_origin(offset..offset + 1, read_object, read_node).await
     }
 
     async fn read_blocks(
@@ -179,8 +187,9 @@ impl ChunkSource for PeerChunk {
         let ChunkAddress { shard_id, log_id, .. } = self.address;
         let byte_count = index.count_bytes(block_range.clone()) as u32;
         let blocks = &index.blocks[block_range.clone()];
+        let get_offsets = || blocks[0].base_offset..blocks[blocks.len() - 1].end_offset;
         let read_node = |node_id| async move {
-            let offsets = blocks[0].base_offset..blocks[blocks.len() - 1].end_offset;
+            let offsets = get_offsets();
             let request = ReadRecords { shard_id, log_id, offsets, byte_count, history_id: None };
             let mut bytes = self.reader.call_node(node_id, request).await?;
             let verify_block = |block: &BlockIndex| {
@@ -190,8 +199,12 @@ impl ChunkSource for PeerChunk {
             };
             blocks.iter().map(verify_block).collect()
         };
-        self.read_any_origin(|object| object.read_blocks(index, block_range.clone()), read_node)
-            .await
+        self.read_any_origin(
+            get_offsets(),
+            |object| object.read_blocks(index, block_range.clone()),
+            read_node,
+        )
+        .await
     }
 
     /// Of the replicas, only the leader at the time of the seal has a summary file.

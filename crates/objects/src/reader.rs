@@ -15,6 +15,7 @@ use crate::client::StoreClient;
 use crate::peer_chunk::PeerReader;
 use crate::range_buffer::{MAX_RANGE_LENGTH, ObjectKey, RangeBuffer};
 use crate::read_ahead::ChunkLocator;
+use crate::read_failures::RedactedError;
 use crate::streams::Streams;
 
 const MAX_BUFFER_BYTES: u64 = 1 << 30;
@@ -54,18 +55,14 @@ impl ObjectReader {
         Arc::new(Self { client, peers, pool, buffer, streams, manifests, layouts, next_log_time })
     }
 
-    /// A store's errors name its endpoint, its bucket and its access key, so the client gets only
-    /// the kind of `error`, and the log gets the text.
+    /// The client gets only the kind of `error`, and the log gets the text.
     fn redact_error(&self, error: io::Error) -> io::Error {
         let (now, mut next_log_time) = (Instant::now(), self.next_log_time.lock());
         if next_log_time.is_none_or(|time| time <= now) {
             *next_log_time = Some(now + ERROR_LOG_INTERVAL);
             tracing::warn!(%error, "a read from the object store failed");
         }
-        let kind = error.kind();
-        let message =
-            format!("a read from the object store failed ({kind}); the node's log has the cause");
-        io::Error::new(kind, message)
+        io::Error::new(error.kind(), RedactedError(error))
     }
 
     /// Runs `read`, and once more if its result is corrupt, which may be the fault of the network.
@@ -116,8 +113,15 @@ impl ObjectReader {
             Ok(Arc::from(chunks))
         };
         let key = (shard_id, range.object_id);
-        self.manifests
-            .get_or_insert_async(&key, self.read_verified(locator, address, key, read))
-            .await
+        let read_and_record = async {
+            let result = self.read_verified(locator, address, key, read).await;
+            self.peers.failures.record_result(
+                log_id,
+                chunk.base_offset..chunk.base_offset + 1,
+                &result,
+            );
+            result
+        };
+        self.manifests.get_or_insert_async(&key, read_and_record).await
     }
 }

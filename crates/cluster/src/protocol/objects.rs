@@ -19,6 +19,9 @@ pub struct ObjectStatus {
     /// `None` also if the node has a fault that the move does not explain. It needs `Feature::RestoreIsolation`.
     #[tag(70)]
     pub move_step: Option<MoveStep>,
+    /// Which records production has lately failed to read, and why. It needs `Feature::ObjectReadErrors`.
+    #[tag(71)]
+    pub read_error: Option<String>,
 }
 
 /// How far a node has followed the last `cluster move-store`.

@@ -40,6 +40,20 @@ fn explain_node(cluster: &Cluster, status: &ObjectStatus) -> Vec<(&'static str, 
     effects.into_iter().filter_map(|(effect, cause)| Some((effect, cause?))).collect()
 }
 
+/// With `includes_cause`, it names one of the failed reads.
+fn explain_read_errors(
+    statuses: &[(NodeId, ObjectStatus)],
+    includes_cause: bool,
+) -> Option<Problem> {
+    let (node_ids, errors): (Vec<NodeId>, Vec<_>) =
+        statuses.iter().filter_map(|(id, status)| Some((*id, status.read_error.as_ref()?))).unzip();
+    let error = errors.first()?;
+    let cause = if includes_cause { format!(", such as at {error}") } else { String::new() };
+    let nodes = format_items("node", node_ids);
+    let message = format!("production's reads from the object store fail on {nodes}{cause}");
+    Some((Health::Unavailable, message))
+}
+
 /// Returns `None` without an object store. A store's errors name its bucket and its access key, so
 /// they are left out unless `includes_causes`. The flag tells that a move only waits for restarts.
 pub(crate) async fn describe_object_store(
@@ -64,7 +78,10 @@ pub(crate) async fn describe_object_store(
         let is_explained = status.obstacle.is_some() || explain_node(cluster, status).is_empty();
         status.move_step.filter(|_| is_explained)
     }));
-    let is_moving = steps.contains(&Some(MoveStep::AwaitsRestart)) && !steps.contains(&None);
+    let read_problem = explain_read_errors(&statuses, includes_causes);
+    let is_moving = steps.contains(&Some(MoveStep::AwaitsRestart))
+        && !steps.contains(&None)
+        && read_problem.is_none();
     let (mut total, mut affected) = (ObjectStoreStatus::default(), BTreeMap::new());
     for (node_id, status) in statuses {
         total.upload_lag_ms = total.upload_lag_ms.max(status.progress.upload_lag_ms);
@@ -95,7 +112,8 @@ pub(crate) async fn describe_object_store(
         )
     }));
     messages.extend(problem_lists.into_iter().flatten());
-    let problems = messages.into_iter().map(|message| (Health::Degraded, message)).collect();
+    let problems = messages.into_iter().map(|message| (Health::Degraded, message));
+    let problems = problems.chain(read_problem).collect();
     Some((total, problems, is_moving && total.missing_object_count == 0))
 }
 

@@ -8,7 +8,8 @@ use forklog_cluster::protocol::{
 
 use crate::service::ShardService;
 use crate::tiering::{
-    get_object_status, list_object_faults, list_object_problems, request_move_check,
+    describe_read_failure, get_object_status, list_object_faults, list_object_problems,
+    request_move_check,
 };
 
 pub(super) async fn get_status(
@@ -16,6 +17,7 @@ pub(super) async fn get_status(
     _: GetObjectStatus,
 ) -> ResponseTo<GetObjectStatus> {
     let mut status = get_object_status(service.tiering.as_deref());
+    status.read_error = describe_read_failure(service);
     if status.obstacle.is_none() && !list_object_faults(service).is_empty() {
         status.move_step = None;
     }

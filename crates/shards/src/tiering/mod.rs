@@ -23,7 +23,8 @@ pub(crate) use self::move_checks::request_move_check;
 pub(crate) use self::shared_objects::list_object_uses;
 pub(crate) use self::state::{Tiering, is_under_disk_pressure};
 pub(crate) use self::status::{
-    get_object_status, list_object_faults, list_object_problems, register_tiering_metrics,
+    describe_read_failure, get_object_status, list_object_faults, list_object_problems,
+    register_tiering_metrics,
 };
 pub(crate) use self::tasks::spawn_tiering_tasks;
 pub(crate) use self::upload::{commit_upload, upload_for_leader};

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use forklog_cluster::protocol::{ObjectStatus, UploadProgress};
 use forklog_cluster::register_constants;
-use forklog_core::ShardId;
 use forklog_core::shard::ObjectState;
+use forklog_core::{Feature, LogId, ShardId};
+use forklog_storage::ReadClass;
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep};
 
@@ -95,6 +96,18 @@ pub(crate) fn get_object_status(tiering: Option<&Tiering>) -> ObjectStatus {
             .map(|error| error.1),
         ..tiering.objects.ownership.get_status(tiering.get_incarnation())
     }
+}
+
+/// Returns the value of [`ObjectStatus::read_error`].
+pub(crate) fn describe_read_failure(service: &ShardService) -> Option<String> {
+    let reader = service.tiering.as_ref()?.objects.get_reader(ReadClass::CatchUp);
+    let (LogId { owner_id, partition }, offset, cause) =
+        reader.peers.failures.find_last_failure()?;
+    let map = service.cluster.map.load();
+    // Production reads no other log than a topic's and its bases.
+    let name = map.get_topic_by_id(owner_id).map_or("a compacted topic", |topic| &topic.name);
+    map.supports(Feature::ObjectReadErrors)
+        .then(|| format!("offset {offset} of partition {partition} of {name}: {cause}"))
 }
 
 /// Adds to [`list_object_faults`] the sweeps that follow each move of the store.
