@@ -124,6 +124,14 @@ pub struct ClusterView {
 }
 
 impl ClusterView {
+    /// Returns (sender, receiver) of each saturated link between live nodes.
+    pub fn list_saturated_links(&self) -> Vec<(NodeId, NodeId)> {
+        let links = self.live_nodes.iter().flat_map(|(&sender, report)| {
+            report.saturated_peers.iter().map(move |&receiver| (sender, receiver))
+        });
+        links.filter(|(_, receiver)| self.live_nodes.contains_key(receiver)).collect()
+    }
+
     /// See [`forklog_core::shard::KeyOwner::overflow_slot_count`].
     pub fn count_overflow_key_slots(&self, class: crate::TrafficClass) -> u32 {
         self.live_nodes

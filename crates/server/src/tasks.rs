@@ -56,8 +56,8 @@ pub(crate) async fn scrub_replicas(shards: Arc<ShardService>, controller: Arc<Co
     }
 }
 
-/// Tells the Raft hosts which peers this node reaches only through a relay, and whether its
-/// network is slow.
+/// Tells the Raft hosts which peers this node reaches only through a relay, whether its
+/// network is slow, and which links of the cluster are saturated.
 pub(crate) async fn report_cut_links(storage: Arc<StorageServices>) {
     loop {
         sleep(CUT_LINK_INTERVAL).await;
@@ -68,7 +68,11 @@ pub(crate) async fn report_cut_links(storage: Arc<StorageServices>) {
         storage.shards.router.set_cut_links(&peers);
         let slow_resource =
             storage.cluster.map.load().slow_nodes.get(&storage.cluster.config.node_id).copied();
+        let saturated_links = storage.cluster.gossip.get_view().list_saturated_links();
         for host in storage.shards.router.iter_hosts() {
+            if !saturated_links.is_empty() {
+                host.record_saturated_links(saturated_links.clone());
+            }
             host.set_slow_network(slow_resource == Some(SlowResource::Network));
         }
     }

@@ -334,6 +334,7 @@ impl<M: StateMachine> Replicas<M> {
         self.context.is_leadership_disabled = self.is_shutting_down || self.context.is_disk_stalled;
         self.context.heartbeat_phase = (self.context.heartbeat_phase + 1) % TICKS_PER_HEARTBEAT;
         self.context.catch_up_limits.tick(now);
+        self.tick_links();
         let copy_rate_limit = self.context.catch_up_limits.get_copy_rate_limit().unwrap_or(0);
         self.host.0.statistics.copy_rate_limit.store(copy_rate_limit, Ordering::Relaxed);
         for replica in self.replicas.values_mut() {
@@ -354,6 +355,15 @@ impl<M: StateMachine> Replicas<M> {
         self.start_due_erasure();
         self.reclaim_wal();
         self.publish_status();
+    }
+
+    fn tick_links(&mut self) {
+        let ReplicaOptions { node_id, election_timeout, .. } = self.replica_options;
+        let Context { saturated_links, outbox, now, .. } = &mut self.context;
+        let own_links = outbox.iter_saturated_peers(*now).map(|peer| (node_id, peer));
+        saturated_links.record_links(own_links, *now);
+        saturated_links.tick(node_id, election_timeout, *now);
+        outbox.tick(saturated_links.is_overloaded, *now);
     }
 
     /// Returns an incarnation to exceed, if the event shows that this disk has forgotten something.

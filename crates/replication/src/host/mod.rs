@@ -308,6 +308,13 @@ impl<M: StateMachine> Host<M> {
         self.run(Priority::High, move |replicas| replicas.context.has_slow_network = is_slow);
     }
 
+    /// `links` are the (sender, receiver) pairs that the nodes report as saturated.
+    pub fn record_saturated_links(&self, links: Vec<(NodeId, NodeId)>) {
+        self.run(Priority::High, move |Replicas { context, .. }| {
+            context.saturated_links.record_links(links.into_iter(), context.now)
+        });
+    }
+
     /// Returns the mean round trip of the heartbeats to each follower since the last call.
     pub async fn take_round_trips(&self) -> BTreeMap<NodeId, Duration> {
         self.call(Priority::High, |replicas| replicas.context.round_trips.take_means()).await

@@ -43,18 +43,13 @@ impl<M: StateMachine> Replica<M> {
                 .or(follower.caught_up_time)
                 .filter(|&time| now < time + timeout * MAX_LAG_TIMEOUTS)
                 .filter(|_| follower.is_healthy && is_reachable);
+            follower.is_lagging =
+                follower.is_healthy && is_reachable && matched_index < required_index;
             if is_in_sync != follower.in_sync_since.is_some() {
                 follower.in_sync_since = is_in_sync.then_some(now);
                 context.has_status_changed = true;
             }
         }
-    }
-
-    /// Whether `node_id` is a voter whose appends wait for the network.
-    fn is_delayed_by_link(&self, context: &Context, node_id: NodeId) -> bool {
-        self.membership.get_latest().is_voter(node_id)
-            && (context.outbox.get_window(node_id))
-                .is_some_and(|window| window.is_full(0) || window.has_queued_appends(self.group_id))
     }
 
     pub(super) fn update_windows(&mut self, context: &mut Context) {
@@ -63,8 +58,11 @@ impl<M: StateMachine> Replica<M> {
         let is_in_sync =
             |node_id| followers.get(&node_id).is_none_or(|f| f.in_sync_since.is_some());
         for (&node_id, follower) in followers {
-            let is_delayed =
-                follower.caught_up_time.is_some() && self.is_delayed_by_link(context, node_id);
+            // In an overload, a voter that yielded to production would never catch up.
+            let is_delayed = configuration.is_voter(node_id)
+                && (follower.is_lagging && context.saturated_links.is_overloaded
+                    || follower.caught_up_time.is_some()
+                        && context.outbox.is_delayed(node_id, self.group_id));
             let Some(progress) = self.raft.raft.mut_prs().get_mut(node_id.into()) else { continue };
             if is_in_sync(node_id) || is_delayed {
                 progress.ins.set_cap(MAX_INFLIGHT_MESSAGES);

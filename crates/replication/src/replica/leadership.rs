@@ -13,6 +13,7 @@ use forklog_env::Environment;
 use tokio::time::Instant;
 
 use super::log::LogPosition;
+use super::pacing::{Pacing, RateMeter};
 use super::proposals::SubmittedProposals;
 use crate::{HeldLease, LeaseDuration, NodeId, StateMachine};
 
@@ -35,6 +36,9 @@ pub(super) struct Follower {
     /// When it last had what was committed an election timeout before, unless it has since been
     /// silent or unhealthy.
     pub caught_up_time: Option<Instant>,
+    /// It is healthy and reachable, but lacks what was committed an election timeout ago.
+    pub is_lagging: bool,
+    pub rate: RateMeter,
     pub recovery_nonce: Option<u64>,
     /// An entry that was appended after the first query of that recovery arrived.
     pub recovery_barrier: Option<LogPosition>,
@@ -93,6 +97,7 @@ pub(super) struct Leadership<M: StateMachine> {
     pub checkpoint_proposal_index: u64,
     /// Recent commit indexes with their times, to tell a lagging follower from a busy one.
     pub commit_samples: VecDeque<(Instant, u64)>,
+    pub pacing: Pacing,
 }
 
 impl<M: StateMachine> Leadership<M> {
@@ -124,6 +129,7 @@ impl<M: StateMachine> Leadership<M> {
             reads: VecDeque::new(),
             checkpoint_proposal_index: 0,
             commit_samples: VecDeque::new(),
+            pacing: Pacing::default(),
         }
     }
 

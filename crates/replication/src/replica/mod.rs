@@ -16,6 +16,7 @@ mod leadership;
 pub(crate) mod log;
 mod membership;
 mod messages;
+mod pacing;
 mod peer_silences;
 mod persistence;
 mod proposals;
@@ -86,6 +87,7 @@ pub(crate) struct Context {
     pub cut_links: impairments::CutLinks,
     /// The controller has found this node's network slower than the others'.
     pub has_slow_network: bool,
+    pub saturated_links: pacing::SaturatedLinks,
     pub round_trips: round_trips::RoundTrips,
     /// A replica has sent a Raft message, or been outside recovery, since the start. Until then
     /// nothing depends on this disk, so peers keep their memory of the node's previous one.
@@ -120,6 +122,7 @@ impl Context {
             impairments: Default::default(),
             cut_links: Default::default(),
             has_slow_network: false,
+            saturated_links: Default::default(),
             round_trips: Default::default(),
             has_participated: false,
             checkpoint_bytes: u64::MAX,

@@ -22,6 +22,8 @@ const MAX_PROBE_COUNT: usize = 1024;
 const DELAY_DIVISOR: u32 = 4;
 /// A lane without an echo for this many election timeouts is cut, not saturated.
 const MAX_SILENT_TIMEOUTS: u32 = 16;
+/// Election timeouts after which a saturated lane measures its shortest round trip again.
+const ROUND_TRIP_LIFETIME_TIMEOUTS: u32 = 32;
 
 struct QueuedAppend {
     /// Self-clocked fair queueing: the lowest is sent first, so groups get equal bytes.
@@ -41,6 +43,10 @@ pub(crate) struct SendWindow {
     /// (`sent_bytes`, time) of each probe without an echo.
     probes: VecDeque<(u64, Instant)>,
     min_round_trip: Option<Duration>,
+    /// When the measurement of `min_round_trip` began.
+    measurement_time: Instant,
+    /// Queued appends wait until `received_bytes` reaches it, and a new measurement then begins.
+    drain_end_bytes: Option<u64>,
     last_echo_time: Instant,
     /// When a part of a slow frame last arrived.
     last_progress_time: Instant,
@@ -50,8 +56,10 @@ pub(crate) struct SendWindow {
     window_bytes: u64,
     /// No queue is empty.
     queues: BTreeMap<GroupId, VecDeque<QueuedAppend>>,
+    /// An append whose entries all follow its group's index stays queued.
+    max_indexes: BTreeMap<GroupId, u64>,
     last_finish_tag: u64,
-    /// Since when appends have been queued without a break.
+    /// Since when appends have waited for the window without a break.
     backlog_start_time: Option<Instant>,
 }
 
@@ -63,11 +71,14 @@ impl SendWindow {
             received_bytes: 0,
             probes: VecDeque::new(),
             min_round_trip: None,
+            measurement_time: Instant::now(),
+            drain_end_bytes: None,
             last_echo_time: Instant::now(),
             last_progress_time: Instant::now(),
             credits: VecDeque::new(),
             window_bytes: MIN_WINDOW_BYTES,
             queues: BTreeMap::new(),
+            max_indexes: BTreeMap::new(),
             last_finish_tag: 0,
             backlog_start_time: None,
         }
@@ -82,6 +93,22 @@ impl SendWindow {
         self.queues.contains_key(&group_id)
     }
 
+    fn is_within_limit(&self, group_id: GroupId, append: &Message) -> bool {
+        self.max_indexes.get(&group_id).is_none_or(|&max_index| append.index < max_index)
+    }
+
+    /// Yields the finish tag and the group of each append that waits only for the window.
+    fn iter_ready_appends(&self) -> impl Iterator<Item = (u64, GroupId)> {
+        let first_appends = self.queues.iter().map(|(&group_id, queue)| (group_id, &queue[0]));
+        first_appends
+            .filter(|(group_id, append)| self.is_within_limit(*group_id, &append.message))
+            .map(|(group_id, append)| (append.finish_tag, group_id))
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.iter_ready_appends().next().is_some()
+    }
+
     /// A new leader's empty entry does not wait, and no append overtakes another of its group.
     pub fn must_queue(
         &self,
@@ -92,7 +119,9 @@ impl SendWindow {
     ) -> bool {
         self.has_queued_appends(group_id)
             || lane == Lane::Main
-                && (!self.queues.is_empty() || self.is_full(unsent_bytes))
+                && (self.has_backlog()
+                    || self.is_full(unsent_bytes)
+                    || !self.is_within_limit(group_id, append))
                 && count_entry_bytes(append) > 0
     }
 
@@ -109,7 +138,9 @@ impl SendWindow {
 
     /// A window takes several frames, each with a probe. With one, the lane would be idle until its echo.
     fn has_room_in_frame(&self, unsent_bytes: usize) -> bool {
-        !self.is_full(unsent_bytes) && (unsent_bytes as u64) < self.window_bytes / PROBES_PER_WINDOW
+        self.drain_end_bytes.is_none()
+            && !self.is_full(unsent_bytes)
+            && (unsent_bytes as u64) < self.window_bytes / PROBES_PER_WINDOW
     }
 
     /// Returns the next append, if the lane's next frame has room.
@@ -117,7 +148,8 @@ impl SendWindow {
         if !self.has_room_in_frame(unsent_bytes) {
             return None;
         }
-        let (&group_id, queue) = self.queues.iter_mut().min_by_key(|(_, q)| q[0].finish_tag)?;
+        let (_, group_id) = self.iter_ready_appends().min()?;
+        let queue = self.queues.get_mut(&group_id)?;
         let QueuedAppend { finish_tag, message, lane } = queue.pop_front()?;
         if queue.is_empty() {
             self.queues.remove(&group_id);
@@ -130,6 +162,33 @@ impl SendWindow {
         self.queues.remove(&group_id);
     }
 
+    pub fn limit_group(&mut self, group_id: GroupId, max_index: u64) {
+        self.max_indexes.insert(group_id, max_index);
+    }
+
+    /// Returns whether a group had a limit.
+    pub fn remove_limits(&mut self) -> bool {
+        // A group gets no credit for the time at its limit, with which it would exclude the others.
+        for group_id in self.max_indexes.keys() {
+            if let Some(queue) = self.queues.get_mut(group_id) {
+                let credit = self.last_finish_tag.saturating_sub(queue[0].finish_tag);
+                queue.iter_mut().for_each(|append| append.finish_tag += credit);
+            }
+        }
+        !std::mem::take(&mut self.max_indexes).is_empty()
+    }
+
+    /// After a change to a longer route, the window would be too small for good. The lane drains
+    /// first, since a round trip would include its own queue.
+    pub fn expire_min_round_trip(&mut self, now: Instant) {
+        if now >= self.measurement_time + self.election_timeout * ROUND_TRIP_LIFETIME_TIMEOUTS
+            && self.is_saturated(now)
+            && self.received_bytes < self.sent_bytes
+        {
+            (self.measurement_time, self.drain_end_bytes) = (now, Some(self.sent_bytes));
+        }
+    }
+
     /// Call it at each flush, with the size of the frame or 0. Returns the probe to send after that.
     pub fn record_flush(&mut self, frame_bytes: usize, now: Instant) -> Option<u64> {
         self.sent_bytes += frame_bytes as u64;
@@ -137,10 +196,14 @@ impl SendWindow {
             self.window_bytes -= byte_count;
         }
         self.backlog_start_time =
-            (!self.queues.is_empty()).then(|| self.backlog_start_time.unwrap_or(now));
+            self.has_backlog().then(|| self.backlog_start_time.unwrap_or(now));
         let probed_bytes = self.probes.back().map_or(self.received_bytes, |probe| probe.0);
         let is_first = self.min_round_trip.is_none() && self.probes.is_empty();
-        if !is_first && self.sent_bytes - probed_bytes < self.window_bytes / PROBES_PER_WINDOW {
+        let is_drain_end = self.drain_end_bytes.is_some_and(|end_bytes| probed_bytes < end_bytes);
+        if !is_first
+            && !is_drain_end
+            && self.sent_bytes - probed_bytes < self.window_bytes / PROBES_PER_WINDOW
+        {
             return None;
         }
         if self.probes.len() == MAX_PROBE_COUNT {
@@ -165,6 +228,9 @@ impl SendWindow {
         (self.received_bytes, self.last_echo_time) = (probe, now);
         self.credits.push_back((now + target_delay, credit));
         self.window_bytes += credit;
+        if self.drain_end_bytes.take_if(|end_bytes| *end_bytes <= probe).is_some() {
+            self.min_round_trip = None;
+        }
     }
 
     pub fn record_progress(&mut self, now: Instant) {
@@ -200,8 +266,14 @@ mod tests {
 
     /// Keeps a link of `bytes_per_s` full for 20 s. Returns the share of its capacity that was
     /// used, and the longest time that a frame took to arrive.
-    fn run_link(bytes_per_s: f64, round_trip_ms: u64, append_bytes: usize) -> (f64, Duration) {
-        let (mut window, start_time) = (SendWindow::new(ELECTION_TIMEOUT), Instant::now());
+    fn run_link(
+        mut window: SendWindow,
+        bytes_per_s: f64,
+        round_trip_ms: u64,
+        append_bytes: usize,
+    ) -> (f64, Duration) {
+        let start_time = Instant::now();
+        window.push_append(1, create_append(0, 1), Lane::Main);
         let (mut echoes, mut idle_time, mut max_delay) =
             (VecDeque::<(Instant, u64)>::new(), start_time, Duration::ZERO);
         for elapsed_ms in 0..20_000 {
@@ -209,6 +281,9 @@ mod tests {
             while let Some((_, probe)) = echoes.pop_front_if(|(time, _)| *time <= now) {
                 window.record_echo(probe, now);
             }
+            window.expire_min_round_trip(now);
+            let echo_time = idle_time.max(now) + Duration::from_millis(round_trip_ms);
+            echoes.extend(window.record_flush(0, now).map(|probe| (echo_time, probe)));
             loop {
                 let mut frame_bytes = 0;
                 while elapsed_ms > 0 && window.has_room_in_frame(frame_bytes) {
@@ -237,7 +312,12 @@ mod tests {
             (1e8, 50, 250_000),
             (1e7, 300, 250_000),
         ] {
-            let (utilization, max_delay) = run_link(bytes_per_s, round_trip_ms, append_bytes);
+            let (utilization, max_delay) = run_link(
+                SendWindow::new(ELECTION_TIMEOUT),
+                bytes_per_s,
+                round_trip_ms,
+                append_bytes,
+            );
             let append_time = Duration::from_secs_f64(append_bytes as f64 / bytes_per_s);
             let round_trip = Duration::from_millis(round_trip_ms);
             assert!(
@@ -245,6 +325,31 @@ mod tests {
                 "{utilization} and {max_delay:?} at {bytes_per_s} B/s and {round_trip_ms} ms"
             );
         }
+    }
+
+    #[test]
+    fn window_follows_a_change_to_a_longer_route() {
+        let mut window = SendWindow::new(ELECTION_TIMEOUT);
+        window.min_round_trip = Some(Duration::from_millis(1));
+        window.measurement_time -= ELECTION_TIMEOUT * ROUND_TRIP_LIFETIME_TIMEOUTS;
+        let (utilization, _) = run_link(window, 1e7, 300, 250_000);
+        assert!(utilization > 0.6, "the lane has used {utilization} of the link");
+    }
+
+    #[test]
+    fn group_at_its_limit_delays_no_other_and_is_no_backlog() {
+        let mut window = SendWindow::new(ELECTION_TIMEOUT);
+        window.limit_group(1, 1);
+        assert!(window.must_queue(1, &create_append(1, 10), Lane::Main, 0));
+        (0..3).for_each(|index| window.push_append(1, create_append(index, 10), Lane::Main));
+        let pop_indexes = |window: &mut SendWindow| {
+            Vec::from_iter(std::iter::from_fn(|| Some(window.pop_append(0)?.1.index)))
+        };
+        assert_eq!(pop_indexes(&mut window), [0]);
+        assert!(!window.has_backlog());
+        assert!(!window.must_queue(2, &create_append(0, 10), Lane::Main, 0));
+        assert!(window.remove_limits());
+        assert_eq!(pop_indexes(&mut window), [1, 2]);
     }
 
     #[test]

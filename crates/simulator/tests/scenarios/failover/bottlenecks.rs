@@ -165,9 +165,7 @@ fn node_whose_inbound_link_is_too_slow_stops_leading() {
     });
 }
 
-/// A known issue: commits need only the faster follower, so the other's lag grows.
 #[test]
-#[should_panic(expected = "the appends took")]
 fn follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover() {
     let mut settings = create_settings();
     settings.node_config.balancing_enabled = false;
