@@ -24,7 +24,7 @@ Adding partitions already failed while such a set lacked the new map, so each gr
 | `Leased` instead of `Majority` for an oversized record | A change of configs waits for no lease, so a side with one shard could refuse a valid record. |
 
 A node that is being removed relies on no lease, and polls for each request, since no change waits for it after the removal. A node that has started without a map
-counts in no poll until the controller has confirmed its map.
+counts in no poll until the controller has confirmed its map. [A lease from its peers](../bugs/producers/rebuilt-replica-needs-controller.md) has since come to suffice for leases.
 
 **Failed attempt.** The first version required the lease for forks too. `suspend_ends_a_lease` failed, since a fork must resolve under its descriptor lease alone.
 

@@ -1,12 +1,14 @@
-"""A node that has lost its disk confirms no map until the controller has."""
+"""A node that has lost its disk confirms no map until the controller or a quorum of its peers has."""
 
 import contextlib
 import shutil
 import time
 from pathlib import Path
 
+import pytest
+
 from support.cluster import run_cluster
-from support.raw import Connection, build_metadata
+from support.raw import Connection, RawClient, build_metadata
 from support.waiting import wait_until
 
 # The erased node takes its peer's map within this time, and would store it.
@@ -41,3 +43,38 @@ def test_restart_does_not_confirm_an_old_map(tmp_path: Path) -> None:
             time.sleep(0.05)
         cluster.start_nodes([1])
         assert wait_until(count_partitions, "the topic's metadata") == 6
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_replica_that_was_rebuilt_without_the_controller_counts_for_appends(
+    tmp_path: Path, is_restarted: bool
+) -> None:
+    replica_ids = [5, 6, 7]
+    settings = {"initial_shard_count": 7, "balancing_enabled": "false"}
+    with run_cluster(tmp_path, node_count=7, **settings) as cluster:
+        cluster.create_topic("orders", 7)
+        cluster.wait_until_healthy()
+        assert sorted(cluster.get_status()["controller_replicas"]) == [1, 2, 3]
+        partitions = RawClient(cluster).describe_topic("orders").partitions
+        index = next(p.partition_index for p in partitions if set(p.replica_nodes) == {5, 6, 7})
+        http = cluster.open_failover_http([5])
+        cluster.kill_nodes([1, 2, 3, 4, 6])
+        shutil.rmtree(cluster.nodes[6].data_dir)
+        http.append_values("orders", ["before"], index)
+
+        def is_in_sync() -> bool:
+            shards = cluster.get_status([5])["shards"]
+            return any(sorted(shard["in_sync_replicas"]) == replica_ids for shard in shards)
+
+        wait_until(lambda: not is_in_sync(), "the loss of node 6")
+        cluster.start_nodes([6])
+        wait_until(is_in_sync, "the replica of node 6")
+        wait_until((cluster.nodes[6].data_dir / "cluster-map").exists, "the map of node 6")
+        assert (cluster.nodes[6].data_dir / "cluster-map-unconfirmed").exists()
+        cluster.kill_nodes([7])
+        if is_restarted:
+            cluster.kill_nodes([6])
+            cluster.start_nodes([6])
+        # Longer than a lease that node 7 has granted.
+        time.sleep(1)
+        http.append_values("orders", ["after"], index)

@@ -22,7 +22,7 @@ use crate::error::{RequestError, Result};
 use crate::gossip::Gossip;
 use crate::map_freshness::FreshnessState;
 use crate::metadata_history::MetadataHistory;
-use crate::node_files::{load_cluster_uid, load_map};
+use crate::node_files::{is_stored_map_unconfirmed, load_cluster_uid, load_map};
 use crate::peers::Peers;
 use crate::view::NodeReport;
 
@@ -80,6 +80,8 @@ impl Cluster {
         map.check_node_role(config.node_id, config.role).map_err(io::Error::other)?;
         // The storage nodes can have been restored to an older state, whose IDs have other meanings.
         let map = if config.is_replay_node() { ClusterMap::default() } else { map };
+        let is_map_unconfirmed =
+            map.version > 0 && is_stored_map_unconfirmed(&environment, &config).await?;
         let process = LocalProcess::new(ProcessIdentity {
             node_id: config.node_id,
             boot_id: environment.generate_random_u64(),
@@ -103,7 +105,7 @@ impl Cluster {
         };
         Ok(Arc::new(Self {
             peers: Peers::new(dialer, &config, &map),
-            freshness: FreshnessState::new(&map, &config),
+            freshness: FreshnessState::new(&map, is_map_unconfirmed, &config),
             map: ArcSwap::from_pointee(map),
             gossip: Gossip::new(&environment),
             slow_store_reads: SlowStoreReads::default(),

@@ -59,7 +59,8 @@ pub use self::metadata_history::MetadataSlot;
 pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
 pub use self::node_files::{
     AUTHENTICATION_FILE_NAME, CLUSTER_UID_FILE_NAME, DirectoryOwner, OWNER_FILE_NAME,
-    check_directory_owner, read_stored_map, store_cluster_uid, store_map,
+    check_directory_owner, read_stored_map, set_stored_map_unconfirmed, store_cluster_uid,
+    store_map,
 };
 pub use self::peer_verification::{PeerVerification, describe_duplicate};
 pub use self::peers::get_pool;

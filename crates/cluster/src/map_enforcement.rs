@@ -61,7 +61,13 @@ async fn list_lagging_storage_nodes(
         state.is_ok_and(|state| state.stored_version >= version)
     };
     let storage_ids = Vec::from_iter(map.topology.iter_members().map(|(node_id, _)| node_id));
-    list_lagging_nodes(cluster, storage_ids, has_stored_map).await
+    let mut lagging_ids = list_lagging_nodes(cluster, storage_ids.clone(), has_stored_map).await;
+    // A node can lose its disk after its confirmation, and then take its map from nodes that confirm
+    // only later. After a second confirmation, all of those have the map before such a loss.
+    let confirmed_ids = storage_ids.into_iter().filter(|id| !lagging_ids.contains(id)).collect();
+    lagging_ids.extend(list_lagging_nodes(cluster, confirmed_ids, has_stored_map).await);
+    lagging_ids.sort_unstable();
+    lagging_ids
 }
 
 /// The members that have not confirmed a map.

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use forklog_api::NodeConfig;
-use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
+use forklog_core::{Feature, NodeId};
 use forklog_replication::HeldLease;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
@@ -20,7 +20,7 @@ use crate::cluster::Cluster;
 use crate::error::{RequestError, Result};
 use crate::map::{fetch_map, wait_for_map};
 use crate::map_lease::{AGENT_LEASE, can_serve};
-use crate::protocol::{GetMapState, GetMapVersion, MapState};
+use crate::protocol::{GetGrantorState, GetMapState, GetMapVersion, MapState};
 use crate::round_queue::RoundQueue;
 use crate::traffic_class::TrafficClass;
 
@@ -29,6 +29,8 @@ const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A poll asks one shard's replicas at once, and all other nodes after this delay.
 const POLL_HEDGE_DELAY: Duration = Duration::from_millis(20);
+/// A working controller confirms a first map sooner, which saves storing it as unconfirmed.
+const LEASE_CONFIRMATION_DELAY: Duration = Duration::from_millis(250);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Which changes a map has. A change is *enforced* once `map_enforcement` has confirmed it.
@@ -69,16 +71,21 @@ pub(crate) struct FreshnessState {
     /// The node can have had a later map than it has now, and no peer need show that. It began without
     /// a map, or with one by which it is a quorum alone, as on a copy from before the cluster's growth.
     may_have_forgotten: AtomicBool,
+    /// The node has each enforced change that it has ever confirmed. A lease from other nodes shows
+    /// that. Only the controller clears `may_have_forgotten`, which covers the other changes too.
+    can_grant_leases: AtomicBool,
     /// The map is from the disk, which can be a copy from before a revocation. The first lease clears it.
     pub has_unconfirmed_users: AtomicBool,
 }
 
 impl FreshnessState {
-    pub fn new(stored_map: &ClusterMap, config: &NodeConfig) -> Self {
+    pub fn new(stored_map: &ClusterMap, is_unconfirmed: bool, config: &NodeConfig) -> Self {
         let is_sole_grantor = can_serve(&stored_map.topology, |id| id == config.node_id);
         let requires_authentication = config.is_authentication_required();
+        let can_grant_leases = stored_map.version > 0 && !is_sole_grantor;
         Self {
-            may_have_forgotten: (stored_map.version == 0 || is_sole_grantor).into(),
+            may_have_forgotten: (is_unconfirmed || !can_grant_leases).into(),
+            can_grant_leases: can_grant_leases.into(),
             has_unconfirmed_users: (stored_map.version > 0 && requires_authentication).into(),
             ..Self::default()
         }
@@ -99,19 +106,24 @@ pub(crate) fn create_unleased_map_error() -> RequestError {
 pub(crate) fn poll_map_states(
     cluster: &Cluster,
     class: TrafficClass,
+    is_for_lease: bool,
 ) -> impl Stream<Item = (NodeId, MapState)> + Unpin {
     let map = cluster.map.load();
     let (own_id, shard_count) = (cluster.config.node_id, map.topology.shards.len() as u32);
     let shard_ids = (0..shard_count).map(|index| index.wrapping_add(own_id) % shard_count);
     let mut replica_sets = shard_ids.map(|shard_id| map.topology.get_replicas(shard_id));
     let first_ids = replica_sets.clone().find(|ids| ids.contains(&own_id)).or(replica_sets.next());
+    let is_for_lease = is_for_lease && map.supports(Feature::LeaseConfirmedMaps);
     let query_state = |(node_id, _)| {
         let is_delayed = first_ids.is_some_and(|ids| !ids.contains(&node_id));
         async move {
             if is_delayed {
                 sleep(POLL_HEDGE_DELAY).await;
             }
-            let state = timeout(POLL_TIMEOUT, cluster.call(node_id, class, GetMapState)).await;
+            let state = match is_for_lease {
+                true => timeout(POLL_TIMEOUT, cluster.call(node_id, class, GetGrantorState)).await,
+                false => timeout(POLL_TIMEOUT, cluster.call(node_id, class, GetMapState)).await,
+            };
             Some((node_id, state.ok()?.ok()?))
         }
     };
@@ -121,7 +133,7 @@ pub(crate) fn poll_map_states(
 
 async fn fetch_map_of_majority(cluster: &Cluster, class: TrafficClass) -> Result<()> {
     let mut missing_count = cluster.map.load().topology.iter_members().count() / 2 + 1;
-    let mut states = poll_map_states(cluster, class);
+    let mut states = poll_map_states(cluster, class, false);
     while missing_count > 0 {
         let (node_id, state) = states.next().await.ok_or_else(create_unleased_map_error)?;
         fetch_map(cluster, node_id, state.version).await?;
@@ -147,13 +159,30 @@ pub(crate) async fn run_controller_rounds(cluster: Arc<Cluster>, class: TrafficC
 /// Lets a storage node that may have forgotten a map answer polls and store its map, once that is current.
 pub(crate) async fn confirm_first_map(cluster: Arc<Cluster>) {
     let freshness = Freshness::Linearizable(TrafficClass::Production);
-    while cluster.freshness.may_have_forgotten.load(SeqCst) {
-        if cluster.map.load().version > 0 && cluster.read_map(freshness).await.is_ok() {
-            cluster.freshness.may_have_forgotten.store(false, SeqCst);
-            cluster.gossip.map_changed.notify_one();
+    let allow_grants = || {
+        cluster.freshness.can_grant_leases.store(true, SeqCst);
+        cluster.gossip.map_changed.notify_one();
+    };
+    let confirm_by_controller = async {
+        while cluster.may_have_forgotten_map() {
+            if cluster.map.load().version > 0 && cluster.read_map(freshness).await.is_ok() {
+                cluster.freshness.may_have_forgotten.store(false, SeqCst);
+                allow_grants();
+            }
+            sleep(RETRY_DELAY).await;
         }
-        sleep(RETRY_DELAY).await;
-    }
+    };
+    // Until then this node does not count for its own lease.
+    let confirm_by_lease = async {
+        while !cluster.can_grant_map_leases() {
+            let is_supported = cluster.supports(Feature::LeaseConfirmedMaps);
+            sleep(if is_supported { LEASE_CONFIRMATION_DELAY } else { RETRY_DELAY }).await;
+            if is_supported && cluster.read_map(Freshness::Leased).await.is_ok() {
+                allow_grants();
+            }
+        }
+    };
+    futures::join!(confirm_by_controller, confirm_by_lease);
 }
 
 impl Cluster {
@@ -181,7 +210,12 @@ impl Cluster {
         Ok(FreshMap(self.map.load_full()))
     }
 
-    /// Until it is false, the map must not be stored: the next start would take it for confirmed.
+    /// Until it is true, the map must not be stored: the next start would grant leases on it.
+    pub fn can_grant_map_leases(&self) -> bool {
+        self.freshness.can_grant_leases.load(SeqCst)
+    }
+
+    /// Until it is false, the map must be stored as unconfirmed.
     pub fn may_have_forgotten_map(&self) -> bool {
         self.freshness.may_have_forgotten.load(SeqCst)
     }
@@ -194,6 +228,12 @@ impl Cluster {
             uptime: self.environment.get_time_since_boot().saturating_sub(self.start_time),
             has_majority: self.gossip.get_view().has_majority,
         }
+    }
+
+    /// This node's answer to a poll for a lease.
+    pub fn get_grantor_state(&self) -> MapState {
+        let version = if self.can_grant_map_leases() { self.map.load().version } else { 0 };
+        MapState { version, ..self.get_map_state() }
     }
 
     /// Call it once `version` of the map is durable.

@@ -56,7 +56,7 @@ enum Renewal {
 /// advances that time.
 async fn renew_lease(cluster: &Cluster, contact_time: &mut Option<Duration>) -> Renewal {
     let request_time = cluster.environment.get_time_since_boot();
-    let mut states = poll_map_states(cluster, TrafficClass::Production);
+    let mut states = poll_map_states(cluster, TrafficClass::Production, true);
     let (mut grantor_ids, mut has_old_process, mut has_majority) = (BTreeSet::new(), false, false);
     let is_granted =
         |ids: &BTreeSet<_>| can_serve(&cluster.map.load().topology, |id| ids.contains(&id));

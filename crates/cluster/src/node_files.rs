@@ -18,6 +18,8 @@ const FILE_VERSION_OFFSET: u32 = 2;
 pub const OWNER_FILE_NAME: &str = "node";
 pub const CLUSTER_UID_FILE_NAME: &str = "cluster-uid";
 pub const AUTHENTICATION_FILE_NAME: &str = "authentication-required";
+/// It exists while the controller has not confirmed the stored map of a node that had lost one.
+const UNCONFIRMED_MAP_FILE_NAME: &str = "cluster-map-unconfirmed";
 
 /// `cluster_id`, `node_id`, and the IDs of `initial_nodes`.
 pub type DirectoryOwner = (String, NodeId, Vec<NodeId>);
@@ -124,6 +126,28 @@ pub(crate) async fn load_map(
 /// Returns `None` unless the data directory is readable and belongs to a cluster.
 pub async fn read_stored_map(environment: &Environment, config: &NodeConfig) -> Option<ClusterMap> {
     load_map(environment, config).await.ok().filter(|map| map.version > 0)
+}
+
+pub(crate) async fn is_stored_map_unconfirmed(
+    environment: &Environment,
+    config: &NodeConfig,
+) -> io::Result<bool> {
+    let names = environment.disk.list_directory(&config.data_dir).await?;
+    Ok(names.iter().any(|name| name == UNCONFIRMED_MAP_FILE_NAME))
+}
+
+/// Set it before an unconfirmed map is stored, and clear it after a confirmed one is.
+pub async fn set_stored_map_unconfirmed(
+    environment: &Environment,
+    config: &NodeConfig,
+    is_unconfirmed: bool,
+) -> io::Result<()> {
+    let path = config.data_dir.join(UNCONFIRMED_MAP_FILE_NAME);
+    match (is_stored_map_unconfirmed(environment, config).await?, is_unconfirmed) {
+        (false, true) => write_checked_file(environment, &path, &[]).await,
+        (true, false) => environment.disk.remove_file(&path).await,
+        _ => Ok(()),
+    }
 }
 
 pub async fn store_map(

@@ -163,4 +163,6 @@ define_features! {
     RepackedManifests since 7,
     /// A node's report has its saturated links and its replicas that cannot write.
     BottleneckReports since 7,
+    /// A node that has lost its map grants leases again once it has had one, without the controller.
+    LeaseConfirmedMaps since 7,
 }

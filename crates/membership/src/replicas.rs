@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::UNCONFIRMED_DISK_MESSAGE;
-use forklog_cluster::{Freshness, TrafficClass, change_topology, store_cluster_uid, store_map};
+use forklog_cluster::{
+    Freshness, TrafficClass, change_topology, set_stored_map_unconfirmed, store_cluster_uid,
+    store_map,
+};
 use forklog_controller::CONTROLLER_GROUP_ID;
 use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
@@ -73,8 +76,10 @@ impl Reconciler {
 
     async fn reconcile(&mut self, membership: &Membership, map: &ClusterMap) -> io::Result<()> {
         // In this order, the first stored map is at least the one that has been confirmed.
-        let is_storable = !membership.cluster.may_have_forgotten_map()
-            && (self.stored_version > 0 || membership.cluster.map.load().version == map.version);
+        let is_confirmed = !membership.cluster.may_have_forgotten_map();
+        let can_grant_leases = membership.cluster.can_grant_map_leases();
+        let is_current = membership.cluster.map.load().version == map.version;
+        let is_storable = can_grant_leases && (self.stored_version > 0 || is_current);
         if self.stored_version == 0 {
             let cluster = &membership.cluster;
             store_cluster_uid(&cluster.environment, &cluster.config, map.cluster_uid).await?;
@@ -117,7 +122,15 @@ impl Reconciler {
             .await?;
         }
         if self.stored_version < map.version && is_storable {
-            store_map(&membership.cluster.environment, &membership.cluster.config, map).await?;
+            let (environment, config) =
+                (&membership.cluster.environment, &membership.cluster.config);
+            if !is_confirmed {
+                set_stored_map_unconfirmed(environment, config, true).await?;
+            }
+            store_map(environment, config, map).await?;
+            if is_confirmed && is_current {
+                set_stored_map_unconfirmed(environment, config, false).await?;
+            }
             self.stored_version = map.version;
             membership.cluster.record_stored_map(map.version);
         }

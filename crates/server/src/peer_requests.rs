@@ -108,6 +108,9 @@ impl RpcHandler for Services {
             }
             Request::GetMap(request) => respond_now(request, |GetMap| Ok(cluster.map.load_full())),
             Request::GetMapState(request) => respond_now(request, |_| Ok(cluster.get_map_state())),
+            Request::GetGrantorState(request) => {
+                respond_now(request, |_| Ok(cluster.get_grantor_state()))
+            }
             Request::GetNodeHealth(request) => {
                 respond_now(request, |_| Ok(self.access.get_node_health()))
             }

@@ -66,6 +66,9 @@ define_requests! {
         /// `requires_authentication`.
         GetMapForReplayNode { requires_authentication: bool } -> Arc<ClusterMap> = 16;
         GetMapState -> MapState = 17;
+        /// Like [`GetMapState`], but a map counts if it has each enforced change. It needs
+        /// `Feature::LeaseConfirmedMaps`.
+        GetGrantorState -> MapState = 21;
         /// Only release 0.3 sends it. `attempts` is ignored.
         ForwardAppendsWithAttempts {
             message: ForwardAppends,

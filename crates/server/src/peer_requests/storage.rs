@@ -109,6 +109,7 @@ impl Services {
             | Request::AnnounceSplit(_)
             | Request::GetMap(_)
             | Request::GetMapState(_)
+            | Request::GetGrantorState(_)
             | Request::RecordCatalogIndex(_)
             | Request::GetProcessTime(_)
             | Request::GetMetadataAge(_)
