@@ -32,6 +32,7 @@ RECORD_BYTES = 10_000
 MAX_OUTAGE_S = 5
 PROBE_INTERVAL_S = 0.1
 PROBE_TIMEOUT_S = 60
+STATUS_INTERVAL_S = 1
 
 
 class Load:
@@ -126,6 +127,15 @@ def format_durations(durations: list[float]) -> str:
     return f"{summary}, {slow_count} of {len(durations)} above {MAX_OUTAGE_S} s"
 
 
+def log_outage_causes(cluster: Cluster, node_ids: list[int], fault_time: float) -> None:
+    """Logs the first problem of each status that is `unavailable`, until the fault's end."""
+    while (elapsed_s := time.monotonic() - fault_time) < ARGUMENTS.fault_s:
+        status = cluster.get_status(node_ids[:1])
+        if status["health"] == "unavailable":
+            log_message(f"status after {elapsed_s:.1f} s:", status["problems"][0])
+        time.sleep(STATUS_INTERVAL_S)
+
+
 def run_test(cluster: Cluster, _: bool) -> Verdict:
     create_bridged_nodes(cluster, ARGUMENTS.nodes)
     for node_id, node in cluster.nodes.items():
@@ -161,7 +171,7 @@ def run_test(cluster: Cluster, _: bool) -> Verdict:
     for node in cluster.select_nodes(lost_ids):
         node.send_signal(signal.SIGKILL)
     load.fault_event.set()
-    time.sleep(ARGUMENTS.fault_s)
+    log_outage_causes(cluster, live_ids, fault_time)
     end_time = time.monotonic()
     load.stop_event.set()
     change_queues(cluster, "del", "")

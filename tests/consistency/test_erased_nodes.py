@@ -50,8 +50,8 @@ def test_replica_that_was_rebuilt_without_the_controller_counts_for_appends(
     tmp_path: Path, is_restarted: bool
 ) -> None:
     replica_ids = [5, 6, 7]
-    settings = {"initial_shard_count": 7, "balancing_enabled": "false"}
-    with run_cluster(tmp_path, node_count=7, **settings) as cluster:
+    settings = ["initial_shard_count=7", "balancing_enabled=false"]
+    with run_cluster(tmp_path, settings, node_count=7) as cluster:
         cluster.create_topic("orders", 7)
         cluster.wait_until_healthy()
         assert sorted(cluster.get_status()["controller_replicas"]) == [1, 2, 3]
@@ -69,8 +69,8 @@ def test_replica_that_was_rebuilt_without_the_controller_counts_for_appends(
         wait_until(lambda: not is_in_sync(), "the loss of node 6")
         cluster.start_nodes([6])
         wait_until(is_in_sync, "the replica of node 6")
-        wait_until((cluster.nodes[6].data_dir / "cluster-map").exists, "the map of node 6")
-        assert (cluster.nodes[6].data_dir / "cluster-map-unconfirmed").exists()
+        wait_until(Path(cluster.nodes[6].data_dir, "cluster-map").exists, "the map of node 6")
+        assert Path(cluster.nodes[6].data_dir, "cluster-map-unconfirmed").exists()
         cluster.kill_nodes([7])
         if is_restarted:
             cluster.kill_nodes([6])
