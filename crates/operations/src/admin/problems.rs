@@ -69,6 +69,9 @@ fn explain_leaderless_shards(
         let is_recovering = |node_id: &NodeId| {
             view.live_nodes.get(node_id).is_some_and(|report| report.recovering_replica_count > 0)
         };
+        let links = view.list_saturated_links().into_iter();
+        let ends = links.flat_map(|(sender, receiver)| [sender, receiver]);
+        let saturated_ids = BTreeSet::from_iter(ends.filter(|id| replicas.contains(id)));
         let cause = if !has_quorum {
             format!(
                 "a majority of the replicas is down; start {down_nodes}, or see `forklog cluster recover`"
@@ -76,6 +79,11 @@ fn explain_leaderless_shards(
         } else if replicas.iter().any(is_down) && replicas.iter().any(is_recovering) {
             format!(
                 "a replica with an empty or old disk needs a response from all others; start {down_nodes}"
+            )
+        } else if !saturated_ids.is_empty() {
+            format!(
+                "an election is due, or its winner's first commit waits for the saturated links of {}",
+                format_items("node", saturated_ids)
             )
         } else {
             "an election is due; if this lasts, check the network between the replicas".into()
@@ -89,6 +97,14 @@ fn explain_leaderless_shards(
     groups.map(|(shards, has_quorum)| explain(shards, has_quorum)).collect()
 }
 
+/// Why a replica is not in sync.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum LagCause {
+    Absence,
+    Network,
+    Disk,
+}
+
 fn explain_missing_quorums(
     status: &ClusterStatus,
     view: &ClusterView,
@@ -99,22 +115,37 @@ fn explain_missing_quorums(
         |shard: &&ShardStatus| view.get_shard(shard.shard_id).lacks_quorum(shard.replicas.len());
     let active_shards = status.shards.iter().filter(|shard| map.is_shard_in_use(shard.shard_id));
     let shards = Vec::from_iter(active_shards.filter(lacks_quorum));
+    let links = view.list_saturated_links();
     let list_causes = |shard: &&ShardStatus| {
-        let leader = shard.leader.and_then(|id| Some((id, view.live_nodes.get(&id)?)));
-        let find_cause = |node_id| match leader {
-            Some((id, report)) if report.saturated_peers.contains(&node_id) => (true, id),
-            _ => (false, node_id),
+        let find_cause = |node_id| {
+            let Some(report) = view.live_nodes.get(&node_id) else {
+                return (LagCause::Absence, node_id);
+            };
+            // A link shares the capacity of its sender and its receiver with their other links.
+            let is_writable = !report.write_blocked_shards.contains(&shard.shard_id);
+            let match_counts = links.iter().map(|&(sender, receiver)| {
+                (u8::from(Some(sender) == shard.leader) + u8::from(receiver == node_id), sender)
+            });
+            match match_counts.max() {
+                Some((2, sender)) => (LagCause::Network, sender),
+                Some((1, sender)) if is_writable => (LagCause::Network, sender),
+                _ => (LagCause::Disk, node_id),
+            }
         };
         Vec::from_iter(shard.iter_lagging_replicas().map(find_cause))
     };
     let causes = BTreeSet::from_iter(shards.iter().flat_map(list_causes));
-    let describe_cause = |(is_network, prefix, advice)| {
-        let node_ids = Vec::from_iter(causes.iter().filter(|c| c.0 == is_network).map(|c| c.1));
+    let describe_cause = |(cause, prefix, advice)| {
+        let node_ids = Vec::from_iter(causes.iter().filter(|c| c.0 == cause).map(|c| c.1));
         (!node_ids.is_empty())
             .then(|| format!("{prefix}{}{advice}", format_items("node", node_ids)))
     };
-    let kinds = [(true, "the saturated links from ", ""), (false, "", "; check the disks")];
-    let cause = Vec::from_iter(kinds.into_iter().filter_map(describe_cause)).join(", and for ");
+    let kinds = [
+        (LagCause::Absence, "the start of ", ""),
+        (LagCause::Network, "the saturated links from ", ""),
+        (LagCause::Disk, "", "; check the disks"),
+    ];
+    let cause = Vec::from_iter(kinds.into_iter().filter_map(describe_cause)).join(", or for ");
     (!shards.is_empty()).then(|| {
         let message = format!(
             "no majority of the replicas of {} is in sync, which affects {}: appends wait for {cause}",

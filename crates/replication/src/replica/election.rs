@@ -156,6 +156,7 @@ impl<M: StateMachine> Replica<M> {
                 Leadership::new(term, self.options.node_id, self.get_lease_duration(), environment);
             leadership
                 .set_configuration(self.membership.get_latest(), self.get_last_position().index);
+            leadership.starts_on_bulk_lane = context.saturated_links.is_overloaded;
             (self.leadership, self.election_count) = (Some(leadership), 0);
             // The former leader holds its clients' requests until it learns of the first commit.
             self.broadcast_commits_until(context.now + self.options.election_timeout);

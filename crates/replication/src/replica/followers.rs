@@ -38,13 +38,12 @@ impl<M: StateMachine> Replica<M> {
                 || (context.outbox.get_window(node_id))
                     .is_some_and(|window| window.has_delivered_within(max_silence, now));
             let follower = leadership.followers.entry(node_id).or_default();
+            follower.is_responsive = follower.is_healthy && is_reachable;
             follower.caught_up_time = (matched_index >= required_index)
                 .then_some(now)
                 .or(follower.caught_up_time)
                 .filter(|&time| now < time + timeout * MAX_LAG_TIMEOUTS)
-                .filter(|_| follower.is_healthy && is_reachable);
-            follower.is_lagging =
-                follower.is_healthy && is_reachable && matched_index < required_index;
+                .filter(|_| follower.is_responsive);
             if is_in_sync != follower.in_sync_since.is_some() {
                 follower.in_sync_since = is_in_sync.then_some(now);
                 context.has_status_changed = true;
@@ -60,7 +59,7 @@ impl<M: StateMachine> Replica<M> {
         for (&node_id, follower) in followers {
             // In an overload, a voter that yielded to production would never catch up.
             let is_delayed = configuration.is_voter(node_id)
-                && (follower.is_lagging && context.saturated_links.is_overloaded
+                && (follower.is_responsive && context.saturated_links.is_overloaded
                     || follower.caught_up_time.is_some()
                         && context.outbox.is_delayed(node_id, self.group_id));
             let Some(progress) = self.raft.raft.mut_prs().get_mut(node_id.into()) else { continue };

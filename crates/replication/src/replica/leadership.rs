@@ -36,8 +36,8 @@ pub(super) struct Follower {
     /// When it last had what was committed an election timeout before, unless it has since been
     /// silent or unhealthy.
     pub caught_up_time: Option<Instant>,
-    /// It is healthy and reachable, but lacks what was committed an election timeout ago.
-    pub is_lagging: bool,
+    /// It is healthy, and has lately answered or received data.
+    pub is_responsive: bool,
     pub rate: RateMeter,
     pub recovery_nonce: Option<u64>,
     /// An entry that was appended after the first query of that recovery arrived.
@@ -98,6 +98,8 @@ pub(super) struct Leadership<M: StateMachine> {
     /// Recent commit indexes with their times, to tell a lagging follower from a busy one.
     pub commit_samples: VecDeque<(Instant, u64)>,
     pub pacing: Pacing,
+    /// The network was overloaded at the election, so the first commit does not wait in the main lanes.
+    pub starts_on_bulk_lane: bool,
 }
 
 impl<M: StateMachine> Leadership<M> {
@@ -130,6 +132,7 @@ impl<M: StateMachine> Leadership<M> {
             checkpoint_proposal_index: 0,
             commit_samples: VecDeque::new(),
             pacing: Pacing::default(),
+            starts_on_bulk_lane: false,
         }
     }
 

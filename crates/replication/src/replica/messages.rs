@@ -141,6 +141,8 @@ impl<M: StateMachine> Replica<M> {
     /// All messages to a follower stay behind a large entry until it has acknowledged that. An append
     /// or a heartbeat that overtook the entry would make Raft send it again.
     fn select_lane(&mut self, message: &Message) -> Lane {
+        let is_starting = (self.leadership.as_ref())
+            .is_some_and(|l| l.starts_on_bulk_lane && !l.has_applied_own_entry);
         let followers = self.leadership.as_mut().map(|leadership| &mut leadership.followers);
         let Some(follower) = followers.and_then(|all| all.get_mut(&(message.to as NodeId))) else {
             return Lane::Main;
@@ -152,7 +154,11 @@ impl<M: StateMachine> Replica<M> {
         }
         let matched_index =
             self.raft.raft.prs().get(message.to).map_or(0, |progress| progress.matched);
-        if matched_index < follower.large_entry_index { Lane::Bulk } else { Lane::Main }
+        if is_starting || matched_index < follower.large_entry_index {
+            Lane::Bulk
+        } else {
+            Lane::Main
+        }
     }
 
     pub(super) fn send_raft_messages(&mut self, context: &mut Context, messages: Vec<Message>) {

@@ -88,6 +88,8 @@ pub(crate) struct Context {
     /// The controller has found this node's network slower than the others'.
     pub has_slow_network: bool,
     pub saturated_links: pacing::SaturatedLinks,
+    /// What a replica of this host applies, on average.
+    pub mean_bytes_per_tick: f64,
     pub round_trips: round_trips::RoundTrips,
     /// A replica has sent a Raft message, or been outside recovery, since the start. Until then
     /// nothing depends on this disk, so peers keep their memory of the node's previous one.
@@ -123,6 +125,7 @@ impl Context {
             cut_links: Default::default(),
             has_slow_network: false,
             saturated_links: Default::default(),
+            mean_bytes_per_tick: 0.0,
             round_trips: Default::default(),
             has_participated: false,
             checkpoint_bytes: u64::MAX,

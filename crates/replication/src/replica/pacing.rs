@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::leadership::Follower;
 use super::log::ReplicaLog;
-use super::{Context, Replica, TICKS_PER_ELECTION_TIMEOUT};
+use super::{Context, MAX_MESSAGE_BYTES, Replica, TICKS_PER_ELECTION_TIMEOUT};
 use crate::{NodeId, StateMachine};
 
 /// Election timeouts for which a link counts as saturated, since pacing relieves some of them.
@@ -21,9 +21,11 @@ const RATE_TICKS: f64 = (4 * TICKS_PER_ELECTION_TIMEOUT) as f64;
 /// The time constant with which a group's peak rate decays.
 const PEAK_RATE_TICKS: f64 = (16 * TICKS_PER_ELECTION_TIMEOUT) as f64;
 /// A paced group commits this share of what its lagging voter receives, so the lag shrinks.
-const PACED_SHARE: f64 = 2.0 / 3.0;
+const PACED_SHARE: f64 = 0.5;
 /// A group keeps this share of its peak rate. A voter that receives less is left behind.
 const MIN_PEAK_SHARE: f64 = 0.25;
+/// A voter that lacks no more committed entries is awaited at any rate.
+const MAX_UNRATED_ENTRY_COUNT: u64 = 2;
 
 /// When each (sender, receiver) in the cluster was last known to be saturated.
 #[derive(Default)]
@@ -72,10 +74,37 @@ impl RateMeter {
 pub(super) struct Pacing {
     commit_rate: RateMeter,
     peak_bytes_per_tick: f64,
-    /// The last index that the followers which do not lag may be sent, or 0 without a limit.
+    /// The last index that the followers ahead of the slowest voter may be sent.
     max_index: u64,
     /// The bytes by which `max_index` is ahead of the paced rate.
     excess_bytes: f64,
+}
+
+impl Pacing {
+    /// Admits the entries that the `slowest` voter will have within an election timeout, and at least
+    /// one message. If it lags by more, entries follow at a lower rate than its own, so commits go on.
+    fn advance_max_index(&mut self, log: &ReplicaLog, slowest: &RateMeter, min_rate: f64) {
+        let get_size = |index| log.get_entry(index).map(|entry| entry.data.len() as f64);
+        let mut lead_bytes = (slowest.bytes_per_tick * f64::from(TICKS_PER_ELECTION_TIMEOUT))
+            .max(MAX_MESSAGE_BYTES as f64);
+        let mut lead_end_index = slowest.index;
+        while lead_bytes >= 0.0
+            && let Some(size) = get_size(lead_end_index + 1)
+        {
+            (lead_bytes, lead_end_index) = (lead_bytes - size, lead_end_index + 1);
+        }
+        if lead_end_index > self.max_index {
+            (self.max_index, self.excess_bytes) =
+                (lead_end_index, get_size(lead_end_index).unwrap_or_default());
+        }
+        self.excess_bytes =
+            self.excess_bytes.max(0.0) - min_rate.max(slowest.bytes_per_tick * PACED_SHARE);
+        while self.excess_bytes < 0.0
+            && let Some(size) = get_size(self.max_index + 1)
+        {
+            (self.max_index, self.excess_bytes) = (self.max_index + 1, self.excess_bytes + size);
+        }
+    }
 }
 
 impl<M: StateMachine> Replica<M> {
@@ -90,32 +119,27 @@ impl<M: StateMachine> Replica<M> {
             follower.rate.record_index(log, matched_index);
         }
 
-        let min_rate = pacing.peak_bytes_per_tick * MIN_PEAK_SHARE;
+        // A group that was paced from the start of its load has no peak of its own.
+        let min_rate = pacing.peak_bytes_per_tick.max(context.mean_bytes_per_tick) * MIN_PEAK_SHARE;
+        // The rate of a voter that receives large entries is low between two of them.
         let is_awaited = |&(&node_id, follower): &(&NodeId, &Follower)| {
-            follower.is_lagging
-                && follower.rate.bytes_per_tick > min_rate
+            follower.is_responsive
+                && (follower.rate.bytes_per_tick > min_rate
+                    || follower.rate.index + MAX_UNRATED_ENTRY_COUNT >= raft.raft_log.committed)
                 && self.membership.get_latest().is_voter(node_id)
                 && context.outbox.is_delayed(node_id, self.group_id)
         };
-        let awaited = leadership.followers.iter().filter(is_awaited);
-        let slowest_rate = awaited.map(|(_, f)| f.rate.bytes_per_tick).reduce(f64::min);
+        let slowest = leadership.followers.iter().filter(is_awaited).min_by_key(|f| f.1.rate.index);
         let is_enabled = context.saturated_links.is_overloaded && raft.lead_transferee.is_none();
-        let Some(slowest_rate) = slowest_rate.filter(|_| is_enabled) else {
+        let Some((&slowest_id, slowest)) = slowest.filter(|_| is_enabled) else {
             return (pacing.max_index, pacing.excess_bytes) = (0, 0.0);
         };
-        if pacing.max_index == 0 {
-            pacing.max_index = raft.raft_log.committed;
-        }
-        pacing.max_index = pacing.max_index.max(log.get_start().index);
-        pacing.excess_bytes =
-            pacing.excess_bytes.max(0.0) - min_rate.max(slowest_rate * PACED_SHARE);
-        while pacing.excess_bytes < 0.0
-            && let Some(entry) = log.get_entry(pacing.max_index + 1)
-        {
-            pacing.max_index += 1;
-            pacing.excess_bytes += entry.data.len() as f64;
-        }
-        for (&node_id, _) in leadership.followers.iter().filter(|(_, f)| !f.is_lagging) {
+        pacing.max_index = pacing.max_index.max(raft.raft_log.committed);
+        pacing.advance_max_index(log, &slowest.rate, min_rate);
+        let is_ahead = |&(&node_id, follower): &(&NodeId, &Follower)| {
+            node_id != slowest_id && follower.rate.index >= slowest.rate.index
+        };
+        for (&node_id, _) in leadership.followers.iter().filter(is_ahead) {
             if let Some((window, _)) = context.outbox.get_window_mut(node_id) {
                 window.limit_group(self.group_id, pacing.max_index);
             }

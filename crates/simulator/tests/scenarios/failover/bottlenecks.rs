@@ -224,6 +224,41 @@ fn one_slow_follower_delays_no_commit_after_the_round_trip_has_risen() {
     });
 }
 
+/// The other follower's link is saturated too, so the leader paces its shards.
+#[test]
+fn sick_follower_stops_no_commit_in_an_overloaded_network() {
+    let mut settings = create_settings();
+    settings.node_config.balancing_enabled = false;
+    run_scenario_with(&settings, async |scenario| {
+        scenario.client.create_topic(LOAD_TOPIC, SHARD_COUNT, &[]).await?;
+        let (leader, [fast, slow]) = scenario.get_roles().await?;
+        let (indexes, network) =
+            (list_led_partitions(scenario, leader).await?, scenario.cluster.get_network());
+        let load = prepare_load(scenario, &[leader], 3).await?;
+        for follower in [fast, slow] {
+            network.set_link_rate(&leader.host, &follower.host, 5 * LINK_BYTES_PER_SECOND);
+        }
+        let check_appends = async {
+            sleep(Duration::from_secs(5)).await;
+            network.set_link_rate(&leader.host, &slow.host, LINK_BYTES_PER_SECOND / 4);
+            let start_time = Instant::now();
+            while start_time.elapsed() < Duration::from_secs(10) {
+                let is_left_behind = start_time.elapsed() > Duration::from_secs(6);
+                let limit = Duration::from_millis(if is_left_behind { 600 } else { 2000 });
+                let batch = scenario.prepare_batch(0..1).await?;
+                let duration = measure_appends(scenario, indexes.clone(), batch).await?;
+                ensure!(duration < limit, "{duration:?} after {:?}", start_time.elapsed());
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            never = load => match never {},
+            result = check_appends => result,
+        }
+    });
+}
+
 #[test]
 fn replica_with_one_hung_write_hands_over_and_the_status_names_it() {
     let mut settings = create_settings();
