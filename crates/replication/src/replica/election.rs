@@ -156,7 +156,6 @@ impl<M: StateMachine> Replica<M> {
                 Leadership::new(term, self.options.node_id, self.get_lease_duration(), environment);
             leadership
                 .set_configuration(self.membership.get_latest(), self.get_last_position().index);
-            leadership.starts_on_bulk_lane = context.saturated_links.is_overloaded;
             (self.leadership, self.election_count) = (Some(leadership), 0);
             // The former leader holds its clients' requests until it learns of the first commit.
             self.broadcast_commits_until(context.now + self.options.election_timeout);
@@ -194,8 +193,12 @@ impl<M: StateMachine> Replica<M> {
             let node_id = self.options.node_id;
             let preferred =
                 self.membership.iter_preferred_leaders().take_while(|&id| id != node_id);
+            // A transfer across a full link times out, and the next term's first commit then waits
+            // for all pending proposals. A slow leader steps down instead.
+            let can_abdicate = context.has_slow_network && self.can_followers_elect(context);
             let is_eligible = |&id: &NodeId| {
-                context.peer_silences.allows_handover(id, context.now)
+                (can_abdicate || !context.outbox.is_delayed(id, self.group_id))
+                    && context.peer_silences.allows_handover(id, context.now)
                     && self.is_follower_as_healthy(context, id)
             };
             self.find_successor(context, preferred.filter(is_eligible), delay)
@@ -237,14 +240,22 @@ impl<M: StateMachine> Replica<M> {
         {
             return None;
         }
-        let is_healthy = |id| {
-            followers.get(&id).is_some_and(|follower| follower.is_healthy)
-                && self.is_follower_as_healthy(context, id)
-        };
         let get_matched_index = |id: NodeId| self.raft.raft.prs().get(id.into()).map(|p| p.matched);
-        let candidates = self.membership.iter_candidates().filter(|&id| is_healthy(id));
+        let candidates =
+            self.membership.iter_candidates().filter(|&id| self.can_succeed(context, id));
         let successor = candidates.min_by_key(|&id| Reverse(get_matched_index(id)));
-        successor.filter(|_| configuration.has_quorum(is_healthy))
+        successor.filter(|_| self.can_followers_elect(context))
+    }
+
+    fn can_succeed(&self, context: &Context, node_id: NodeId) -> bool {
+        let follower = self.leadership.as_ref().and_then(|l| l.followers.get(&node_id));
+        follower.is_some_and(|follower| follower.is_responsive)
+            && self.is_follower_as_healthy(context, node_id)
+    }
+
+    /// This leader would not vote for a successor that lacks some of its entries.
+    fn can_followers_elect(&self, context: &Context) -> bool {
+        self.membership.get_latest().has_quorum(|node_id| self.can_succeed(context, node_id))
     }
 
     /// Steps down, and lets `successor` campaign without the entries that it lacks. Their proposals

@@ -4,6 +4,7 @@ use raft::ProgressState;
 use raft::eraftpb::Message;
 
 use super::catch_up::{MAX_CATCH_UP_WINDOW, Rank};
+use super::messages::UNSYNCED_ENTRIES_MARK;
 use super::{Context, MAX_INFLIGHT_MESSAGES, Replica};
 use crate::transport::BULK_COPY_MARK;
 use crate::{NodeId, StateMachine};
@@ -101,12 +102,15 @@ impl<M: StateMachine> Replica<M> {
         let stamp = std::mem::take(&mut message.context)[..].try_into().map(u64::from_le_bytes);
         let (Some(leadership), Ok(stamp)) = (leadership, stamp) else { return true };
         let node_id = message.from as NodeId;
+        let mut is_probe_pending = false;
         if let Some(progress) = self.raft.raft.mut_prs().get_mut(message.from) {
+            is_probe_pending = progress.state == ProgressState::Probe
+                && message.commit_term & UNSYNCED_ENTRIES_MARK != 0;
             progress.recent_active = true;
         }
         // A response can arrive on both lanes, and only the main one shows the delay of appends.
         let round_trip = leadership.get_stamp_age(stamp);
-        if message.commit_term != BULK_COPY_MARK {
+        if message.commit_term & BULK_COPY_MARK == 0 {
             context.catch_up_limits.record_round_trip(node_id, round_trip);
             context.round_trips.add_sample(node_id, round_trip);
         }
@@ -119,6 +123,6 @@ impl<M: StateMachine> Replica<M> {
         let is_admitted =
             leadership.followers.get(&node_id).is_none_or(|f| stamp > f.stamp_before_entries);
         self.handle_checkpoint_request(message.index);
-        is_admitted
+        is_admitted && !is_probe_pending
     }
 }

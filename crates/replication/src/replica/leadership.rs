@@ -98,8 +98,6 @@ pub(super) struct Leadership<M: StateMachine> {
     /// Recent commit indexes with their times, to tell a lagging follower from a busy one.
     pub commit_samples: VecDeque<(Instant, u64)>,
     pub pacing: Pacing,
-    /// The network was overloaded at the election, so the first commit does not wait in the main lanes.
-    pub starts_on_bulk_lane: bool,
 }
 
 impl<M: StateMachine> Leadership<M> {
@@ -132,7 +130,6 @@ impl<M: StateMachine> Leadership<M> {
             checkpoint_proposal_index: 0,
             commit_samples: VecDeque::new(),
             pacing: Pacing::default(),
-            starts_on_bulk_lane: false,
         }
     }
 
@@ -151,7 +148,7 @@ impl<M: StateMachine> Leadership<M> {
         self.configuration.has_quorum(|voter| voter == self.node_id)
     }
 
-    fn get_time_since_election(&self) -> Duration {
+    pub fn get_time_since_election(&self) -> Duration {
         self.environment.get_time_since_boot() - self.lease.start_time
     }
 

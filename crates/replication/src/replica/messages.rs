@@ -18,6 +18,10 @@ const MAX_ELECTION_POSTPONEMENT: Duration = Duration::from_secs(60);
 /// A larger entry takes the bulk lane. Stock clients send none by default, so their appends are never
 /// reordered by a change of lane.
 const MAX_MAIN_LANE_ENTRY_BYTES: usize = (1 << 20) + (4 << 10);
+/// Election timeouts for which the appends that a new leader's first commit needs overtake other groups'.
+const FIRST_COMMIT_PRIORITY_TIMEOUTS: u32 = 12;
+/// In the `commit_term` of a heartbeat response that has overtaken the response to an append.
+pub(super) const UNSYNCED_ENTRIES_MARK: u64 = 2;
 
 impl<M: StateMachine> Replica<M> {
     /// Heartbeats or their responses are queued behind a slow frame to or from `peer`. That postpones
@@ -141,8 +145,6 @@ impl<M: StateMachine> Replica<M> {
     /// All messages to a follower stay behind a large entry until it has acknowledged that. An append
     /// or a heartbeat that overtook the entry would make Raft send it again.
     fn select_lane(&mut self, message: &Message) -> Lane {
-        let is_starting = (self.leadership.as_ref())
-            .is_some_and(|l| l.starts_on_bulk_lane && !l.has_applied_own_entry);
         let followers = self.leadership.as_mut().map(|leadership| &mut leadership.followers);
         let Some(follower) = followers.and_then(|all| all.get_mut(&(message.to as NodeId))) else {
             return Lane::Main;
@@ -154,11 +156,7 @@ impl<M: StateMachine> Replica<M> {
         }
         let matched_index =
             self.raft.raft.prs().get(message.to).map_or(0, |progress| progress.matched);
-        if is_starting || matched_index < follower.large_entry_index {
-            Lane::Bulk
-        } else {
-            Lane::Main
-        }
+        if matched_index < follower.large_entry_index { Lane::Bulk } else { Lane::Main }
     }
 
     pub(super) fn send_raft_messages(&mut self, context: &mut Context, messages: Vec<Message>) {
@@ -204,6 +202,10 @@ impl<M: StateMachine> Replica<M> {
                     message.log_term = self.get_impairment_mask(context)
                         | self.report_credit(context, message.term);
                     message.index = self.get_checkpoint_request(context);
+                    let log = &self.raft.raft.raft_log;
+                    if log.persisted < log.last_index() {
+                        message.commit_term = UNSYNCED_ENTRIES_MARK;
+                    }
                 }
                 MessageType::MsgSnapshot => {
                     let metadata = message.take_snapshot().take_metadata();
@@ -215,7 +217,18 @@ impl<M: StateMachine> Replica<M> {
                 _ => {}
             }
             let lane = self.select_lane(&message);
+            let (peer, is_append) =
+                (message.to as NodeId, message.msg_type == MessageType::MsgAppend);
             context.outbox.send_raft_message(self.group_id, message, lane);
+            let max_age = self.options.election_timeout * FIRST_COMMIT_PRIORITY_TIMEOUTS;
+            if is_append
+                && let Some(leadership) = &self.leadership
+                && !leadership.has_applied_own_entry
+                && leadership.get_time_since_election() < max_age
+                && let Some((window, _)) = context.outbox.get_window_mut(peer)
+            {
+                window.prioritize_group(self.group_id);
+            }
         }
     }
 }

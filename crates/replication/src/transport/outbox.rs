@@ -229,7 +229,7 @@ impl Outbox {
         if self.get_window(message.to as NodeId).is_some_and(|window| window.is_full(0)) {
             let mut copy = message.clone();
             if copy.msg_type == MessageType::MsgHeartbeatResponse {
-                copy.commit_term = BULK_COPY_MARK;
+                copy.commit_term |= BULK_COPY_MARK;
             }
             self.encode_message(group_id, &copy, Lane::Bulk);
         }

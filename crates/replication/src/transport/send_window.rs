@@ -24,6 +24,8 @@ const DELAY_DIVISOR: u32 = 4;
 const MAX_SILENT_TIMEOUTS: u32 = 16;
 /// Election timeouts after which a saturated lane measures its shortest round trip again.
 const ROUND_TRIP_LIFETIME_TIMEOUTS: u32 = 32;
+/// What a paced follower can lack. A longer queue would stop the other groups.
+const MAX_PRIORITY_APPEND_COUNT: usize = 3;
 
 struct QueuedAppend {
     /// Self-clocked fair queueing: the lowest is sent first, so groups get equal bytes.
@@ -132,7 +134,7 @@ impl SendWindow {
         while let Some(last) = queue.pop_back_if(|last| last.message.index >= message.index) {
             start_tag = last.finish_tag - count_entry_bytes(&last.message);
         }
-        let finish_tag = start_tag + count_entry_bytes(&message);
+        let finish_tag = start_tag.max(self.last_finish_tag) + count_entry_bytes(&message);
         queue.push_back(QueuedAppend { finish_tag, message, lane });
     }
 
@@ -160,6 +162,14 @@ impl SendWindow {
 
     pub fn discard_appends(&mut self, group_id: GroupId) {
         self.queues.remove(&group_id);
+    }
+
+    /// Moves the group's first queued appends ahead of those of all other groups.
+    pub fn prioritize_group(&mut self, group_id: GroupId) {
+        let appends = self.queues.get_mut(&group_id).into_iter().flatten();
+        for append in appends.take(MAX_PRIORITY_APPEND_COUNT) {
+            append.finish_tag = count_entry_bytes(&append.message);
+        }
     }
 
     pub fn limit_group(&mut self, group_id: GroupId, max_index: u64) {
