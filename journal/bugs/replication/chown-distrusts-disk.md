@@ -14,3 +14,4 @@ followed and `ctime` is ignored. No tool sets a birth time, and a directory has 
 **Cost.** A directory and its sync at each stop and start. Not measured.
 
 **Rejected.** A [marker directory for each second](late-write-distrusts-disk.md#marker-directories-reasoned-and-not-built) would cover a crash too, but would miss the restore of a copy from the last second.
+A [rename in each commit](late-write-distrusts-disk.md#failed-a-rename-in-each-commit) broke `tar` and `cp` of a running node.

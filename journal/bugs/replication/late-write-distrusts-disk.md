@@ -43,3 +43,18 @@ The WAL then names a marker with the right birth time, and lacks acknowledged en
 | --- | --- |
 | Rename a marker directory to the WAL's sequence before each acknowledgement, and trust it within one boot of the kernel | A metadata operation in each commit. It covers a `chown` after a kill, but no power loss. |
 | Before a late commit, create and sync a marker; remove it and sync before the acknowledgement | Three syncs instead of one, on a disk that is already slow. The next commit is then late too, and a pause between the check and the write remains. |
+
+### Failed: a rename in each commit
+
+The first variant was tried outside the node, as a loop of a write, a sync and a rename on ext4. The rename's cost was below the noise of a busy host.
+But a name that changes with each commit breaks the tools that walk a running node's directory. Of 20 runs each, 19 of `tar`, 2 of `cp -a` and 1 of `rsync -a` failed.
+That is worse than the outage, so it was not built into the node. A marker outside `data_dir`, such as shared memory, would not survive the new pod whose `fsGroup` causes the `chown`.
+
+### Why no cheaper rule exists
+
+History A: a node syncs commit n, and crashes. Its files then get a `chown`, or the power loss has kept the change time of the lost commit n + 1.
+History B: the directory is copied after commit n. The node acknowledges commit n + 1 and crashes, and the copy is restored in place, followed by the same `chown`.
+Contents, names, owners, inodes, birth times and modification times are equal, and both have a late change time. Only B must be distrusted.
+
+They differ only if the node changes something that a restore cannot set, between each commit and its acknowledgement. To cover a power loss, that change needs a sync of its own in every commit,
+since a write can stall after any check of the clock. This bounds the cost of a fix, and does not prove that none exists. The bug stays open.
