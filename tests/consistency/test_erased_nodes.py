@@ -1,4 +1,4 @@
-"""A node that has lost its disk confirms no map until the controller or a quorum of its peers has."""
+"""A node that has lost its disk confirms no map until the controller or its peers have."""
 
 import contextlib
 import shutil

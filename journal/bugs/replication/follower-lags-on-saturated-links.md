@@ -7,7 +7,18 @@
 **Cause.** A commit needs one follower. Once the other was out of sync, it counted as catching up and yielded to production, so its lag grew for as long as the overload lasted.
 After a failure, the shard needed that follower. A new leader also waited behind a batch of 1 MB for each round trip, and shared its link equally with the node's working shards.
 
-**Partly fixed.** A follower on the slower of two saturated links still falls behind, and a failover still waits for it. Two changes remain:
+**Partly fixed:** the lag is bounded, and the goal of 5 s is met unless one batch takes seconds.
+
+- A node takes the network for overloaded if its own and the reported saturated links have no single peer in common. One slow peer therefore paces nothing.
+- In an overload, the faster follower gets only what the slower voter will have within an election timeout, and at least one message. A larger lag shrinks while commits go on at half of that voter's rate.
+  A shard keeps a quarter of its recent peak, or of the mean of the node's replicas, and leaves a slower voter behind.
+- The appends for a new leader's first commit overtake other shards'. Raft repeated the first of them, up to 1 MB, when a heartbeat response overtook the follower's sync. Such a response is now marked.
+- No transfer to a preferred leader starts across a full link. By the code and the statuses, it timed out, and the next term's first commit then waited for all queued client requests.
+  A slow leader steps down only if responsive followers can elect another. It used to count a dead one.
+- The status names a dead replica as one to start, and saturated links as the cause of a lag or of a late first commit. It had told the operator to check the dead nodes' disks.
+- A saturated lane drains and measures its shortest round trip again every 32 election timeouts, except in an overload, where that would include the other lanes' queue.
+
+Two earlier changes remain:
 
 - A voter that was caught up within 16 election timeouts, and waits for its link, keeps its full window.
 - Responses and a new leader's first entry also take the bulk lane while the window is full.
@@ -20,11 +31,32 @@ At 5 Mbit/s the pauses repeated, and took 21 of 25 s. The delay was measured aga
 
 The pause for a first commit used the same condition, so one shard that needed a slow follower could stop the node's other shards. That follows from the code, and was not reproduced. Both pauses were deleted.
 
+**Failed: the first commit on the bulk lane.** At 10 Mbit/s, three shards had no leader after 20 s, against 15 s without it. The likely cause is that a lost term's frames cannot be discarded there.
+
 **Rejected,** by reasoning. Holding proposals back instead: they would not count against the write cache. Waiting for every lagging voter: a node's return would stop production.
 
 ## Measurements
 
-**The figures "with the pauses" do not describe the current code.** It was not measured, and may be as slow as the earlier build.
+### With pacing
+
+The script is described below. The overload lasted 40 s before the loss and 15 s after it, so 15.1 means no append until the end. Each run lost another rack.
+Both builds had optimization level 1 and alternated. The six rows ran together on 32 cores, at a load average of 168 to 208. At 100 Mbit/s the CPU was probably the limit, and not the links.
+
+| Links | Longest gap before the fix, s | With it, s | First record sent after the loss, with it, s | Acknowledged MB/s, median before and with it |
+| --- | --- | --- | --- | --- |
+| 100 Mbit/s outbound | 0.8, 0.8, 0.9 | 0.8, 0.8, 1.0 | 0.9, 0.8, 1.0 | 55.9, 56.8 |
+| 50 Mbit/s outbound | 1.0, 6.9 (2), 14.6 (4) | 2.9, 4.5, 1.1 | 3.7, 5.3, 1.0 | 30.1, 31.7 |
+| 50 Mbit/s in both directions | 4.5, 15.1 (8), 15.1 (8) | 3.9, 3.4, 3.2 | 6.7, 6.3, 5.6 | 22.8, 21.2 |
+| 25 Mbit/s outbound | 13.5 (7), 5.8 (1), 15.1 (10) | 3.8, 3.8, 1.9 | 5.2, 5.4, 2.2 | 17.4, 16.9 |
+| 25 Mbit/s in both directions | 15.1 (13), 15.1 (13), 15.1 (14) | **7.7 (4), 10.9 (6), 10.1 (7)** | 12.0, 13.2, 15.7 | 11.3, 9.5 |
+| 10 Mbit/s outbound | 15.1 (15), 15.1 (18), 15.1 (13) | **10.2 (11), 15.1 (16), 7.9 (4)** | 15.6, 16.2, 10.5 | 6.8, 6.4 |
+
+No acknowledged record was missing or repeated. In the last two rows, the median shard had gaps of 4 to 5 s before the loss too, in both builds.
+A new record also waits behind the requests that its leader has already accepted.
+
+### With the pauses
+
+These figures do not describe the current code.
 
 `benchmarks/measure_rack_loss.py`: 12 nodes in three racks, 24 shards, and four librdkafka producers on their defaults, which offer 1.5 times what the links carry. A rack loses its links and processes.
 Each figure is the longest time for which one of the 24 shards acknowledged nothing, with the number of shards above 5 s in parentheses. Each run lost another rack.
@@ -48,6 +80,9 @@ Without the pause for a first commit and the copy of the first entry, 5 of the 8
 An earlier version of the script ran its producers as threads. Their probes then started up to 4.6 s late, which gave gaps of up to 9.5 s at 50 Mbit/s.
 
 **Tests.** `one_slow_follower_delays_no_commit_after_the_round_trip_has_risen`, whose appends took 9.5 s with the pauses. Without them, the longest gap of `slow_follower_stops_commits` was 0.1 s.
-`follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover` is an expected failure: its appends take 17 s.
+`follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, whose appends took 17 s without pacing. `sick_follower_stops_no_commit_in_an_overloaded_network`,
+`links_of_one_slow_peer_are_no_overload` and `window_follows_a_change_to_a_longer_route`. The priority, the mark, the conditions of a handover and the status texts have no test of their own.
+`failover_waits_for_no_large_batch_on_a_slow_link` is an expected failure.
 
-**Cost.** Not measured for the changes that remain.
+**Cost.** In an overload, up to 16% of the throughput, and longer gaps before a loss: at 25 Mbit/s in both directions, 13 to 16 shards had one above 5 s, against 3 to 9.
+A follower that is up to four times slower then sets its shard's rate, and a slower one lowers it for a few seconds. Leaders do not return to their preferred nodes while those links are full.

@@ -195,6 +195,27 @@ fn follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover() {
     });
 }
 
+/// A known issue: an entry is committed whole, and the next one needs it on the remaining follower.
+#[test]
+#[should_panic(expected = "the append took")]
+fn failover_waits_for_no_large_batch_on_a_slow_link() {
+    let mut settings = create_settings();
+    settings.node_config.balancing_enabled = false;
+    run_scenario_with(&settings, async |scenario| {
+        let (leader, [fast, slow]) = scenario.get_roles().await?;
+        let (partition, network) = (get_partition(TOPIC), scenario.cluster.get_network());
+        let batches = [scenario.prepare_batch(0..4000).await?, scenario.prepare_batch(0..1).await?];
+        network.set_link_rate(&leader.host, &slow.host, LINK_BYTES_PER_SECOND / 4);
+        scenario.append_batch(&partition, &batches[0]).await?;
+        fast.host.kill_process();
+        let start_time = Instant::now();
+        scenario.append_batch(&partition, &batches[1]).await?;
+        let duration = start_time.elapsed();
+        ensure!(duration < Duration::from_secs(5), "the append took {duration:?}");
+        Ok(())
+    });
+}
+
 #[test]
 fn one_slow_follower_delays_no_commit_after_the_round_trip_has_risen() {
     let mut settings = create_settings();
