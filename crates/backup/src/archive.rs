@@ -6,8 +6,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use crc_fast::{CrcAlgorithm, Digest};
 use forklog_core::NodeId;
-use forklog_env::{DIRECT_IO_ALIGNMENT as PAGE_SIZE, Disk, File, OpenMode};
+use forklog_env::{DIRECT_IO_ALIGNMENT as PAGE_SIZE, Disk, Environment, File, OpenMode};
 
+use crate::archived_disk::ArchivedDisk;
 use crate::manifest::{FileEntry, Manifest};
 
 const COPY_STEP_LENGTH: usize = 4 << 20;
@@ -93,6 +94,12 @@ impl ArchiveReader {
         let checksum = result.with_context(|| format!("cannot copy {file} from {archive}"))?;
         ensure!(checksum == entry.checksum, "{archive} is damaged: {file} has a wrong checksum");
         Ok(())
+    }
+
+    /// Returns `environment` with the archived files as its disk.
+    pub fn mount_files(&self, environment: &Environment, manifest: &Manifest) -> Environment {
+        let disk = Arc::new(ArchivedDisk::new(self.file.clone(), manifest));
+        Environment { disk, ..environment.clone() }
     }
 
     pub async fn verify_files(&self, manifest: &Manifest) -> Result<()> {

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use forklog_core::NodeId;
 use forklog_core::membership::Group;
 use forklog_env::Environment;
 use serde::Serialize;
 
 use crate::archive::ArchiveReader;
+use crate::creation::describe_directory;
 use crate::manifest::{
     CONTROLLER_DIRECTORY, DirectoryState, Manifest, NodeSummary, SHARDS_DIRECTORY,
     parse_manifest_name,
@@ -31,6 +32,17 @@ pub struct BackupSummary {
     /// The latest time that a node has recorded.
     pub time_ms: i64,
     pub nodes: Vec<NodeSummary>,
+}
+
+async fn read_recovering_groups(
+    environment: &Environment,
+    directory: &Path,
+    manifest: &Manifest,
+) -> Result<Vec<Group>> {
+    let archive =
+        ArchiveReader::open(&*environment.disk, directory, manifest.state.node_id).await?;
+    let environment = archive.mount_files(environment, manifest);
+    Ok(describe_directory(&environment, Path::new("")).await?.recovering_groups)
 }
 
 impl BackupSet {
@@ -60,7 +72,22 @@ impl BackupSet {
         // Such a node has no replica, and its map can be later than the backup's catalog.
         let map_version = set.get_latest_state().map_version;
         set.0.retain(|_, manifest| manifest.state.map_version <= map_version);
-        set.check_quorums(*accepts_data_loss)?;
+        let mut recovering_groups = BTreeMap::new();
+        for (&node_id, manifest) in &set.0 {
+            let mut groups = manifest.recovering_groups.clone();
+            // Without an omitted node, the backup has the same majorities as its cluster had.
+            if !manifest.lists_recovering_groups && !excluded_ids.is_empty() && !accepts_data_loss {
+                let result = read_recovering_groups(environment, directory, manifest).await;
+                groups = result.with_context(|| {
+                    format!(
+                        "the manifest of node {node_id} does not show whether it was catching up, \
+                         so --without-nodes needs its intact archive, or --accept-data-loss"
+                    )
+                })?;
+            }
+            recovering_groups.insert(node_id, groups);
+        }
+        set.check_quorums(&recovering_groups, *accepts_data_loss)?;
         Ok(set)
     }
 
@@ -110,7 +137,11 @@ impl BackupSet {
         Ok(())
     }
 
-    fn check_quorums(&self, accepts_data_loss: bool) -> Result<()> {
+    fn check_quorums(
+        &self,
+        recovering_groups: &BTreeMap<NodeId, Vec<Group>>,
+        accepts_data_loss: bool,
+    ) -> Result<()> {
         for (group, assignment) in self.get_latest_state().topology.iter_groups() {
             ensure!(
                 assignment.configuration.has_quorum(|node_id| self.0.contains_key(&node_id)),
@@ -118,9 +149,7 @@ impl BackupSet {
                 assignment.configuration.voters
             );
             let lacks_data = |node_id| {
-                self.0
-                    .get(&node_id)
-                    .is_none_or(|manifest| manifest.recovering_groups.contains(&group))
+                recovering_groups.get(&node_id).is_none_or(|groups| groups.contains(&group))
             };
             let voters = assignment.configuration.voters.iter().copied();
             ensure!(

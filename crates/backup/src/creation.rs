@@ -11,8 +11,8 @@ use forklog_cluster::{
     lock_data_directory,
 };
 use forklog_core::catalog::ClusterMap;
-use forklog_core::encode;
 use forklog_core::membership::Group;
+use forklog_core::{Feature, encode};
 use forklog_env::{Disk, Environment};
 use forklog_replication::DiskSummary;
 use forklog_storage::write_checked_file;
@@ -44,11 +44,11 @@ async fn list_files(disk: &dyn Disk, data_directory: &Path) -> Result<Vec<PathBu
     Ok(file_paths)
 }
 
-/// Also returns [`Manifest::recovering_groups`].
-async fn read_state(
+/// Returns the manifest of `data_directory`, without its files.
+pub(crate) async fn describe_directory(
     environment: &Environment,
     data_directory: &Path,
-) -> Result<(DirectoryState, Vec<Group>)> {
+) -> Result<Manifest> {
     let names = environment.disk.list_directory(data_directory).await?;
     let has_entry = |expected: &str| names.iter().any(|name| name == expected);
     ensure!(!has_entry(INCOMPLETE_RESTORE_FILE_NAME), "its restore has not finished");
@@ -77,6 +77,7 @@ async fn read_state(
             }
         }
     }
+    let lists_recovering_groups = map.supports(Feature::RestoreIsolation);
     let ClusterMap { version: map_version, cluster_uid, predecessor_uids, topology, .. } = map;
     // A group at version 0 has not had a leader, so none of its replicas has lost anything.
     let recovering_groups =
@@ -87,7 +88,7 @@ async fn read_state(
         }));
     let state =
         DirectoryState { node_id, cluster_uid, predecessor_uids, map_version, topology, disks };
-    Ok((state, recovering_groups))
+    Ok(Manifest { recovering_groups, lists_recovering_groups, state, files: Vec::new() })
 }
 
 /// Adds the stopped node in `data_directory`, which it only reads, to `backup_directory`. A repetition
@@ -103,14 +104,14 @@ pub async fn create_backup(
         "the backup directory must be outside the data directory"
     );
     let _lock = lock_data_directory(environment, data_directory).await?;
-    let state = read_state(environment, data_directory).await;
-    let (state, recovering_groups) =
-        state.with_context(|| format!("cannot back up {}", data_directory.display()))?;
-    let node_id = state.node_id;
+    let description = describe_directory(environment, data_directory).await;
+    let description =
+        description.with_context(|| format!("cannot back up {}", data_directory.display()))?;
+    let node_id = description.state.node_id;
     disk.create_directory(backup_directory).await?;
     if let Some(manifest) = Manifest::read(environment, backup_directory, node_id).await? {
         ensure!(
-            manifest.state == state,
+            manifest.state == description.state,
             "{} has another backup of node {node_id}; give each backup its own directory",
             backup_directory.display()
         );
@@ -119,10 +120,8 @@ pub async fn create_backup(
     }
     let paths = list_files(disk, data_directory).await?;
     let files = write_archive(disk, (backup_directory, node_id), data_directory, paths).await?;
-    let (manifest, path) = (
-        Manifest { recovering_groups, state, files },
-        get_manifest_path(backup_directory, node_id),
-    );
+    let (manifest, path) =
+        (Manifest { files, ..description }, get_manifest_path(backup_directory, node_id));
     write_checked_file(environment, &path, &encode(&manifest)).await?;
     Ok(manifest.get_summary())
 }

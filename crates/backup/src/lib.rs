@@ -2,6 +2,7 @@
 //! `docs/operations/backup.md` has the procedure.
 
 mod archive;
+mod archived_disk;
 mod backup_set;
 mod creation;
 mod manifest;

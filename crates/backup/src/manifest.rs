@@ -52,6 +52,9 @@ pub(crate) struct Manifest {
     /// The groups in which the node is a voter that has lost its data, and has not caught up.
     #[tag(1)]
     pub recovering_groups: Vec<Group>,
+    /// Release 0.4 lists no such group. It is false below protocol version 7, so that 0.4 can read it.
+    #[tag(2)]
+    pub lists_recovering_groups: bool,
     pub state: DirectoryState,
     pub files: Vec<FileEntry>,
 }
