@@ -47,7 +47,8 @@ pub fn get_extent(chunk: &Chunk) -> Option<(ObjectId, Range<u64>)> {
 /// Joins the extents of chunks that are adjacent in one object.
 fn join_extents<'a>(chunks: impl Iterator<Item = &'a Chunk>) -> Vec<(ObjectId, Range<u64>)> {
     let mut runs = Vec::<(ObjectId, Range<u64>)>::new();
-    for (object_id, range) in chunks.filter_map(get_extent) {
+    for (object_id, range) in chunks.take_while(|chunk| chunk.has_content()).filter_map(get_extent)
+    {
         match runs.last_mut() {
             Some(last) if last.0 == object_id && last.1.end == range.start => {
                 last.1.end = range.end

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::objects::ObjectRange;
+use super::objects::{ObjectId, ObjectRange};
 use super::packed_chunks::PackedChunks;
 
 /// Near the square root of a day's chunk count. See `journal/measurements/metadata-scale.md`.
@@ -31,6 +31,18 @@ pub struct Chunk {
 impl Chunk {
     pub fn is_manifest(&self) -> bool {
         self.ordinal == MANIFEST_ORDINAL
+    }
+
+    /// Returns what a manifest lists for an uploaded chunk that no fork pins, and whose object is
+    /// to be deleted. It keeps the manifest's summary, and no upload has its epoch.
+    pub fn without_content(self) -> Self {
+        let object_id = ObjectId::new(0, 0);
+        Self { object: self.object.map(|range| ObjectRange { object_id, ..range }), ..self }
+    }
+
+    /// False for the result of [`Self::without_content`].
+    pub fn has_content(&self) -> bool {
+        self.object.is_none_or(|range| range.object_id.epoch > 0)
     }
 
     /// The chunk as it was sealed.

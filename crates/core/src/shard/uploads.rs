@@ -36,7 +36,7 @@ pub enum ObjectCommand {
     /// Like `FenceUploads`, and records the epoch if it is the shard's first. Since protocol version 5.
     StartUploads { time_ms: i64 } = 5,
     /// Replaces `manifest`, if the log still has it, with the one at `range`. That lists the same chunks,
-    /// all in objects of its own epoch, since a sweep takes the old one's objects for unused.
+    /// all in objects of its own epoch or in none, since a sweep takes the old one's objects for unused.
     ReplaceManifest { log_id: LogId, manifest: Chunk, range: ObjectRange } = 6,
 }
 

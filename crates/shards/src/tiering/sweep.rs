@@ -83,7 +83,7 @@ async fn read_manifest_objects(
             Some((get_required_length(chunk)?, (log_id, chunk.base_offset..chunk.end_offset)))
         };
         (Chunk::create_manifest(&chunks, range) == Some(summary))
-            .then(|| chunks.iter().filter_map(locate_chunk).collect())
+            .then(|| chunks.iter().filter(|c| c.has_content()).filter_map(locate_chunk).collect())
     };
     tiering.query_shard(shard_id, list_objects).await?.ok_or_else(|| {
         let key = tiering.objects.client.get_key(shard_id, manifest_id);

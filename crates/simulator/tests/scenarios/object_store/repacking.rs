@@ -1,6 +1,6 @@
 //! Objects that several logs share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use forklog_client::{BatchBuilder, Compression, ForkOptions, OffsetQuery, TopicPartition};
@@ -112,6 +112,60 @@ fn a_dropped_partition_leaves_the_objects_of_a_pinned_manifest() {
         scenario.restart_cluster().await?;
         scenario.check_records(FORK, 0..1000).await?;
         sleep(TIMEOUT).await;
+        ensure!(scenario.cluster.list_objects() == expected, "a manifest was repacked again");
+        scenario.client.delete_topic(FORK).await?;
+        scenario.cluster.wait_until_objects_are_deleted().await
+    });
+}
+
+#[test]
+fn a_dropped_topic_keeps_only_the_pinned_chunks_of_a_manifest() {
+    const VALUE_COUNT: usize = 400;
+    const INHERITED: std::ops::Range<usize> = 0..4;
+    let mut settings = create_settings(|config| config.object_manifest_chunks = 8);
+    settings.spare_replay_node_count = 1;
+    run_scenario_with(&settings, async |scenario| {
+        let (producer, partition) =
+            (scenario.client.init_producer_id().await?, get_partition(TOPIC));
+        // No compression changes these bytes.
+        let values: Vec<[u8; 4096]> =
+            StdRng::seed_from_u64(1).random_iter().take(VALUE_COUNT).collect();
+        for (index, value) in (0..).zip(&values) {
+            let mut builder = BatchBuilder::new();
+            builder.append_record(0, None, Some(&value[..]), &[]);
+            let batch = builder.finish(Compression::None, producer.create_stamp(index));
+            scenario.append_batch(&partition, &batch).await?;
+        }
+        // By object: the indexes of its values.
+        let list_stored_indexes = || {
+            let indexes = BTreeMap::from_iter(values.iter().map(|value| &value[32..48]).zip(0..));
+            let objects = scenario.get_store().list_objects();
+            let list_indexes = |content: &[u8]| {
+                Vec::<usize>::from_iter(content.windows(16).filter_map(|w| indexes.get(w).copied()))
+            };
+            Vec::from_iter(objects.values().map(|content| list_indexes(content)))
+        };
+        sleep(TIMEOUT).await;
+        let objects = scenario.get_store().list_objects();
+        ensure!(objects.values().any(|content| content.starts_with(b"FLOGMNFT")));
+        let offsets = format!("0:{}", INHERITED.end);
+        let configs = [("fork.parent", TOPIC), ("fork.offsets", &offsets)];
+        let configs = configs.map(|(name, value)| (name.to_owned(), value.to_owned()));
+        scenario.client.create_topic(FORK, -1, &configs).await?;
+        let node = start_replay_node(scenario).await?;
+        scenario.client.delete_topic(TOPIC).await?;
+        sleep(2 * TIMEOUT).await;
+        // A chunk has about four values, and the first manifest has eight chunks.
+        let stored = BTreeSet::from_iter(list_stored_indexes().concat());
+        ensure!(stored.last() < Some(&8), "the store has the values {stored:?}");
+        let expected = scenario.cluster.list_objects();
+        scenario.restart_cluster().await?;
+        for offset in INHERITED {
+            read_record(node, FORK, offset as i64).await?;
+        }
+        assert_eq!(node.get_metric("object_damaged_reads_total")?, 0);
+        sleep(TIMEOUT).await;
+        scenario.cluster.wait_until_healthy().await?;
         ensure!(scenario.cluster.list_objects() == expected, "a manifest was repacked again");
         scenario.client.delete_topic(FORK).await?;
         scenario.cluster.wait_until_objects_are_deleted().await
