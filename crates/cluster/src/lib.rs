@@ -19,6 +19,7 @@ mod map_lease;
 mod metadata_history;
 mod metrics;
 mod node_files;
+mod owner_reads;
 mod peer_verification;
 mod peers;
 mod probes;

@@ -65,6 +65,8 @@ pub(crate) struct FreshnessState {
     pub is_renewal_requested: AtomicBool,
     /// Each of `controller_rounds` extends it.
     pub agent_lease: HeldLease,
+    /// See [`Cluster::record_owner_read`].
+    pub owner_read_lease: HeldLease,
     /// By [`TrafficClass`].
     controller_rounds: [RoundQueue; 2],
     stored_version: AtomicU64,

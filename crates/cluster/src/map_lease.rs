@@ -136,8 +136,12 @@ impl Cluster {
                 || self.map.load().get_node_state(self.config.node_id) == Some(NodeState::Active))
     }
 
-    /// Whether the cached map is [`Freshness::Leased`]. It renews the lease before that ends.
+    /// Whether the cached map is [`Freshness::Leased`], and the node has missed no read of its store's
+    /// owner. It renews the lease before that ends.
     pub fn holds_append_lease(&self) -> bool {
+        if !self.has_recent_owner_read() {
+            return false;
+        }
         if self.holds_map_lease_for(RENEWAL_MARGIN) {
             return true;
         }
@@ -154,6 +158,7 @@ impl Cluster {
         if self.holds_append_lease() {
             return Ok(());
         }
+        Box::pin(self.wait_for_owner_read()).await;
         let wait_for_isolation = async {
             sleep(RETRY_DELAY).await;
             while !self.gossip.get_view().is_isolated {

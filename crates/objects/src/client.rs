@@ -27,6 +27,7 @@ const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(1);
 /// While the store answers nothing, requests fail at once for this long after each timeout. A fetch
 /// then still serves its other partitions.
 const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(500);
 /// That of S3.
 const LIST_PAGE_LENGTH: usize = 1000;
 const CHECKSUM_STEP_LENGTH: usize = 1 << 20;
@@ -104,6 +105,7 @@ impl StoreClient {
             return Err(create_timeout_error());
         }
         self.metrics.requests[kind as usize].inc();
+        let start_time = Instant::now();
         let response = timeout(max_duration, async {
             let _permit = self.permits.acquire().await;
             request.await
@@ -111,6 +113,8 @@ impl StoreClient {
         let (response, mut availability) = (response.await, self.availability.lock());
         match response {
             Ok(Ok(_)) => availability.success_count += 1,
+            // A timeout that fires this late shows a pause of the process, not of the store.
+            Err(_) if start_time.elapsed() > max_duration + MAX_TIMER_DELAY => {}
             Err(_) if availability.success_count == success_count => {
                 availability.paused_until = Some(Instant::now() + OUTAGE_PAUSE)
             }

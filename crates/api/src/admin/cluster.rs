@@ -149,3 +149,6 @@ pub const OWNER_READ_INTERVAL: Duration = Duration::from_secs(5);
 /// This long after a restored cluster's claim, each node of the previous owner that reaches the store has
 /// stopped. It leaves as much time again for the read and the stop.
 pub const CLAIM_TAKEOVER_DURATION: Duration = OWNER_READ_INTERVAL.saturating_mul(2);
+/// After its start or a pause, a storage node delays appends for at most this long while it reads the
+/// owner of its prefix.
+pub const OWNER_READ_WAIT: Duration = Duration::from_secs(2);

@@ -136,7 +136,10 @@ async fn wait_for_topic_configs(client: &Client, request: &ProduceRequest) -> Re
     match request.topic_data.iter().any(is_topic) {
         true => client.access.cluster.wait_for_append_lease().await,
         // A topic that the map lacks is found only through the controller.
-        false => Ok(()),
+        false => {
+            client.access.cluster.wait_for_owner_read().await;
+            Ok(())
+        }
     }
 }
 

@@ -10,14 +10,18 @@ mod suspension;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use forklog_api::OWNER_READ_INTERVAL;
+use forklog_api::{OWNER_READ_INTERVAL, OWNER_READ_WAIT};
 use forklog_cluster::protocol::{MoveStep, ObjectStatus};
 use forklog_cluster::{Result, commit_change, mark_as_superseded, wait_for_map};
 use forklog_core::catalog::{CatalogCommand, PrefixClaim};
 use forklog_core::{Feature, NodeId};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -39,12 +43,15 @@ pub struct Ownership {
     confirmation: Mutex<Confirmation>,
     /// The storage nodes that use another copy of the prefix.
     diverged_peers: Mutex<BTreeSet<NodeId>>,
+    /// One of the two loops has found a successor.
+    is_stopping: AtomicBool,
 }
 
 impl Ownership {
     pub(crate) fn new(client: Arc<StoreClient>) -> Self {
         let marker = ArcSwap::from_pointee(Err("it has not answered yet".into()));
-        Self { client, marker, confirmation: Mutex::default(), diverged_peers: Mutex::default() }
+        let (confirmation, diverged_peers, is_stopping) = Default::default();
+        Self { client, marker, confirmation, diverged_peers, is_stopping }
     }
 
     /// Returns the marker, if it is this cluster's.
@@ -187,26 +194,37 @@ impl Ownership {
 
     /// Runs on each storage node.
     pub async fn maintain_ownership(&self, get_incarnation: impl Fn() -> u64) {
-        let successor_uid = tokio::select! {
-            biased;
-            successor_uid = self.run_passes(get_incarnation) => successor_uid,
-            successor_uid = self.watch_for_successor() => successor_uid,
-        };
-        let (cluster, url) = (&self.client.cluster, Some(self.client.url.clone()));
-        let environment = &cluster.environment;
-        let reason = mark_as_superseded(environment, &cluster.config, successor_uid, url).await;
-        environment.stop_node(&reason).await
+        self.stop_node(self.run_passes(get_incarnation).await).await
     }
 
-    /// A pass can wait for the controller or for peers, which must not delay these reads.
-    async fn watch_for_successor(&self) -> u64 {
-        let mut read_time = Instant::now();
+    async fn stop_node(&self, successor_uid: u64) {
+        let (cluster, url) = (&self.client.cluster, Some(self.client.url.clone()));
+        let environment = &cluster.environment;
+        if !self.is_stopping.swap(true, SeqCst) {
+            let reason = mark_as_superseded(environment, &cluster.config, successor_uid, url).await;
+            environment.stop_node(&reason).await
+        }
+    }
+
+    /// Runs on each storage node, and must not be starved, since appends wait for it. A pass can wait
+    /// for the controller or for peers, which must not delay these reads.
+    pub async fn watch_for_successor(&self) {
+        let cluster = &self.client.cluster;
+        // Each yields the time since boot at which a read began.
+        let (mut events, mut next_read_time) = (FuturesUnordered::new(), Instant::now());
         loop {
-            sleep_until(read_time + OWNER_READ_INTERVAL).await;
-            read_time = Instant::now();
-            self.refresh_marker().await;
-            if let Some(successor_uid) = self.find_successor() {
-                return successor_uid;
+            tokio::select! {
+                biased;
+                Some(start_time) = events.next() => match self.find_successor() {
+                    Some(successor_uid) => return self.stop_node(successor_uid).await,
+                    None => cluster.record_owner_read(start_time),
+                },
+                () = sleep_until(next_read_time) => {
+                    next_read_time = Instant::now() + OWNER_READ_INTERVAL;
+                    let start_time = cluster.environment.get_time_since_boot();
+                    events.push(self.refresh_marker().map(move |()| start_time).boxed());
+                    events.push(sleep(OWNER_READ_WAIT).map(move |()| start_time).boxed());
+                }
             }
         }
     }

@@ -36,6 +36,10 @@ pub(crate) fn spawn_tiering_tasks(service: &Arc<ShardService>) {
     environment.spawn(Pool::Background, run_move_checks(service.clone(), tiering.clone()));
     environment.spawn(Pool::Background, measure_uploads(service.clone(), tiering.clone()));
     environment.spawn(Pool::Background, report_store_failures(tiering.clone()));
+    let watched = tiering.clone();
+    environment.spawn(Pool::Production, async move {
+        watched.objects.ownership.watch_for_successor().await
+    });
     environment.spawn(Pool::Background, async move {
         tiering.objects.ownership.maintain_ownership(|| tiering.get_incarnation()).await
     });

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use forklog_api::{AdminRequest, CLAIM_TAKEOVER_DURATION};
+use forklog_api::{AdminRequest, CLAIM_TAKEOVER_DURATION, OWNER_READ_WAIT};
+use forklog_simenv::{Latency, ObjectStoreFaults};
 use tokio::time::sleep;
 
 use super::*;
@@ -138,6 +139,81 @@ fn old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_pre
             scenario.restart_client().append_evicted_records(300..600).await
         });
     }
+}
+
+#[test]
+fn old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing() {
+    for is_paused in [true, false] {
+        let settings = ClusterSettings { node_count: 1, ..create_settings(|_| ()) };
+        run_unsupervised(&settings, async |scenario| {
+            let (store, node) = (scenario.get_store(), &scenario.cluster.nodes[0]);
+            scenario.append_evicted_records(0..300).await?;
+            let backup = scenario.back_up_cluster().await?;
+            let (resume_original, objects) =
+                (scenario.take_volume_snapshots(), store.list_objects());
+            scenario.restore_cluster(&backup).await?;
+            scenario.run_drill().await?;
+            scenario.claim_after_drill().await?;
+            let owner_url = format!("{OBJECT_STORE_URL}/owner");
+            let claim = store.list_objects().remove(&owner_url);
+            resume_original();
+            objects
+                .into_iter()
+                .for_each(|(url, content)| store.replace_object(&url, Some(content)));
+            node.start_server()?;
+            scenario.cluster.wait_until_healthy().await?;
+            let scenario = scenario.restart_client();
+            let batch = scenario.prepare_batch(300..301).await?;
+
+            if is_paused {
+                node.host.set_paused(true)
+            } else {
+                node.host.kill_process()
+            }
+            store.replace_object(&owner_url, claim);
+            sleep(CLAIM_TAKEOVER_DURATION).await;
+            let latency =
+                Latency { delay_probability: 1.0, max_delay_ms: 1500, ..Latency::default() };
+            store.set_faults(ObjectStoreFaults { latency, ..ObjectStoreFaults::default() });
+            if is_paused {
+                node.host.set_paused(false)
+            } else {
+                node.start_server()?
+            }
+            let partition = get_partition(TOPIC);
+            let result =
+                tokio::time::timeout(TIMEOUT, scenario.append_batch(&partition, &batch)).await;
+            ensure!(
+                !matches!(result, Ok(Ok(_))),
+                "is_paused={is_paused}: the node gave {result:?}"
+            );
+            expect_superseded(node).await
+        });
+    }
+}
+
+#[test]
+fn paused_node_acknowledges_appends_although_its_store_hangs() {
+    let settings = ClusterSettings { node_count: 1, ..create_settings(|_| ()) };
+    run_scenario_with(&settings, async |scenario| {
+        let host = &scenario.cluster.nodes[0].host;
+        scenario.append_evicted_records(0..300).await?;
+        let faults = ObjectStoreFaults { hang_probability: 1.0, ..ObjectStoreFaults::default() };
+        scenario.get_store().set_faults(faults);
+        host.set_paused(true);
+        sleep(2 * CLAIM_TAKEOVER_DURATION).await;
+        host.set_paused(false);
+        for record_id in 300..400 {
+            let start_time = tokio::time::Instant::now();
+            scenario.append_records(TOPIC, record_id..record_id + 1).await?;
+            let wait = if record_id == 300 { OWNER_READ_WAIT } else { Duration::ZERO };
+            let duration = start_time.elapsed();
+            ensure!(duration < wait + Duration::from_millis(500), "{record_id} took {duration:?}");
+            sleep(Duration::from_millis(300)).await;
+        }
+        scenario.get_store().set_faults(ObjectStoreFaults::default());
+        Ok(())
+    });
 }
 
 #[test]
