@@ -298,3 +298,34 @@ def test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retent
     admin.incremental_alter_configs([resource])[resource].result()
     assert "has deleted the offsets 0 to 9" in link.get_error("cutover")
     link.run_command("cutover", "--accept-deleted-records")
+
+
+def test_failover_keeps_the_offset_of_a_group_whose_grant_was_revoked(
+    tmp_path: Path, target: Cluster, name: str
+) -> None:
+    visible_id = f"{name}-visible"
+    with contextlib.closing(Cluster(tmp_path, {})) as source:
+        source.enable_security()
+        source.create_nodes(1)
+        source.initialize()
+        source.create_topic(name, 1)
+        source.run_text_command("produce", name, input_text="".join(f"{i}\n" for i in range(10)))
+        source.run_text_command("consume", name, f"--group={name}", "--from=start", "--count=4")
+        grants = ["--role=service", f"--read={name}", "--group=*"]
+        token_path = tmp_path / "link.token"
+        token_path.write_text(source.run_command("user", "create", "link", *grants)["token"])
+        options = [f"--source-ca-file={source.ca_file}", f"--source-token-file={token_path}"]
+        with open_link(source, target, name) as link:
+            link.create("--groups=*", *options)
+            link.start_process("run", *options)
+            wait_for_offset(link, name, 4)
+            source.run_command("user", "alter", "link", f"--group={visible_id}")
+            # The second round has begun after the revocation, and the third follows its commits.
+            for offset in (1, 2, 3):
+                arguments = [f"--group={visible_id}", "--from=start", "--count=1"]
+                source.run_text_command("consume", name, *arguments)
+                wait_for_offset(link, visible_id, offset)
+            source.kill_nodes(source.nodes)
+            assert f'["{name}"] have offsets' in link.get_error("cutover", "--accept-data-loss")
+            link.run_command("cutover", "--accept-data-loss", f"--keep-offsets={name}")
+    assert fetch_offset(target, name, name) == 4

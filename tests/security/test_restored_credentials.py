@@ -2,7 +2,10 @@
 
 import contextlib
 import dataclasses
+import http.client
+import os
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -10,6 +13,7 @@ import pytest
 from support.backups import run_checked_tool
 from support.cluster import Cluster
 from support.http import HttpClient, get_records_path
+from support.waiting import wait_until
 
 
 def open_api(cluster: Cluster, token: str) -> HttpClient:
@@ -49,3 +53,55 @@ def test_restore_revokes_credentials_and_shares(tmp_path: Path, keeps_credential
         token = cluster.run_command("user", "reset-password", "reader")["token"]
         assert read_status(token, "orders") == 200
         assert (read_status(token, "shared") == 200) == keeps_credentials
+
+
+def test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant(
+    tmp_path: Path,
+) -> None:
+    def create_agent(name: str, topic: str) -> str:
+        return cluster.run_command("user", "create", name, "--role=agent", f"--read={topic}")[
+            "token"
+        ]
+
+    def read_status(token: str, name: str) -> int | None:
+        api = HttpClient(replay_node.http_address, {"Authorization": f"Bearer {token}"}, ca_file)
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            return api.send_request("GET", get_records_path(name)).status
+        return None
+
+    with contextlib.closing(Cluster(tmp_path, {})) as cluster:
+        cluster.enable_security()
+        cluster.create_nodes(1, replay_node_count=1)
+        cluster.set_initial_nodes({1: cluster.nodes[1].peer_address})
+        cluster.initialize()
+        replay_node, ca_file = cluster.replay_nodes[2], cluster.ca_file
+        cluster.create_topic("payroll", 1)
+        alice, bob = create_agent("alice", "payroll"), create_agent("bob", "late")
+        cluster.stop_nodes([1])
+        backup, directory = tmp_path / "backup", cluster.nodes[1].data_dir
+        run_checked_tool("backup", "create", "--data-dir", directory, "--to", backup)
+        cluster.restart_nodes([1])
+        cluster.create_topic("late", 1)
+        abandoned_reads = [(bob, "late"), (create_agent("carol", "payroll"), "payroll")]
+        wait_until(lambda: all(read_status(*read) == 200 for read in abandoned_reads), "the reads")
+
+        os.kill(replay_node.pid, signal.SIGSTOP)
+        cluster.stop_nodes([1])
+        arguments = ["--from", backup, "--plan", tmp_path / "restore.plan"]
+        run_checked_tool("restore", "plan", *arguments, "--keep-credentials")
+        shutil.rmtree(directory)
+        run_checked_tool("restore", "node", *arguments, "--node-id=1", "--data-dir", directory)
+        cluster.restart_nodes([1])
+        cluster.create_topic("salaries", 1)
+        # The catalog passes its abandoned index.
+        for index in range(40):
+            open_api(cluster, alice).create_fork(f"task-{index}", "payroll")
+        os.kill(replay_node.pid, signal.SIGCONT)
+
+        def serves_restored_fork() -> bool:
+            is_served = read_status(alice, "task-39") == 200
+            assert 200 not in [read_status(*read) for read in abandoned_reads]
+            return is_served
+
+        assert 200 not in [read_status(*read) for read in abandoned_reads]
+        wait_until(serves_restored_fork, "a fork of the restored cluster")

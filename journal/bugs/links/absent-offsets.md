@@ -24,3 +24,6 @@ Moving it to the start was rejected, by reasoning: a group that has moved early 
 
 **Cost.** A tagged field at protocol version 7. A dropped group stays in the copy until it expires, and a group that has only run on the copy
 needs `--keep-offsets`. A failover needs it for each group that the source has dropped within the offsets' retention. Each round lists the target's groups. Not measured.
+
+**The script** `revoked_group_grant_erases_copied_offsets` now fails in its setup, because of the second fix: its failover is refused, and names the group. With `--keep-offsets`, the group
+continues at offset 4. `test_failover_keeps_the_offset_of_a_group_whose_grant_was_revoked` is that version, since the other tests drop the group and revoke no grant.

@@ -20,3 +20,6 @@ abandoned history. Resetting the state in place: it is in the map, the view, the
 
 **Cost.** Protocol 5, and four small calls a second for each replay node. A plain restart of all storage nodes restarts the replay nodes too.
 A replay node that reaches no storage node for 2 s delays each request by a second.
+
+**The original script** now fails in its setup, because a restore revokes the passwords of its agents. With `--keep-credentials` in its plan, it passes.
+`test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant` is that version, since the test above has no users.
