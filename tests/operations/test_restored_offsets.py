@@ -1,50 +1,167 @@
-"""A restored topic gives new records the offsets that it had used after the backup."""
+"""After a restore or a forced recovery, new records take offsets that consumers have passed."""
 
 import contextlib
 import shutil
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
 from pathlib import Path
 
-import confluent_kafka
 import pytest
 
 from support.backups import run_checked_tool
-from support.cluster import Cluster
+from support.cluster import Cluster, get_binary
+from support.java import build_java_command
+from support.raw import RawClient
+from support.recovery import recover_shards
 from support.waiting import wait_until
 
+PARTITIONS = range(3)
+PYTHON = [sys.executable, "python/follow_log.py"]
+COMMANDS = {
+    "librdkafka": [*PYTHON, "confluent-kafka"],
+    "java": build_java_command("FollowLog"),
+    "kafka-python": [*PYTHON, "kafka-python"],
+    "aiokafka": [*PYTHON, "aiokafka"],
+}
+KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="see docs/known-issues.md")
-def test_assigned_consumer_skips_no_record_after_a_restore(tmp_path: Path) -> None:
-    def append_values(prefix: str, count: int) -> None:
-        records = [{"value": f"{prefix}-{index}"} for index in range(count)]
-        cluster.open_failover_http().append_records("orders", records)
 
-    def poll_message() -> confluent_kafka.Message:
-        return wait_until(lambda: consumer.consume(1, 0.1), "a message")[0]
+def list_values(prefix: str, count: int) -> list[str]:
+    return [f"{prefix} {partition} {index}" for partition in PARTITIONS for index in range(count)]
 
+
+def append_values(cluster: Cluster, name: str, prefix: str, count: int) -> None:
+    with contextlib.closing(RawClient(cluster)) as raw:
+        for partition in PARTITIONS:
+            values = [f"{prefix} {partition} {index}".encode() for index in range(count)]
+            raw.append_values(name, values, partition=partition)
+
+
+@contextlib.contextmanager
+def run_consumer(command: list[str]) -> Iterator[tuple[subprocess.Popen[str], list[str]]]:
+    """Also yields the lines that the process has printed so far."""
+    lines: list[str] = []
+    with subprocess.Popen(
+        command,
+        cwd=Path(__file__).parents[1] / "clients",
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as process:
+        reader = threading.Thread(target=lambda: lines.extend(map(str.strip, process.stdout)))
+        reader.start()
+        try:
+            yield process, lines
+        finally:
+            process.kill()
+            reader.join()
+
+
+def wait_for_values(lines: list[str], values: list[str]) -> None:
+    wait_until(lambda: set(values) <= set(lines), f"the values {values}")
+
+
+@contextlib.contextmanager
+def run_backed_up_cluster(tmp_path: Path, name: str = "orders") -> Iterator[Cluster]:
+    """The backup has two records in each partition of `name`, a topic or the fork `trial`."""
     with contextlib.closing(Cluster(tmp_path, {})) as cluster:
         cluster.create_nodes(1)
         cluster.initialize()
-        cluster.create_topic("orders", 1)
+        cluster.create_topic("orders", len(PARTITIONS))
+        cluster.run_command("fork", "create", "trial", "--parent=orders")
+        append_values(cluster, name, "kept", 2)
         cluster.stop_nodes([1])
-        backup, directory = tmp_path / "backup", cluster.nodes[1].data_dir
-        run_checked_tool("backup", "create", "--data-dir", directory, "--to", backup)
+        directory = cluster.nodes[1].data_dir
+        run_checked_tool("backup", "create", "--data-dir", directory, "--to", tmp_path / "backup")
         cluster.restart_nodes([1])
-        append_values("lost", 1)
-        config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": "reader"}
-        config |= {"enable.auto.commit": False, "auto.offset.reset": "earliest"}
-        with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
-            partitions = [confluent_kafka.TopicPartition("orders", 0, 0)]
-            consumer.assign(partitions)
-            poll_message()
-            consumer.pause(partitions)
-            cluster.stop_nodes([1])
+        yield cluster
 
-            arguments = ["--from", backup, "--plan", tmp_path / "restore.plan"]
-            run_checked_tool("restore", "plan", *arguments)
-            shutil.rmtree(directory)
-            run_checked_tool("restore", "node", *arguments, "--node-id=1", "--data-dir", directory)
+
+def restore_backup(cluster: Cluster, tmp_path: Path, plan_name: str = "restore.plan") -> None:
+    cluster.stop_nodes([1])
+    directory = cluster.nodes[1].data_dir
+    arguments = ["--from", tmp_path / "backup", "--plan", tmp_path / plan_name]
+    run_checked_tool("restore", "plan", *arguments)
+    shutil.rmtree(directory)
+    run_checked_tool("restore", "node", *arguments, "--node-id=1", "--data-dir", directory)
+    cluster.restart_nodes([1])
+
+
+@pytest.mark.parametrize(
+    ("client", "name", "is_repeated"),
+    [
+        ("librdkafka", "orders", False),
+        ("java", "orders", False),
+        ("kafka-python", "orders", False),
+        pytest.param("aiokafka", "orders", False, marks=KNOWN_ISSUE),
+        pytest.param("librdkafka", "trial", False, marks=KNOWN_ISSUE),
+        pytest.param("librdkafka", "orders", True, marks=KNOWN_ISSUE),
+    ],
+)
+def test_assigned_consumer_skips_no_record_after_a_restore(
+    tmp_path: Path, client: str, name: str, is_repeated: bool
+) -> None:
+    with run_backed_up_cluster(tmp_path, name) as cluster:
+        if is_repeated:
+            restore_backup(cluster, tmp_path, "first.plan")
+        append_values(cluster, name, "lost", 2)
+        command = [*COMMANDS[client], cluster.bootstrap_servers, name, "assign", "earliest"]
+        with run_consumer(command) as (process, lines):
+            wait_for_values(lines, list_values("lost", 2))
+            process.send_signal(signal.SIGSTOP)
+            restore_backup(cluster, tmp_path)
+            append_values(cluster, name, "new", 3)
+            # The ends of the restore must outlast a checkpoint and a new leader.
+            cluster.stop_nodes([1])
             cluster.restart_nodes([1])
-            append_values("new", 2)
-            consumer.resume(partitions)
-            message = poll_message()
-            assert message.error() or message.value() == b"new-0"
+            process.send_signal(signal.SIGCONT)
+            wait_for_values(lines, [f"new {partition} 2" for partition in PARTITIONS])
+            expected = list_values("kept", 2) + list_values("lost", 2) + list_values("new", 3)
+            assert sorted(line for line in lines if not line.startswith("error")) == expected
+
+
+@pytest.mark.parametrize("has_lost_records", [False, True])
+def test_forklog_consume_starts_again_only_if_a_restore_has_lost_its_position(
+    tmp_path: Path, has_lost_records: bool
+) -> None:
+    with run_backed_up_cluster(tmp_path) as cluster:
+        if has_lost_records:
+            append_values(cluster, "orders", "lost", 2)
+        command = [str(get_binary()), "consume", "orders", "--from=start"]
+        command += [f"--bootstrap-server={cluster.bootstrap_servers}"]
+        with run_consumer(command) as (process, lines):
+            wait_for_values(lines, list_values("lost" if has_lost_records else "kept", 2))
+            process.send_signal(signal.SIGSTOP)
+            restore_backup(cluster, tmp_path)
+            append_values(cluster, "orders", "new", 3)
+            process.send_signal(signal.SIGCONT)
+            wait_for_values(lines, list_values("new", 3))
+            assert lines.count("kept 0 0") == (2 if has_lost_records else 1)
+
+
+@pytest.mark.parametrize("client", ["librdkafka", "java"])
+def test_assigned_consumer_skips_no_record_after_a_forced_recovery(
+    tmp_path: Path, client: str
+) -> None:
+    with contextlib.closing(Cluster(tmp_path, {})) as cluster:
+        cluster.create_nodes(3)
+        cluster.initialize()
+        cluster.create_topic("orders", len(PARTITIONS))
+        append_values(cluster, "orders", "kept", 2)
+        cluster.wait_until_healthy()
+        cluster.stop_nodes([1])
+        append_values(cluster, "orders", "lost", 2)
+        command = [*COMMANDS[client], cluster.bootstrap_servers, "orders", "assign", "earliest"]
+        with run_consumer(command) as (process, lines):
+            wait_for_values(lines, list_values("lost", 2))
+            process.send_signal(signal.SIGSTOP)
+            cluster.kill_nodes([2, 3])
+            cluster.start_nodes([1])
+            recover_shards(cluster, [2, 3], 1)
+            append_values(cluster, "orders", "new", 3)
+            process.send_signal(signal.SIGCONT)
+            wait_for_values(lines, [f"new {partition} 2" for partition in PARTITIONS])
+            assert set(list_values("lost", 2) + list_values("new", 3)) <= set(lines)

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use forklog_access::{AuditedAction, Permission};
-use forklog_api::{CLEANUP_POLICY, TOPIC_ID_TAG};
-use forklog_cluster::protocol::PartitionAddress;
+use forklog_api::{CLEANUP_POLICY, EARLIER_EPOCH_TAG, TOPIC_ID_TAG};
+use forklog_cluster::protocol::{FindTruncationEnd, PartitionAddress};
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::CatalogCommand;
 use forklog_core::fork::Prefix;
@@ -222,8 +222,27 @@ pub(crate) async fn list_offsets(
     response
 }
 
-/// Clients only ever saw committed records, so an epoch extends to the end of the log. With
-/// `name.reuse`, that of an earlier log ends at this one's start, where the client then continues.
+/// Returns the end of `epoch`, if a restore or a forced recovery has ended it. The query follows that
+/// of `log`, so a leader that has not recorded the truncation yet had appended nothing after it.
+async fn find_truncation_end(
+    client: &Client,
+    log: &ConfirmedLog,
+    epoch: i32,
+) -> Result<Option<i64>> {
+    let Some(truncation_count) = log.target.get_log_epoch().find_earlier_truncation_count(epoch)
+    else {
+        return Ok(None);
+    };
+    let PartitionAddress { shard_id, class, ref source, .. } = log.address;
+    let request = FindTruncationEnd { shard_id, log_id: source.log_id, truncation_count };
+    let end = client.access.cluster.call_shard_leader(class, shard_id, request).await;
+    let end = end.map_err(|error| RequestError::not_leader(error.message))?;
+    Ok(Some(end.unwrap_or(log.contents.end).max(log.contents.start)))
+}
+
+/// Clients only ever saw committed records, so an epoch extends to the end of the log, or to its
+/// truncation. With `name.reuse`, that of an earlier log ends at this one's start. The client continues
+/// at that end if its position is past it.
 pub(crate) async fn find_epoch_ends(
     client: &mut Client,
     request: OffsetForLeaderEpochRequest,
@@ -235,16 +254,26 @@ pub(crate) async fn find_epoch_ends(
         .collect();
     let logs = confirm_logs(client, topics, Permission::ReadOffsets).await;
     let partitions = request.topics.iter().flat_map(|topic| &topic.partitions);
-    let requested_epochs = partitions.map(|partition| partition.leader_epoch);
+    let requested_epochs = Vec::from_iter(partitions.map(|partition| partition.leader_epoch));
+    let (client, mut queries) = (&*client, Vec::new());
+    for (log, &epoch) in logs.iter().zip(&requested_epochs) {
+        queries.push(async move {
+            find_truncation_end(client, log.as_ref().map_err(Clone::clone)?, epoch).await
+        });
+    }
+    let truncation_ends: Vec<_> =
+        futures::stream::iter(queries).buffered(CONCURRENT_LOOKUPS).collect().await;
     let select_bound = |(epoch, log_epoch): (i32, Option<LogEpoch>)| match log_epoch {
         Some(log_epoch) if log_epoch.supersedes(epoch) => (EARLIEST, log_epoch.get_value()),
         _ => (LATEST, epoch.max(0)),
     };
     let (timestamps, epochs): (Vec<_>, Vec<_>) =
-        requested_epochs.zip(list_log_epochs(&logs)).map(select_bound).unzip();
+        requested_epochs.into_iter().zip(list_log_epochs(&logs)).map(select_bound).unzip();
     let mut results = look_up_offsets(client, logs, timestamps, Isolation::ReadUncommitted)
         .await
         .into_iter()
+        .zip(truncation_ends)
+        .map(|(end, truncation_end)| Ok((end?, truncation_end?)))
         .zip(epochs);
     let mut response = OffsetForLeaderEpochResponse::default();
     for topic in request.topics {
@@ -253,8 +282,12 @@ pub(crate) async fn find_epoch_ends(
                 let mut entry = EpochEndOffset::default()
                     .with_partition(partition.partition)
                     .with_error_code(split_error(&result).0);
-                if let Ok(Some(end)) = result {
-                    (entry.end_offset, entry.leader_epoch) = (end.offset, epoch);
+                if let Ok((Some(end), truncation_end)) = result {
+                    entry.end_offset = truncation_end.unwrap_or(end.offset);
+                    entry.leader_epoch = epoch;
+                    if truncation_end.is_some() {
+                        entry.unknown_tagged_fields.insert(EARLIER_EPOCH_TAG, Default::default());
+                    }
                 }
                 entry
             });

@@ -110,6 +110,8 @@ define_features! {
     RestoreIsolation since 7,
     /// A node's object status has production's failed reads.
     ObjectReadErrors since 7,
+    /// A restore or a forced recovery raises the epochs of topics, and shards record their ends.
+    TruncationEpochs since 7,
     /// A new cluster has its first UID in Kafka's cluster ID.
     UniqueClusterIds since 7,
     /// A forced recovery repeats a split whose import the child's survivor lacks.

@@ -155,6 +155,15 @@ impl Target {
             Self::Fork { descriptor: fork, .. } => [fork.parent_id, fork.placement.root_id],
         };
         LogEpoch::new(self.get_id(), ancestor_ids, self.may_repeat_offsets())
+            .with_truncation_count(self.get_truncation_count())
+    }
+
+    /// See [`Topic::truncation_count`]. A fork does not count its truncations.
+    pub fn get_truncation_count(&self) -> u32 {
+        match self {
+            Self::Topic(topic) => topic.truncation_count,
+            Self::Fork { .. } => 0,
+        }
     }
 
     /// Rises with leadership and with each reuse of the name, and is above the epoch of the batches.

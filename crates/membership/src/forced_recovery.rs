@@ -30,7 +30,7 @@ use tokio::time::{Instant, sleep};
 use crate::formation::explain_missing_map;
 use crate::membership::Membership;
 use crate::rewind::{create_overtaken_error, rewind_catalog};
-use crate::split_recovery::reopen_splits;
+use crate::split_recovery::{list_descendant_ends, reopen_splits};
 
 const NEW_REPLICA_TIMEOUT: Duration = Duration::from_secs(10);
 const NEW_REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -413,8 +413,14 @@ async fn recover_existing_groups(
         let shard_id = group.get_shard_id();
         let known_term = shard_id.map_or(0, |id| {
             let seen_terms = seen_counters.iter().filter_map(|seen| seen.shard_terms.get(&id));
+            // A split's child has open transactions that began in the terms of its ancestors.
+            let is_child = map.shard_table.find_origin(id).is_some()
+                || map.topology.find_pending_parent(id).is_some();
+            let all_terms = seen_counters.iter().flat_map(|seen| seen.shard_terms.values());
+            let seen_terms = seen_terms.chain(all_terms.filter(|_| is_child));
             // If all nodes have restarted, only the other groups' terms show an earlier restore.
-            let terms = seen_terms.copied().chain(summary.is_recovering.then_some(highest_term));
+            let needs_highest = summary.is_recovering || is_child;
+            let terms = seen_terms.copied().chain(needs_highest.then_some(highest_term));
             terms.fold(cluster.gossip.get_view().get_shard(id).term, u64::max)
         });
         groups.push(RecoveredGroup {
@@ -458,7 +464,8 @@ async fn recover_existing_groups(
     reopen_splits(cluster, &forced_groups).await?;
     for (group, request) in pending {
         let shard_id = group.shard_id.expect("only the first group is the controller");
-        rewind_catalog(cluster, (shard_id, request.version), group).await?;
+        let descendant_ends = list_descendant_ends(cluster, shard_id, &forced_groups).await?;
+        rewind_catalog(cluster, (shard_id, request.version), group, descendant_ends).await?;
         cluster.call(group.survivor_id, TrafficClass::Production, request).await?;
     }
 

@@ -7,7 +7,7 @@ use forklog_cluster::protocol::{
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, RECOVERY_DROP_ACTION, ShardRewind};
 use forklog_core::membership::Group;
-use forklog_core::{NodeId, ShardId};
+use forklog_core::{LogId, NodeId, ShardId};
 
 const CLASS: TrafficClass = TrafficClass::Production;
 
@@ -62,9 +62,14 @@ pub(crate) async fn rewind_catalog(
     cluster: &Cluster,
     (shard_id, forced_version): (ShardId, u64),
     group: &mut RecoveredGroup,
+    descendant_ends: Vec<(LogId, i64)>,
 ) -> Result<()> {
     let survivor_id = group.survivor_id;
-    let end_offsets = cluster.call(survivor_id, CLASS, GetForcedEndOffsets { shard_id }).await?;
+    let mut end_offsets =
+        cluster.call(survivor_id, CLASS, GetForcedEndOffsets { shard_id }).await?;
+    // Of two ends of one log, the catalog takes the later entry.
+    end_offsets.extend(descendant_ends);
+    end_offsets.sort_unstable();
     let mut rewind = ShardRewind {
         shard_id,
         forced_version,

@@ -1,13 +1,13 @@
 //! Repeats a finished split if, in a forced recovery, only its parent's survivor has what it moved.
 
 use forklog_api::RecoveredGroup;
-use forklog_cluster::protocol::CheckMovedState;
+use forklog_cluster::protocol::{CheckMovedState, GetForcedEndOffsets};
 use forklog_cluster::{
     Cluster, Result, TrafficClass, change_topology, wait_for_map, wait_for_map_everywhere,
 };
 use forklog_core::membership::TopologyCommand;
-use forklog_core::{Feature, NodeId, ShardId};
-use forklog_replication::Priority;
+use forklog_core::{Feature, LogId, NodeId, ShardId};
+use forklog_replication::{Priority, ReplicaError};
 use forklog_shards::ShardService;
 
 pub(crate) async fn has_moved_state(
@@ -17,14 +17,15 @@ pub(crate) async fn has_moved_state(
     let read = shards.router.host_for(shard_id).call(Priority::High, move |replicas| {
         let replica = replicas.get_mut(shard_id)?;
         if shard_id == child_id {
-            return Ok(replica.get_machine().shard.get_origin().is_some());
+            return Ok::<_, ReplicaError>(replica.get_machine().shard.get_origin().is_some());
         }
         // The recovery commits these entries too.
         let page = replica.list_commands_after(replica.get_applied_index(), usize::MAX);
         let entries = page.map_or(Vec::new(), |page| page.commands);
         Ok(!replica.get_machine().shard.may_have_released(child_id, &entries))
     });
-    read.await
+    Ok(read.await?
+        && (shard_id == child_id || !shards.has_freed_moved_records(shard_id, child_id).await?))
 }
 
 /// `groups` are those that the recovery forces. It must precede that, since a
@@ -42,24 +43,58 @@ pub(crate) async fn reopen_splits(cluster: &Cluster, groups: &[RecoveredGroup]) 
         let request = CheckMovedState { shard_id, child_id };
         cluster.call(node_id, TrafficClass::Production, request).await.map(Some)
     };
-    // Later splits have higher IDs, and are reopened first.
+    let mut reopened_ids = Vec::new();
+    // Later splits have higher IDs. Each that its own survivors need is reopened first.
     for child_id in Vec::from_iter(groups.iter().rev().filter_map(|group| group.shard_id)) {
         let Some((parent_id, _)) = map.shard_table.find_origin(child_id) else { continue };
-        let mut is_reopened = query_survivor(child_id, child_id).await? == Some(false)
-            && query_survivor(parent_id, child_id).await? == Some(true);
-        // The parent of a queued split serves its partitions, so its child must have no copy of them.
-        let topology = &cluster.map.load_full().topology;
-        let later = topology.iter_unfinished_splits();
-        for (_, id) in Vec::from_iter(later.filter(|(id, _)| [parent_id, child_id].contains(id))) {
-            let is_formed = topology.shards[id as usize].configuration.version > 0;
+        if query_survivor(child_id, child_id).await? != Some(false)
+            || query_survivor(parent_id, child_id).await? != Some(true)
+        {
+            continue;
+        }
+        // The others that depend on it finish again from the imports that their children have.
+        let (map, mut is_reopened) = (cluster.map.load_full(), true);
+        let dependent_ids = map.shard_table.list_dependent_children(parent_id, child_id);
+        for &id in dependent_ids.iter().skip(1) {
+            is_reopened &= query_survivor(id, id).await?.unwrap_or(true);
+        }
+        // A child that runs, or that has imported, can have announced its unfinished split.
+        let later = map.topology.iter_unfinished_splits();
+        let later = later.filter(|(id, _)| *id == parent_id || dependent_ids.contains(id));
+        for (_, id) in Vec::from_iter(later.filter(|(_, id)| !reopened_ids.contains(id))) {
+            let is_formed = map.topology.shards[id as usize].configuration.version > 0;
             is_reopened &= !query_survivor(id, id).await?.unwrap_or(is_formed);
         }
         if is_reopened {
             let command = TopologyCommand::ReopenSplit { parent_id, child_id };
             let version = change_topology(cluster, command).await?;
+            reopened_ids.extend(dependent_ids);
             wait_for_map(cluster, version).await?;
             wait_for_map_everywhere(cluster, version).await;
         }
     }
     Ok(())
+}
+
+/// Returns the end offsets of the children and their descendants that wait for an unfinished split of
+/// `parent_id`. Until it finishes, the map has their partitions in that shard.
+pub(crate) async fn list_descendant_ends(
+    cluster: &Cluster,
+    parent_id: ShardId,
+    groups: &[RecoveredGroup],
+) -> Result<Vec<(LogId, i64)>> {
+    let (map, mut parent_ids, mut ends) = (cluster.map.load_full(), vec![parent_id], Vec::new());
+    while let Some(parent_id) = parent_ids.pop() {
+        let splits = map.topology.iter_unfinished_splits().filter(|(id, _)| *id == parent_id);
+        for shard_id in Vec::from_iter(splits.map(|(_, child_id)| child_id)) {
+            let group = groups.iter().find(|group| group.shard_id == Some(shard_id));
+            let leader_id = cluster.gossip.get_view().get_shard(shard_id).leader;
+            if let Some(node_id) = group.map(|group| group.survivor_id).or(leader_id) {
+                let request = GetForcedEndOffsets { shard_id };
+                ends.extend(cluster.call(node_id, TrafficClass::Production, request).await?);
+            }
+            parent_ids.push(shard_id);
+        }
+    }
+    Ok(ends)
 }

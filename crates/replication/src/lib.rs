@@ -23,7 +23,7 @@ pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replica
 pub use identity::mark_as_restored;
 pub use known_leaders::{KnownLeaders, LeaderTable};
 pub use lease::{GrantedLease, HeldLease, LeaseDuration, MAX_CLOCK_DRIFT_PERCENT};
-pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
+pub use machine::{GroupFiles, GroupId, LeaderCommandSource, NodeId, ReplicaError, StateMachine};
 pub use replica::{DiskCredit, Impairment, Lease, Replica, ReplicaSummary, SuffixReplacement};
 pub use transport::{
     ANY_NODE, Channel, Dialer, HANDSHAKE_TIMEOUT, LocalProcess, PeerConnection, ProcessIdentity,

@@ -14,6 +14,9 @@ use crate::Host;
 
 pub type GroupId = u32;
 
+/// Returns the command that a new leader appends before any proposal of its term.
+pub type LeaderCommandSource = std::sync::Arc<dyn Fn() -> Option<Bytes> + Send + Sync>;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReplicaError {
     /// The request was refused and has no effect.

@@ -49,6 +49,7 @@ mod tiering;
 mod time_search;
 mod transaction_cuts;
 mod transactions;
+mod truncations;
 
 pub use self::group_offsets::list_production_groups;
 pub use self::holdings::measure_logs;

@@ -17,7 +17,7 @@ use forklog_cluster::protocol::{ShardRequest, encode_error};
 use forklog_cluster::{RequestError, dispatch_request};
 
 use crate::service::ShardService;
-use crate::{compaction, follower_reads, points, split, tiering, transactions};
+use crate::{compaction, follower_reads, points, split, tiering, transactions, truncations};
 
 impl ShardService {
     /// `Records` and `DirectAppend` are answered by higher layers, through the reader and the appender.
@@ -50,6 +50,7 @@ impl ShardService {
                 QueryPoints => points::answer_point_query,
                 CloseTopic => logs::close_topic,
                 GetTopicEnd => closure::read_topic_end,
+                FindTruncationEnd => truncations::find_truncation_end,
                 CloseFork => closure::close_fork,
                 StopForks => logs::stop_forks,
                 GetStops => logs::get_stops,

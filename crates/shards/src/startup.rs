@@ -39,6 +39,7 @@ use crate::summaries::{SUMMARY_QUEUE_LENGTH, summarize_segments};
 use crate::tail_meter::{TailMeter, TailReporter};
 use crate::tiering::{Tiering, spawn_tiering_tasks};
 use crate::transactions::finish_overdue_transactions;
+use crate::truncations::create_leader_command_source;
 
 /// The receiving ends of the queues of a [`ShardService`].
 pub struct ShardTasks {
@@ -69,6 +70,8 @@ impl ShardService {
             moves: Arc::new(MoveTransfers::new(cluster.clone())),
         };
         let objects = ObjectService::open(&cluster)?;
+        let leader_command_source = Some(create_leader_command_source(cluster.clone()));
+        let options = HostOptions { leader_command_source, ..options };
         let router = ShardRouter::open(options, files.clone()).await?;
         let service = Self {
             tiering: objects.map(|objects| Tiering::new(cluster.clone(), objects, router.clone())),

@@ -273,7 +273,11 @@ mod tests {
     fn a_shard_that_awaits_its_import_refuses_a_sync() {
         let mut shard = Shard::restore(1, BTreeMap::new()).unwrap();
         assert!(start_subscription(&shard).is_some());
-        shard.apply(1, &encode(&ShardCommand::Split(SplitCommand::AwaitImport)), |_| ());
+        shard.apply(
+            1,
+            &encode(&ShardCommand::Split(SplitCommand::AwaitImport { splits: Vec::new() })),
+            |_| (),
+        );
         assert!(start_subscription(&shard).is_none());
     }
 }

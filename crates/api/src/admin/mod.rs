@@ -48,6 +48,9 @@ pub const ADMIN_API_KEY: i16 = 10000;
 pub const REQUEST_ID_TAG: i32 = 10000;
 /// The tagged field with the UUID that a topic of DeleteRecords must have.
 pub const TOPIC_ID_TAG: i32 = 10001;
+/// An empty tagged field of a partition in an OffsetForLeaderEpoch response: the same log had the
+/// requested epoch, before a restore or a forced recovery.
+pub const EARLIER_EPOCH_TAG: i32 = 10070;
 /// The empty tagged field with which a ListGroups also requests the groups of all other nodes.
 pub const ALL_GROUPS_TAG: i32 = 10170;
 

@@ -52,6 +52,8 @@ pub(super) struct Slot {
     pub leader_epoch: i32,
     /// Of the client's last batch, or -1.
     pub last_fetched_epoch: i32,
+    /// The client has been told once to validate a position from before a truncation.
+    pub is_validation_requested: bool,
     pub max_bytes: usize,
     /// The client currently fetches it.
     pub is_member: bool,
@@ -272,6 +274,7 @@ impl FetchSession {
                 fetch_offset: -1,
                 leader_epoch: -1,
                 last_fetched_epoch: -1,
+                is_validation_requested: false,
                 max_bytes: 0,
                 is_member: false,
                 source: None,

@@ -24,8 +24,8 @@ pub(super) async fn resolve_session_topics(client: &mut Client, session: &mut Fe
     for (index, topic) in
         session.topics.iter().enumerate().filter(|(_, topic)| topic.member_count > 0)
     {
-        // A topic that is still in the map still has its name, but can have more partitions.
-        if !matches!(&topic.target, Ok(Target::Topic(known)) if map.get_topic_by_id(known.placement.root_id).is_some_and(|current| current.placement == known.placement))
+        // A topic that is still in the map still has its name, but can have more partitions or a new epoch.
+        if !matches!(&topic.target, Ok(Target::Topic(known)) if map.get_topic_by_id(known.placement.root_id).is_some_and(|current| (current.placement, current.truncation_count) == (known.placement, known.truncation_count)))
         {
             topic_indexes.push(index);
             keys.push(client.create_key(&topic.name, topic.uuid));
@@ -106,6 +106,19 @@ pub(super) async fn prepare_reads(
             }
             continue;
         }
+        // kafka-python can fetch with new metadata before it has validated its position.
+        if let Ok(target) = &session.topics[slot.topic_index].target
+            && target
+                .get_log_epoch()
+                .find_earlier_truncation_count(slot.last_fetched_epoch)
+                .is_some()
+            && !std::mem::replace(&mut slot.is_validation_requested, true)
+        {
+            let message = "last_fetched_epoch is from before a restore or a forced recovery";
+            let error = RequestError::new(ResponseError::FencedLeaderEpoch, message);
+            pass.add_failure(slot_index, error);
+            continue;
+        }
         match build_source(client, session, slot_index) {
             Err(error) => pass.add_failure(slot_index, error),
             Ok((shard_id, source)) if source.prefix.is_resolved() => {
@@ -133,10 +146,11 @@ pub(super) async fn prepare_reads(
         let (shard_id, source) = slot.source.clone()?;
         let target = session.topics[slot.topic_index].target.as_ref().ok()?;
         // With `last_fetched_epoch`, a client such as a link relies on the broker to report truncation.
-        if slot.last_fetched_epoch >= 0
+        // Any other validates its position once it has the new leader epoch.
+        if (slot.last_fetched_epoch >= 0 || target.get_truncation_count() > 0)
             && may_precede_recovery(client, target, shard_id, slot.leader_epoch)
         {
-            let message = "the metadata may be from before a forced recovery";
+            let message = "the metadata may be from before a restore or a forced recovery";
             pass.add_failure(
                 slot_index,
                 RequestError::new(ResponseError::FencedLeaderEpoch, message),

@@ -12,10 +12,13 @@ use forklog_kafka::protocol::messages::fetch_response::PartitionData;
 use forklog_kafka::protocol::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
 };
+use forklog_kafka::protocol::messages::offset_for_leader_epoch_request::{
+    OffsetForLeaderPartition, OffsetForLeaderTopic,
+};
 use forklog_kafka::protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use forklog_kafka::protocol::messages::{
     CreateTopicsRequest, DeleteTopicsRequest, FetchRequest, InitProducerIdRequest,
-    ListOffsetsRequest, ProduceRequest, TopicName,
+    ListOffsetsRequest, OffsetForLeaderEpochRequest, ProduceRequest, TopicName,
 };
 use forklog_kafka::records::{ProducerStamp, Record, StoredBatch, split_batches};
 
@@ -266,6 +269,28 @@ impl Connection {
             Ok(ListedOffset { offset, timestamp, leader_epoch: entry.leader_epoch })
         });
         Ok(results.collect())
+    }
+
+    /// Returns the offset at which a restore or a forced recovery has ended `epoch`, or `None` if that
+    /// is no earlier epoch of the partition's log.
+    pub(crate) async fn find_truncation_end(
+        &self,
+        partition: &TopicPartition,
+        epoch: i32,
+    ) -> Result<Option<i64>> {
+        let entry = OffsetForLeaderPartition::default()
+            .with_partition(partition.partition)
+            .with_leader_epoch(epoch);
+        let topics = group_by_topic(BTreeMap::from([(partition, entry)]), |name, partitions| {
+            OffsetForLeaderTopic::default().with_topic(name).with_partitions(partitions)
+        });
+        let request = OffsetForLeaderEpochRequest::default().with_topics(topics);
+        let response = self.send(&request).await?;
+        let entry = response.topics.iter().flat_map(|topic| &topic.partitions).next();
+        let entry = entry.ok_or_else(|| ClientError::from_missing_entry(partition))?;
+        check_error_code(entry.error_code, None)?;
+        let is_earlier = entry.unknown_tagged_fields.contains_key(&forklog_api::EARLIER_EPOCH_TAG);
+        Ok(is_earlier.then_some(entry.end_offset))
     }
 
     /// Creates a topic with the broker's default replication factor, and returns the configs that

@@ -183,21 +183,26 @@ impl Fetcher {
         for topic in response.responses {
             for data in topic.partitions {
                 let partition = TopicPartition::from_name(&topic.topic, data.partition_index);
-                self.handle_partition_data(&partition, data);
+                self.handle_partition_data(&connection, &partition, data).await;
             }
         }
         Ok(())
     }
 
-    fn handle_partition_data(&mut self, partition: &TopicPartition, data: PartitionData) {
+    async fn handle_partition_data(
+        &mut self,
+        connection: &Connection,
+        partition: &TopicPartition,
+        data: PartitionData,
+    ) {
         let Some((cursor, offset)) = self.cursors.get_mut(partition) else { return };
         let leader = &data.current_leader;
         cursor.leader_hint.record_leader(*leader.leader_id, leader.leader_epoch);
-        let result = FetchedRecords::from_response(cursor.partition.clone(), *offset, data);
-        let result = result.and_then(|records| {
+        let mut result = FetchedRecords::from_response(cursor.partition.clone(), *offset, data);
+        if let Ok(records) = &result {
             let epoch = records.batches.first().map_or(-1, |batch| batch.leader_epoch);
-            cursor.bind_to_log(epoch).map(|()| records)
-        });
+            result = cursor.bind_to_log(connection, *offset, epoch).await.and(result);
+        }
         let error = match result {
             Ok(records) if records.next_offset == *offset => return,
             Ok(mut records) => {
@@ -226,8 +231,8 @@ fn describe_fetch_error(error: ClientError, offset: i64) -> ClientError {
     match error.get_code() {
         Some(code @ ResponseError::OffsetOutOfRange) => {
             let message = format!(
-                "cannot fetch offset {offset}: it is outside the partition, or the name was dropped \
-                 and created again"
+                "cannot fetch offset {offset}: it is outside the partition, the name was dropped \
+                 and created again, or a restore or a forced recovery has truncated the log"
             );
             ClientError::from_code(code, message)
         }

@@ -280,11 +280,25 @@ struct Cursor {
 }
 
 impl Cursor {
-    /// Fails if `epoch`, which came with an offset or a batch, is that of another log.
-    fn bind_to_log(&mut self, epoch: i32) -> Result<(), ClientError> {
-        let is_same =
-            !LogEpoch::identifies_log(epoch) || *self.log_epoch.get_or_insert(epoch) == epoch;
-        check_error_code(if is_same { 0 } else { ResponseError::OffsetOutOfRange.code() }, None)
+    /// Fails if `epoch`, which came with the batch at `offset`, is that of another log, or of this one
+    /// after a truncation below `offset`.
+    async fn bind_to_log(
+        &mut self,
+        connection: &crate::Connection,
+        offset: i64,
+        epoch: i32,
+    ) -> Result<(), ClientError> {
+        if !LogEpoch::identifies_log(epoch) {
+            return Ok(());
+        }
+        if let Some(previous_epoch) = self.log_epoch.filter(|previous| *previous != epoch) {
+            let end = connection.find_truncation_end(&self.partition, previous_epoch).await?;
+            if end.is_none_or(|end| end < offset) {
+                return check_error_code(ResponseError::OffsetOutOfRange.code(), None);
+            }
+        }
+        self.log_epoch = Some(epoch);
+        Ok(())
     }
 
     fn deliver_records(&self, records: FetchedRecords) {

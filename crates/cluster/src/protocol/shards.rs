@@ -224,6 +224,8 @@ define_requests! {
             topic_id: TopicId,
             kafka_configs: BTreeMap<String, String>,
         } -> () = 90;
+        /// See `Shard::find_truncation_end`. It needs `Feature::TruncationEpochs`.
+        FindTruncationEnd { shard_id: ShardId, log_id: LogId, truncation_count: u32 } -> Option<i64> = 71;
         /// The highest end offset of a closed topic's written partitions, or 0.
         GetTopicEnd { shard_id: ShardId, topic_id: TopicId, #[tag(120)] split_count: usize } -> i64 = 50;
         /// Commits `ShardCommand::CloseFork`, and returns the highest end offset of `sources`.

@@ -35,6 +35,9 @@ pub struct Topic {
     /// Only its link appends to it. A topic is created so, and an old map can therefore only refuse.
     #[tag(40)]
     pub is_read_only: bool,
+    /// The restores and forced recoveries that can have truncated one of its partitions.
+    #[tag(70)]
+    pub truncation_count: u32,
 }
 
 impl Topic {
@@ -220,6 +223,14 @@ impl ClusterMap {
     pub(super) fn insert_topic(&mut self, topic: Topic) {
         self.topic_ids.insert(topic.name.clone(), topic.placement.root_id);
         self.topics.insert(topic.placement.root_id, Arc::new(topic));
+    }
+
+    /// Needs [`Feature::TruncationEpochs`]. It raises the epochs of the selected topics, so the caller
+    /// skips a log ID, which keeps them below those of later logs.
+    pub(super) fn record_truncation(&mut self, is_selected: impl Fn(&Topic) -> bool) {
+        for topic in self.topics.values_mut().filter(|topic| is_selected(topic)) {
+            Arc::make_mut(topic).truncation_count += 1;
+        }
     }
 
     pub(super) fn mark_topic_deleted(&mut self, name: &str) {

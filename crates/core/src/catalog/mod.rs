@@ -272,6 +272,7 @@ impl Catalog {
             name_history: grant.history,
             first_offset: grant.first_offset,
             is_read_only: false,
+            truncation_count: 0,
         });
         self.start_offsets.insert(root_id, vec![grant.first_offset; partition_count as usize]);
         self.dirty_keys.insert(Key::StartOffsets(root_id));

@@ -42,6 +42,9 @@ impl ClusterMap {
         if self.supports(Feature::RestoreIsolation) {
             self.replay.clear_addresses();
         }
+        if self.supports(Feature::TruncationEpochs) {
+            self.record_truncation(|_| true);
+        }
     }
 }
 

@@ -8,10 +8,10 @@ use forklog_api::AuditEvent;
 use serde::{Deserialize, Serialize};
 
 use super::edit_layers::has_lost_edits;
-use super::{Catalog, CatalogError, CatalogResult, ForkEntry, Key};
+use super::{Catalog, CatalogError, CatalogResult, ForkEntry, Key, Topic};
 use crate::fork::{ForkDescriptor, Prefix};
 use crate::shard::LogSource;
-use crate::{LogId, ShardId, TopicId};
+use crate::{Feature, LogId, ShardId, TopicId};
 
 /// The audit action of a fork that a recovery drops.
 pub const RECOVERY_DROP_ACTION: &str = "fork.lose";
@@ -134,6 +134,12 @@ impl Catalog {
             });
         }
         self.clear_lost_merges(shard_id, &end_offsets);
+        if self.map.supports(Feature::TruncationEpochs) {
+            self.counters.last_id += 1;
+            self.get_map_mut().record_truncation(|Topic { placement, .. }| {
+                (0..placement.partition_count).any(|p| table.get_shard_id(placement, p) == shard_id)
+            });
+        }
         Ok(sequence)
     }
 

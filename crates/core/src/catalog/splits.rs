@@ -39,13 +39,12 @@ impl Catalog {
         Ok(())
     }
 
-    /// Has no effect if either shard has finished a later split. Their pending ones wait for it.
+    /// It reopens the later splits of both shards too, and those wait for it.
     pub(super) fn reopen_split(&mut self, parent_id: ShardId, child_id: ShardId) {
-        let table = &self.map.shard_table;
-        if table.get_splits(parent_id).last().is_some_and(|split| split.child_id == child_id)
-            && table.count_splits(child_id) == 0
-        {
+        let child_ids = self.map.shard_table.list_dependent_children(parent_id, child_id);
+        for child_id in child_ids.into_iter().rev() {
             let map = self.get_map_mut();
+            let (parent_id, _) = map.shard_table.find_origin(child_id).expect("the table lists it");
             for shard_id in [parent_id, child_id] {
                 if let Some(later) = map.topology.pending_splits.remove(&shard_id) {
                     map.topology.queued_splits.entry(shard_id).or_default().insert(0, later);

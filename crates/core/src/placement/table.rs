@@ -92,6 +92,19 @@ impl ShardTable {
         Some((parent_id, self.get_splits(parent_id).iter().find(|s| s.child_id == child_id)?))
     }
 
+    /// Returns `child_id`, the later children of `parent_id`, and the descendants of all those, each
+    /// after its parent and its earlier siblings. It is empty unless `parent_id` has that child.
+    pub fn list_dependent_children(&self, parent_id: ShardId, child_id: ShardId) -> Vec<ShardId> {
+        let list_children = |id| self.get_splits(id).iter().map(|split| split.child_id);
+        let mut ids = Vec::from_iter(list_children(parent_id).skip_while(|&id| id != child_id));
+        let mut visited_count = 0;
+        while let Some(&id) = ids.get(visited_count) {
+            ids.extend(list_children(id));
+            visited_count += 1;
+        }
+        ids
+    }
+
     /// The shard that has uploaded those objects of `shard_id` that have `epoch`.
     pub fn find_uploader(&self, mut shard_id: ShardId, epoch: u32) -> ShardId {
         while let Some((parent_id, split)) = self.find_origin(shard_id)

@@ -106,6 +106,10 @@ impl Shard {
                 return self.drop_owners(catalog_index, owners);
             }
 
+            ShardCommand::RecordTruncations { truncation_counts } => {
+                self.record_truncations(truncation_counts)
+            }
+
             // Continuous forks
             ShardCommand::StopForks { topic_id: owner_id, stop_ids } => {
                 for &(partition, _) in self.get_logs(owner_id) {

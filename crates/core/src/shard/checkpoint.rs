@@ -54,6 +54,7 @@ pub(super) enum Key<'a> {
     LinkFence(&'a str) = 40,
     ProducerPage(LogId, u64) = 47,
     ClosedFork(TopicId) = 50,
+    TruncationEnds = 70,
     SplitState = 120,
     ImportPage(u32) = 121,
     SharedEpoch = 122,
@@ -187,6 +188,7 @@ impl Shard {
                 Key::UploadFence => shard.objects.fence = decode(&value)?,
                 Key::FirstEpoch => shard.objects.first_epoch = decode(&value)?,
                 Key::SharedEpoch => shard.objects.shared_epoch = decode(&value)?,
+                Key::TruncationEnds => shard.truncation_ends = decode(&value)?,
                 Key::SplitState => shard.split_state = decode(&value)?,
                 Key::ImportPage(index) => {
                     shard.split_state.import_pages.extend([(index, decode(&value)?)])

@@ -243,6 +243,11 @@ pub enum ShardCommand {
         drop_index: u64,
     } = 50,
     Split(SplitCommand) = 120,
+    /// Each leader's first command, with each topic whose `truncation_count` is not 0. It records the
+    /// ends of the topic's logs once for each count.
+    RecordTruncations {
+        truncation_counts: Vec<(TopicId, u32)>,
+    } = 70,
     /// Changes the bases of the topic's log `log_id`.
     Compaction {
         log_id: LogId,

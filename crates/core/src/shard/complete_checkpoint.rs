@@ -23,6 +23,7 @@ impl Shard {
             stops,
             transactions,
             split_state,
+            truncation_ends,
             promotions,
             promotion_fences,
             objects,
@@ -63,6 +64,9 @@ impl Shard {
         }
         changes.set(&Key::Counters, counters);
         changes.set(&Key::SplitState, split_state);
+        if !truncation_ends.is_empty() {
+            changes.set(&Key::TruncationEnds, truncation_ends);
+        }
         changes.set_all(&split_state.import_pages, |&index| Key::ImportPage(index));
         closed_topics.iter().for_each(|&id| changes.set(&Key::ClosedTopic(id), &()));
         changes.set_all(closed_forks, |&id| Key::ClosedFork(id));

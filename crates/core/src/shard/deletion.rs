@@ -65,6 +65,7 @@ impl Shard {
         self.closed_topics.insert(topic_id);
         self.has_deleted_batches = true;
         self.changes.set(&Key::ClosedTopic(topic_id), &());
+        self.remove_truncation_ends(topic_id);
         self.remove_unused_stops(topic_id);
     }
 

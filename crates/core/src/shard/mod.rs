@@ -32,6 +32,7 @@ mod shard_cache;
 mod split;
 mod stops;
 mod transaction;
+mod truncations;
 mod uploads;
 mod view;
 
@@ -136,6 +137,7 @@ pub struct Shard {
     stops: StopTable,
     transactions: transaction::Transactions,
     split_state: split::SplitState,
+    truncation_ends: truncations::TruncationEnds,
     /// Since the shard was restored.
     applied_stop_count: u64,
     staged: promotion::StagedBatches,

@@ -125,6 +125,7 @@ pub fn list_appended_batches(
         | ShardCommand::DropOwners { .. }
         | ShardCommand::ArchiveProducers { .. }
         | ShardCommand::TrimProducerHistory { .. }
+        | ShardCommand::RecordTruncations { .. }
         | ShardCommand::ExpireProducers { .. } => Vec::new(),
     })
 }

@@ -102,6 +102,7 @@ impl<M: StateMachine> Replicas<M> {
         let mut context = Context {
             blob_store: options.blob_store.clone(),
             known_leaders: options.known_leaders.clone(),
+            leader_command_source: options.leader_command_source.clone(),
             last_appended_sequence: last_sequence,
             startup_recovery_cause: identity.get_recovery_cause(),
             ..Context::new(dialer.environment.clone(), wal, outbox, identity.get_incarnation())

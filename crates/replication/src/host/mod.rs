@@ -56,6 +56,7 @@ pub struct HostOptions {
     /// Notified after each change of the [`StatusTable`].
     pub status_listener: Arc<Notify>,
     pub known_leaders: Arc<crate::KnownLeaders>,
+    pub leader_command_source: Option<crate::LeaderCommandSource>,
 }
 
 impl HostOptions {

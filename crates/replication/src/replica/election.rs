@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use raft::StateRole;
-use raft::eraftpb::{Message, MessageType};
+use raft::eraftpb::{Entry, Message, MessageType};
 use tokio::time::Instant;
 
 use super::leadership::Leadership;
@@ -157,6 +157,10 @@ impl<M: StateMachine> Replica<M> {
             leadership
                 .set_configuration(self.membership.get_latest(), self.get_last_position().index);
             (self.leadership, self.election_count) = (Some(leadership), 0);
+            if let Some(data) = context.leader_command_source.as_ref().and_then(|create| create()) {
+                self.append_internal_entry(Entry { data, ..Entry::default() });
+                self.raft.raft.bcast_append();
+            }
             // The former leader holds its clients' requests until it learns of the first commit.
             self.broadcast_commits_until(context.now + self.options.election_timeout);
             self.raft.ping();

@@ -69,6 +69,7 @@ pub(crate) struct Context {
     pub catch_up_limits: catch_up::CatchUpLimits,
     pub peer_silences: peer_silences::PeerSilences,
     pub known_leaders: std::sync::Arc<crate::KnownLeaders>,
+    pub leader_command_source: Option<crate::LeaderCommandSource>,
     pub now: Instant,
     /// Ticks since the last round of heartbeats. All groups send theirs together, so that those for
     /// one peer share a frame.
@@ -113,6 +114,7 @@ impl Context {
             catch_up_limits: Default::default(),
             peer_silences: Default::default(),
             known_leaders: Default::default(),
+            leader_command_source: None,
             now: Instant::now(),
             heartbeat_phase: 0,
             incarnation,

@@ -51,6 +51,7 @@ fn create_host_options(
         sync_monitor: None,
         status_listener: cluster.gossip.report_changed.clone(),
         known_leaders: Arc::default(),
+        leader_command_source: None,
     }
 }
 

@@ -12,7 +12,7 @@ use forklog_groups::GroupKey;
 pub use self::export::SplitExport;
 use super::checkpoint::Key;
 use super::command::decode_entry;
-use super::{AppendItem, ReadError, Shard, ShardCommand, ShardOutput};
+use super::{AppendItem, Chunk, Log, ReadError, Shard, ShardCommand, ShardOutput};
 use crate::{LogId, ShardId, ShardSplit, TopicId};
 
 /// Keys and values of a checkpoint.
@@ -32,8 +32,8 @@ pub enum SplitCommand {
     /// those of `splits` that the shard does not have, and imports `origin` unless it has one.
     Recover { origin: Option<ImportPage>, splits: Vec<ShardSplit> } = 4,
     /// That entry for a pending child. Until its import, it refuses the requests of nodes that still
-    /// have the map from before the split was reopened.
-    AwaitImport = 5,
+    /// have the map from before the split was reopened. It freezes `splits`, which are its own.
+    AwaitImport { splits: Vec<ShardSplit> } = 5,
 }
 
 #[wire_format]
@@ -97,6 +97,24 @@ impl Shard {
         // A freeze has no `term_offset`.
         let mut splits = splits.chain(later_entries.iter().filter_map(find_split));
         splits.any(|split| split.child_id == child_id && split.term_offset != 0)
+    }
+
+    /// The first and the last chunk of each log that `split` moves, of those that only the segments up
+    /// to `durable_index` hold.
+    pub fn list_outer_moved_chunks(
+        &self,
+        split: &ShardSplit,
+        durable_index: u64,
+    ) -> Vec<(LogId, Chunk)> {
+        let mut outer_chunks = Vec::new();
+        for log_id in self.iter_log_ids().filter(|log_id| split.has_log(*log_id)) {
+            let Some(state) = self.get_log(log_id).map(Log::get_state) else { continue };
+            let chunks = state.chunks.iter();
+            let mut chunks = chunks.filter(|c| c.object.is_none() && c.seal_index <= durable_index);
+            let ends = [chunks.next(), chunks.last()];
+            outer_chunks.extend(ends.into_iter().flatten().map(|chunk| (log_id, chunk)));
+        }
+        outer_chunks
     }
 
     pub fn is_frozen(&self) -> bool {
@@ -186,7 +204,8 @@ impl Shard {
             SplitCommand::Import { page_index, entries, is_last } => {
                 return self.import_page(page_index, entries, is_last);
             }
-            SplitCommand::AwaitImport => {
+            SplitCommand::AwaitImport { splits } => {
+                splits.into_iter().for_each(|split| self.add_frozen_split(split));
                 self.split_state.is_awaiting_import = self.get_origin().is_none();
                 self.changes.set(&Key::SplitState, &self.split_state);
             }
@@ -267,6 +286,9 @@ impl Shard {
         let mut shard =
             Self::restore(self.shard_id, entries).expect("the entries are of a checkpoint");
         shard.changes = std::mem::take(&mut self.changes);
+        // The ends that the child has recorded without logs must not return from its checkpoint.
+        shard.write_truncation_ends(self.truncation_ends.len());
+        self.get_splits().iter().for_each(|split| shard.add_frozen_split(*split));
         shard.counters.next_producer_sequence = self.counters.next_producer_sequence;
         shard.collection_version = self.collection_version + 1;
         shard.split_state.is_checkpoint_requested = true;

@@ -292,3 +292,82 @@ fn survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor()
         });
     }
 }
+
+/// The survivor copies no segment, so it catches up only with the shard that has none.
+#[test]
+fn survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both() {
+    // Each is a shard and its first moved partition. The second split moves only `late_index`.
+    for (splits, late_index) in [([(0, 2), (0, 1)], 1), ([(0, 1), (1, 2)], 2)] {
+        run_unsupervised(&create_settings(3, 0, 1), async |scenario| {
+            scenario.client.create_topic("wide", 3, &[]).await?;
+            let partitions = [0, 1, 2].map(|index| TopicPartition::new("wide", index));
+            for partition in partitions.iter().filter(|p| p.partition != late_index) {
+                scenario.append_batch(partition, &scenario.prepare_batch(0..10).await?).await?;
+            }
+            sleep(Duration::from_secs(2)).await;
+            let status = scenario.cluster.get_node(1).get_cluster_status().await?;
+            let leader =
+                scenario.cluster.get_node(status.controller_leader.expect("it is healthy"));
+            let survivor = scenario.cluster.list_other_nodes(leader)[0];
+            let others = scenario.cluster.list_other_nodes(survivor);
+            let (disk, directory) = (survivor.host.get_disk(), survivor.get_data_path("segments"));
+            // A full node frees what its leaders have released, at first 5 s after its start.
+            survivor.host.kill_process();
+            survivor.start_server()?;
+            sleep(Duration::from_secs(2)).await;
+            let shards_directory = survivor.get_data_path("shards");
+            disk.set_write_failure(shards_directory, ErrorKind::StorageFull, u64::MAX);
+            for (shard_id, first_partition) in splits {
+                let request = AdminRequest::SplitShard { shard_id, first_partition };
+                scenario.execute_until_accepted(leader, request).await?;
+                sleep(Duration::from_millis(700)).await;
+            }
+            survivor.host.cut_power();
+            let late = &partitions[late_index as usize];
+            scenario.append_batch(late, &scenario.prepare_batch(0..10).await?).await?;
+            scenario.create_fork(FORK, "wide").await?;
+            others.iter().for_each(|node| node.host.kill_process());
+            disk.set_write_failure(directory.clone(), ErrorKind::StorageFull, u64::MAX);
+            others.iter().try_for_each(|node| node.start_server())?;
+            sleep(Duration::from_secs(3)).await;
+            survivor.start_server()?;
+            sleep(Duration::from_secs(4)).await;
+            survivor.host.cut_power();
+            disk.set_write_failure(directory, ErrorKind::StorageFull, 0);
+            scenario.recover_from_survivor(survivor).await?;
+            scenario.check_groups_work(7).await?;
+            scenario.restart_cluster().await?;
+            for (name, index) in ["wide", FORK].into_iter().flat_map(|n| [(n, 0), (n, 1), (n, 2)]) {
+                let partition = TopicPartition::new(name, index);
+                let batch = scenario.prepare_batch(10..20).await?;
+                assert_eq!(scenario.append_batch(&partition, &batch).await?, 10, "{partition}");
+            }
+            let status = survivor.get_cluster_status().await?;
+            assert_eq!((status.shards.len(), status.moves.len()), (3, 0));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn survivor_that_has_freed_the_moved_records_of_a_split_continues_its_child_empty() {
+    run_scenario(async |scenario| {
+        scenario.append_records(TOPIC, 0..100).await?;
+        sleep(Duration::from_secs(2)).await;
+        let status = scenario.cluster.get_node(1).get_cluster_status().await?;
+        let leader = scenario.cluster.get_node(status.controller_leader.expect("it is healthy"));
+        let survivor = scenario.cluster.list_other_nodes(leader)[0];
+        let (disk, directory) = (survivor.host.get_disk(), survivor.get_data_path("shards"));
+        disk.set_write_failure(directory.clone(), ErrorKind::StorageFull, u64::MAX);
+        let request = AdminRequest::SplitShard { shard_id: 0, first_partition: 0 };
+        scenario.execute_until_accepted(leader, request).await?;
+        sleep(Duration::from_secs(20)).await;
+        survivor.host.cut_power();
+        disk.set_write_failure(directory, ErrorKind::StorageFull, 0);
+        scenario.recover_from_survivor(survivor).await?;
+        scenario.check_groups_work(7).await?;
+        scenario.append_records(TOPIC, 100..200).await?;
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 100..200).await
+    });
+}

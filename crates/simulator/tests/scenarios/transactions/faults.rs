@@ -209,3 +209,76 @@ fn transactional_id_works_after_a_forced_recovery_has_lost_its_transaction() {
         check_everywhere(scenario, &[1, 3]).await
     });
 }
+
+/// Stops a follower of all shards before `write`, and then loses the other nodes with their disks.
+async fn lose_writes(scenario: &Scenario, write: impl Future<Output = Result<()>>) -> Result<()> {
+    sleep(Duration::from_secs(2)).await;
+    let survivor = scenario.cluster.get_node(3);
+    survivor.host.kill_process();
+    write.await?;
+    scenario.cluster.list_other_nodes(survivor).iter().for_each(|node| node.host.erase_disk());
+    scenario.cluster.start_servers()?;
+    scenario.accept_data_loss().await
+}
+
+#[test]
+fn open_transaction_that_a_split_has_moved_cannot_commit_after_a_forced_recovery() {
+    run_unsupervised(&create_settings(3, 0, 1), async |scenario| {
+        // The parent's term then exceeds that of its child.
+        for _ in 0..8 {
+            scenario.restart_cluster().await?;
+        }
+        scenario.client.create_topic(WIDE, 8, &[]).await?;
+        let mut producers = Vec::new();
+        for index in 0..8 {
+            let name = format!("orders-{index}");
+            let producer = Producer::start(scenario, &name, Generation::Classic).await?;
+            producer.write_records(&TopicPartition::new(WIDE, index), 0..1).await?;
+            producers.push(producer);
+        }
+        let request = AdminRequest::SplitShard { shard_id: 0, first_partition: 4 };
+        scenario.execute_until_accepted(scenario.cluster.get_node(1), request).await?;
+        sleep(Duration::from_secs(5)).await;
+        let write = async {
+            for (producer, index) in producers.iter().zip(0..) {
+                producer.write_records(&TopicPartition::new(WIDE, index), 1..2).await?;
+            }
+            Ok(())
+        };
+        lose_writes(scenario, write).await?;
+        for (index, producer) in producers.iter().enumerate() {
+            ensure!(producer.end_transaction(true).await.is_err(), "orders-{index} has committed");
+        }
+        Ok(())
+    });
+}
+
+/// See docs/known-issues.md. The survivor lacks only the writes of one shard.
+#[test]
+#[should_panic(expected = "the recovery has kept a part of the transaction")]
+fn forced_recovery_keeps_all_or_none_of_a_decided_transaction() {
+    run_unsupervised(&create_settings(6, 0, 6), async |scenario| {
+        scenario.client.create_topic(WIDE, PARTITION_COUNT as _, &[]).await?;
+        scenario.cluster.wait_until_healthy().await?;
+        let status = scenario.cluster.get_node(1).get_cluster_status().await?;
+        let nodes = Vec::from_iter(
+            status.shards[0].replicas.iter().map(|&id| scenario.cluster.get_node(id)),
+        );
+        nodes[0].host.kill_process();
+        let producer = Producer::start(scenario, "orders", Generation::Classic).await?;
+        write_everywhere(&producer, 7).await?;
+        producer.end_transaction(true).await?;
+        nodes[1..].iter().for_each(|node| node.host.erase_disk());
+        scenario.cluster.start_servers()?;
+        scenario.accept_data_loss().await?;
+        let mut record_count = 0;
+        for partition in list_partitions() {
+            record_count += scenario.read_committed(&partition).await?.len() as i32;
+        }
+        ensure!(
+            [0, PARTITION_COUNT].contains(&record_count),
+            "the recovery has kept a part of the transaction: {record_count} records"
+        );
+        Ok(())
+    });
+}

@@ -1,0 +1,53 @@
+//! The offsets at which topics ended after a restore or a forced recovery. New records reuse the
+//! offsets from there, so a consumer's position from before it is valid only up to that end.
+
+use std::collections::BTreeMap;
+
+use super::checkpoint::Key;
+use super::{ReadError, Shard};
+use crate::{LogId, TopicId};
+
+/// By topic and `truncation_count`: the end offset of each written partition.
+pub(super) type TruncationEnds = BTreeMap<(TopicId, u32), Vec<(u32, i64)>>;
+
+impl Shard {
+    /// A shard that a truncation has spared records later ends, which no earlier position exceeds.
+    pub(super) fn record_truncations(&mut self, truncation_counts: Vec<(TopicId, u32)>) {
+        let previous_count = self.truncation_ends.len();
+        for key @ (topic_id, _) in truncation_counts {
+            if !self.is_topic_closed(topic_id) && !self.truncation_ends.contains_key(&key) {
+                let logs = self.get_logs(topic_id).iter();
+                let ends = logs.map(|(partition, log)| (*partition, log.end_offset)).collect();
+                self.truncation_ends.insert(key, ends);
+            }
+        }
+        self.write_truncation_ends(previous_count);
+    }
+
+    pub(super) fn remove_truncation_ends(&mut self, topic_id: TopicId) {
+        let previous_count = self.truncation_ends.len();
+        self.truncation_ends.retain(|(id, _), _| *id != topic_id);
+        self.write_truncation_ends(previous_count);
+    }
+
+    /// Release 0.4 cannot read the key, so a shard without a truncation never writes it.
+    pub(super) fn write_truncation_ends(&mut self, previous_count: usize) {
+        if self.truncation_ends.len() != previous_count {
+            self.changes.set(&Key::TruncationEnds, &self.truncation_ends);
+        }
+    }
+
+    /// Returns the lowest end of a topic's log at a truncation after the first `truncation_count`.
+    pub fn find_truncation_end(
+        &self,
+        LogId { owner_id, partition }: LogId,
+        truncation_count: u32,
+    ) -> Result<Option<i64>, ReadError> {
+        self.check_partition(owner_id, partition)?;
+        let keys = (owner_id, truncation_count.saturating_add(1))..=(owner_id, u32::MAX);
+        let find_end = |(_, ends): (_, &Vec<(u32, i64)>)| {
+            ends.iter().find(|(index, _)| *index == partition).map_or(0, |(_, end)| *end)
+        };
+        Ok(self.truncation_ends.range(keys).map(find_end).min())
+    }
+}
