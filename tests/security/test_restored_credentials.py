@@ -72,13 +72,13 @@ def test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant(
     with contextlib.closing(Cluster(tmp_path, {})) as cluster:
         cluster.enable_security()
         cluster.create_nodes(1, replay_node_count=1)
-        cluster.set_initial_nodes({1: cluster.nodes[1].peer_address})
+        cluster.set_initial_nodes({1: cluster.storage_nodes[1].peer_address})
         cluster.initialize()
         replay_node, ca_file = cluster.replay_nodes[2], cluster.ca_file
         cluster.create_topic("payroll", 1)
         alice, bob = create_agent("alice", "payroll"), create_agent("bob", "late")
         cluster.stop_nodes([1])
-        backup, directory = tmp_path / "backup", cluster.nodes[1].data_dir
+        backup, directory = tmp_path / "backup", cluster.storage_nodes[1].data_dir
         run_checked_tool("backup", "create", "--data-dir", directory, "--to", backup)
         cluster.restart_nodes([1])
         cluster.create_topic("late", 1)

@@ -1,4 +1,4 @@
-# A consumer with its own assignment skips records after a restore (open)
+# A consumer with its own assignment skips records after a restore (partly fixed)
 
 **Found by** a model-written [review of the manual](../testing/manual-contradictions.md), which only told operators to restart such consumers.
 
@@ -6,7 +6,22 @@
 
 **Cause.** New records reuse the offsets after the backup. A batch's leader epoch identifies its log, which a restore keeps, so `OffsetForLeaderEpoch` finds no truncation.
 
-**Fix to try,** not built. Give each log a new epoch in a restore, and store its end at that time as the end of the earlier epoch. That helps only clients that validate
-their positions. A gap in the offsets would help all, but the backup does not show how far the lost log went.
+A forced recovery had the same effect.
 
-**Test.** `test_assigned_consumer_skips_no_record_after_a_restore` is an expected failure.
+**Fix.** Each topic counts its restores and forced recoveries in the cluster map, and its batches' epoch rises by that count. Each such event also skips a log ID, so later logs have higher epochs.
+A shard's new leader first appends `RecordTruncations`, which stores the ends of the topics' logs once for each count. So no append precedes it, and a shard that has lost nothing stores a later end, which is harmless.
+`OffsetForLeaderEpoch` returns that end for an earlier epoch. A fetch with metadata from before the event gets `FENCED_LEADER_EPOCH`.
+
+kafka-python still skipped, since it fetched with new metadata before it had validated. The first fetch of a connection whose `last_fetched_epoch` is an earlier one now gets that error too.
+The built-in consumer took any change of epoch for another log, so it now asks for the end first.
+
+**Rejected,** by reasoning: a gap of about 2^40 offsets in each log, which would help all clients. Every group's lag and every fork's offset count would then be wrong by that much, also for operators
+who restart their clients. A link's copy must keep its source's offsets, and two restores of one backup would need a clock to order their gaps.
+
+**Open.** A client that validates no epoch, such as aiokafka or kafkajs, sends the same fetch as one that seeks to that offset, so only a gap could help it. A fork has no count, and a continuous one's end would have to be
+derived from its parent's. Two restores of one backup have the same count, and so do a restore and a forced recovery that it abandons. A topic that the backup lacks starts again at 0.
+
+**Tests.** `test_assigned_consumer_skips_no_record_after_a_restore`, whose cases for aiokafka, a fork and a repeated restore are expected failures,
+`test_assigned_consumer_skips_no_record_after_a_forced_recovery` and `test_forklog_consume_starts_again_only_if_a_restore_has_lost_its_position`.
+
+**Cost.** Protocol version 7. After such an event, each election appends an entry with a few bytes for each affected topic. The built-in consumer of release 0.4 reports a position as out of range when the epoch changes. Not measured.

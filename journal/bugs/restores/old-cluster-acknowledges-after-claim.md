@@ -21,7 +21,13 @@ That exemption also covered a cancelled move, so old nodes ignored a real claim 
 **Second fix.** Old nodes still acknowledged for up to 15 s after the command, and for longer while a pass waited for the controller. A separate loop now reads `owner` every 5 s,
 and the command returns 10 s after its claim. Refusing appends while the last read is older was rejected, by reasoning: production would depend on the store.
 
-**What remains.** An old node that is paused, or whose read takes over 5 s, acknowledges until that read ends. Old nodes do so for ever if they reach neither the store nor a
+**Third fix.** A node that was paused or stopped during the claim acknowledged until its first read. An append now needs a read of `owner` that began in the last 9 s on the boot clock, and that has ended or taken 2 s.
+Reads start every 5 s and overlap, so a running node never waits, whatever the store does. A timeout that fires late no longer counts as an outage of the store, since the read would then fail at once.
+The tests are `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing` and `paused_node_acknowledges_appends_although_its_store_hangs`.
+While the store hangs, appends on a node wait 2 s after its start or after a pause of over 4 s. After a suspend they can wait 5 s more, since timers do not see it.
+
+**What remains.** An old node whose read takes over 5 s, or over 2 s after a pause, acknowledges until that read ends. Any finite wait has such a remainder, and an infinite one makes production depend on the store
+(`old_node_that_cannot_read_the_store_acknowledges_nothing`, an expected failure). Old nodes do so for ever if they reach neither the store nor a
 restored node. They then receive the same messages as a cluster that nobody has restored and whose store is down. That one must go on,
 since production does not depend on the store.
 

@@ -18,8 +18,10 @@ They can then only be aborted. A stopped shard accepts no write, so a later tran
 
 Six of seven kafka-python producers did not return from the commit with either code, as in its known issue of a coordinator that refuses a connection.
 
-**What remains.** A cluster below protocol version 7 marks nothing. By reading, a transaction that an unfinished split moves to a recovered shard depends on that shard's term,
-which can be less than a step above the parent's term at its start.
+**What remains.** A cluster below protocol version 7 marks nothing.
+
+**After a split.** A transaction that a split had moved, or moves during the recovery, has its parent's term as its start. The recovered child's term could be less than a step above that, so it committed.
+A child's forced term is now a step above the highest term that any remaining node has seen (`open_transaction_that_a_split_has_moved_cannot_commit_after_a_forced_recovery`).
 
 **Test.** `test_transaction_with_a_recovered_participant_can_only_be_aborted`.
 

@@ -17,9 +17,15 @@ uploads and its collector, and the rewind would need the parent's offsets for th
 
 **Several missed splits.** The map has one pending split for each shard, so at first only the last split of a lineage was reopened, and the others' partitions were empty.
 The recovery now reopens them from the latest to the earliest, and each puts the later ones of its two shards in a queue. A finished split makes the next ones pending.
-A parent serves the partitions of a queued split, so a split is not reopened if the child of a later one has its import. That takes survivors of one lineage that have stopped at different times, and is not fixed.
 
-A first version of the test kept the survivor's disk full for 20 s. That node freed the segments that its leader had released, so the reopened split could not copy them, and never finished. That is not fixed.
+**One missed split, and a later one that is complete.** A parent served the partitions of a queued split, so a split was not reopened if the child of a later one had its import.
+`ReopenSplit` now reopens all later splits of both shards in one entry, and each recovered shard's first entry freezes its queued splits, with the bounds that they had. A child that has its import
+only finishes again. The parent's rewind uses the ends of those children too, so their forks stay. A later split that was never finished, and whose child runs or has its import, still prevents this:
+nodes can hold its announcement, which would then be out of order. That case was not reproduced.
+
+A first version of the test kept the survivor's disk full for 20 s. That node freed the segments that its leader had released, so the reopened split could not copy them, and never finished.
+The recovery now treats that as a release, and continues the child empty: the parent's survivor has no sealed chunk at either end of a moved log, and the child's files lack one that a topic retains.
+Keeping the segments was rejected, by reasoning: the node could stay full for good. By reading, the split still stalls if only forks have sealed chunks in it.
 
 **Transactions.** A transaction that the coordinator's survivor had as open could commit afterwards, without the records that were lost. The coordinator now stores the term
 in which it started, and accepts only an abort after a forced recovery's step. [An intact coordinator](open-transaction-commits-after-recovery.md) needed another fix.
@@ -32,7 +38,13 @@ A model-written tester, who had not written that proof, accepted it for complete
 It does not cover a decided transaction whose markers are pending. An intact coordinator still has its participants, so the recovery could at least report it, and does not.
 It says nothing about restores either.
 
+The same argument covers pending markers. The coordinator delivers them to each intact participant at once, long before an operator's command, so readers can have seen that part. If all participants
+are in stopped shards, their lost replicas can have had the markers and served readers, which leaves the same surviving disks as markers that were never sent. An abort would then remove an acknowledged record that the survivor has.
+A restore loses no part, by reasoning: `check_one_time` accepts only a state that crashes could have left, in which a majority has every committed entry. With `--accept-data-loss`, it is a forced recovery.
+`forced_recovery_keeps_all_or_none_of_a_decided_transaction` is an expected failure.
+
 **Test.** `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent`, which asserted the loss before,
-`survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor` and `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`.
+`survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`,
+`survivor_that_has_freed_the_moved_records_of_a_split_continues_its_child_empty` and `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`.
 
 **Cost.** Protocol version 7. The moved partitions serve only after the second copy. A transaction's state has up to 13 more bytes. Not measured.

@@ -11,4 +11,7 @@ That is the condition under which its recovery stalls. A forced recovery can sti
 
 **Test.** `replica_that_is_catching_up_does_not_count_towards_a_majority`.
 
-**Cost.** Release 0.4 cannot read a manifest that lists such a group. Its own manifests list none, and count as before. The time of a backup was not measured.
+**Cost.** Release 0.4 cannot read a manifest that lists such a group. The time of a backup was not measured.
+
+**Backups by release 0.4.** Its manifests list none, so they still counted. A manifest of protocol version 7 now says that its list is complete. For any other, a plan or a check with `--without-nodes`
+reads the WAL in the node's archive, through a read-only `Disk`, and is refused without that archive (`test_plan_without_a_node_reads_the_archives_of_release_0_4`).

@@ -12,9 +12,10 @@ all chunks of that manifest, writes a new manifest, and commits `ReplaceManifest
 **Rejected,** by reasoning. A new manifest that keeps some old objects is unsafe: a former leader's sweep finds the old manifest deleted, and takes all its objects for unused.
 Unfolding the manifest would need memory in proportion to the history.
 
-**Open.** A fork that inherits a part of a manifest still keeps all of its chunks. A manifest would have to be split at the ends of the pins.
+**Second fix.** A fork that inherited a part of a manifest still kept all of its chunks. The sweep now fetches the dropped topic's pins, which never grow, and copies only the chunks that they overlap.
+The new manifest lists the others without an object, so its summary, and with it the shard's state and the replay nodes' caches, stay the same. Sizes still count those chunks.
 
-**Test.** `a_dropped_partition_leaves_the_objects_of_a_pinned_manifest`.
+**Test.** `a_dropped_partition_leaves_the_objects_of_a_pinned_manifest` and `a_dropped_topic_keeps_only_the_pinned_chunks_of_a_manifest`.
 
 **Cost.** The pinned history of a dropped topic's small partitions is copied, and each sweep reads its manifests once more. A copy that outlasts the interval
 of sweeps is repeated. Not measured.
