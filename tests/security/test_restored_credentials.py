@@ -18,7 +18,7 @@ from support.waiting import wait_until
 
 def open_api(cluster: Cluster, token: str) -> HttpClient:
     headers = {"Authorization": f"Bearer {token}"}
-    return dataclasses.replace(cluster.open_failover_http(), headers=headers)
+    return dataclasses.replace(cluster.open_failover_http([1]), headers=headers)
 
 
 @pytest.mark.parametrize("keeps_credentials", [False, True])
@@ -73,7 +73,9 @@ def test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant(
         cluster.enable_security()
         cluster.create_nodes(1, replay_node_count=1)
         cluster.set_initial_nodes({1: cluster.storage_nodes[1].peer_address})
-        cluster.initialize()
+        cluster.start_nodes([1, 2])
+        cluster.run_command("cluster", "init", node_ids=[1])
+        cluster.wait_until_ready([1, 2])
         replay_node, ca_file = cluster.replay_nodes[2], cluster.ca_file
         cluster.create_topic("payroll", 1)
         alice, bob = create_agent("alice", "payroll"), create_agent("bob", "late")
@@ -92,7 +94,7 @@ def test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant(
         shutil.rmtree(directory)
         run_checked_tool("restore", "node", *arguments, "--node-id=1", "--data-dir", directory)
         cluster.restart_nodes([1])
-        cluster.create_topic("salaries", 1)
+        cluster.run_command("topic", "create", "salaries", node_ids=[1])
         # The catalog passes its abandoned index.
         for index in range(40):
             open_api(cluster, alice).create_fork(f"task-{index}", "payroll")

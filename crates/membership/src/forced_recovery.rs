@@ -271,16 +271,19 @@ async fn list_stalled_replicas(
     Ok(replicas)
 }
 
-/// Returns the replica to continue from, or `None` if the group can recover by itself.
+/// Returns the replica to continue from, or `None` if the group can recover by itself. Of equal ones,
+/// it takes `preferred_id`.
 fn choose_survivor<'a>(
     assignment: &Assignment,
     survivors: &'a Survivors,
     lost_ids: &BTreeSet<NodeId>,
+    preferred_id: Option<NodeId>,
     is_lost: impl Fn(NodeId) -> bool,
     is_stalled: impl Fn(NodeId) -> bool,
 ) -> Option<&'a (NodeId, ReplicaSummary)> {
-    let best = survivors.iter().max_by_key(|(_, summary)| {
-        (summary.last_position, summary.configuration.version, !summary.is_recovering)
+    let best = survivors.iter().max_by_key(|(id, summary)| {
+        let is_preferred = Some(*id) == preferred_id;
+        (summary.last_position, summary.configuration.version, !summary.is_recovering, is_preferred)
     })?;
     let configuration = &best.1.configuration;
     let is_intact = |id| survivors.iter().any(|(other, s)| *other == id && !s.is_recovering);
@@ -398,7 +401,18 @@ async fn recover_existing_groups(
             )));
         }
         let is_stalled = |node_id| stalled_replicas.contains(&(group, node_id));
-        let survivor = choose_survivor(assignment, &survivors, lost_ids, is_lost, is_stalled);
+        // The survivor of a split's parent can have the only copies of the child's segments.
+        let origin = group.get_shard_id().and_then(|id| map.shard_table.find_origin(id));
+        let preferred_id = origin.and_then(|(parent_id, _)| {
+            Some(
+                groups
+                    .iter()
+                    .find(|g: &&RecoveredGroup| g.shard_id == Some(parent_id))?
+                    .survivor_id,
+            )
+        });
+        let survivor =
+            choose_survivor(assignment, &survivors, lost_ids, preferred_id, is_lost, is_stalled);
         if group == Group::Controller {
             controller_ids.extend(survivors.iter().map(|(node_id, _)| *node_id));
             // An earlier attempt can have forced it, and failed before the catalog recorded that.

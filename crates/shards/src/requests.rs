@@ -71,6 +71,7 @@ impl ShardService {
                 DescribeSegment => transfers::describe_segment,
                 ReadSegment => transfers::read_segment,
 
+                IsSplitFrozen => split::is_split_frozen,
                 ExportSplit => split::export_split,
                 ListSegmentFiles => split::list_segment_files,
                 CopyParentSegment => split::copy_parent_segment,

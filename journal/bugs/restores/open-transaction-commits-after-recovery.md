@@ -26,3 +26,5 @@ A child's forced term is now a step above the highest term that any remaining no
 **Test.** `test_transaction_with_a_recovered_participant_can_only_be_aborted`.
 
 **Cost.** A recovery needs a leader in each intact shard, and sends one request to each. Such a transaction is refused also if the survivor has lost nothing. Not measured.
+
+A split after the recovery had the reverse effect, since the child's term does not show it. The freeze now marks those transactions (`open_transaction_of_a_forced_recovery_cannot_commit_after_a_split`).

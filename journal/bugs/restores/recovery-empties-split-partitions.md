@@ -24,8 +24,10 @@ only finishes again. The parent's rewind uses the ends of those children too, so
 nodes can hold its announcement, which would then be out of order. That case was not reproduced.
 
 A first version of the test kept the survivor's disk full for 20 s. That node freed the segments that its leader had released, so the reopened split could not copy them, and never finished.
-The recovery now treats that as a release, and continues the child empty: the parent's survivor has no sealed chunk at either end of a moved log, and the child's files lack one that a topic retains.
-Keeping the segments was rejected, by reasoning: the node could stay full for good. By reading, the split still stalls if only forks have sealed chunks in it.
+Its node often had the child's copies of them, but an erased node became the child's survivor. Of equal replicas, the recovery now takes the one on the parent's survivor, and loses nothing.
+If the first retained chunk of a moved partition is neither there nor copied, it counts as a release, and the child continues empty.
+Requiring that the newest chunk is missing too failed, since a restart seals that one again from the WAL.
+Keeping the segments was rejected, by reasoning: the node could stay full for good. By reading, the split still stalls if only forks have sealed chunks in it, or if the child's survivor has only some of the copies.
 
 **Transactions.** A transaction that the coordinator's survivor had as open could commit afterwards, without the records that were lost. The coordinator now stores the term
 in which it started, and accepts only an abort after a forced recovery's step. [An intact coordinator](open-transaction-commits-after-recovery.md) needed another fix.
@@ -45,6 +47,6 @@ A restore loses no part, by reasoning: `check_one_time` accepts only a state tha
 
 **Test.** `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent`, which asserted the loss before,
 `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`,
-`survivor_that_has_freed_the_moved_records_of_a_split_continues_its_child_empty` and `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`.
+`survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies`, `survivor_that_has_freed_the_moved_records_of_a_split_continues_its_child_empty` and `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`.
 
 **Cost.** Protocol version 7. The moved partitions serve only after the second copy. A transaction's state has up to 13 more bytes. Not measured.

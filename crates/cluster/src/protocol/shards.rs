@@ -224,6 +224,8 @@ define_requests! {
             topic_id: TopicId,
             kafka_configs: BTreeMap<String, String>,
         } -> () = 90;
+        /// Whether the shard refuses what moves to `child_id`. It needs `Feature::ReopenedSplits`.
+        IsSplitFrozen { shard_id: ShardId, child_id: ShardId } -> bool = 72;
         /// See `Shard::find_truncation_end`. It needs `Feature::TruncationEpochs`.
         FindTruncationEnd { shard_id: ShardId, log_id: LogId, truncation_count: u32 } -> Option<i64> = 71;
         /// The highest end offset of a closed topic's written partitions, or 0.

@@ -119,7 +119,7 @@ impl Shard {
             }
 
             // Features with their own command types
-            ShardCommand::Split(command) => return self.apply_split_command(command),
+            ShardCommand::Split(command) => return self.apply_split_command(command, term),
             ShardCommand::Group { command, .. }
                 if command.get_key().is_some_and(|key| self.check_group(key).is_err()) =>
             {

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use super::client_problems::find_client_problems;
 use super::group_problems::find_group_problems;
 use super::object_store::describe_object_store;
-use super::problems::{QUERY_TIMEOUT, find_divergences, find_problems};
+use super::problems::{QUERY_TIMEOUT, find_divergences, find_frozen_splits, find_problems};
 use super::replay_nodes::{add_replay_reports, find_replay_problems};
 use crate::forks::measure_forks;
 use crate::links::summarize_links;
@@ -50,6 +50,7 @@ pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal
         list_largest_forks(cluster, principal)
     );
     problems.extend(group_problems);
+    problems.extend(find_frozen_splits(cluster, &status, principal).await);
     problems.extend(find_problems(
         &status,
         &view,

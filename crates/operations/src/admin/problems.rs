@@ -7,11 +7,11 @@ use std::time::Duration;
 use forklog_access::{Permission, Principal};
 use forklog_admission::explain_disk_use;
 use forklog_api::{ClusterStatus, ForkUsage, Health, ShardStatus};
-use forklog_cluster::protocol::ListDivergedGroups;
+use forklog_cluster::protocol::{IsSplitFrozen, ListDivergedGroups};
 use forklog_cluster::{Cluster, ClusterView, NodeReport, RequestError, TrafficClass};
-use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::{Group, SlowResource};
+use forklog_core::{Feature, NodeId, ShardId};
 use tokio::time::timeout;
 
 pub(super) const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -318,6 +318,33 @@ pub(crate) async fn find_divergences(cluster: &Cluster, status: &ClusterStatus) 
         .collect()
 }
 
+/// Asks the parent of each pending split whose child has no leader.
+pub(crate) async fn find_frozen_splits(
+    cluster: &Cluster,
+    status: &ClusterStatus,
+    principal: &Principal,
+) -> Vec<Problem> {
+    let map = cluster.map.load_full();
+    let find_shard = |id| status.shards.iter().find(|shard| shard.shard_id == id);
+    let explain = async |(shard_id, child_id): (ShardId, ShardId)| {
+        let child = find_shard(child_id).filter(|child| child.leader.is_none())?;
+        let request = IsSplitFrozen { shard_id, child_id };
+        let call = cluster.call_shard_leader(TrafficClass::Production, shard_id, request);
+        timeout(QUERY_TIMEOUT, call).await.ok()?.ok().filter(|is_frozen| *is_frozen)?;
+        let message = format!(
+            "the partitions and groups that shard {shard_id} passes to shard {child_id} are \
+             unavailable until that has a leader, which affects {}; it needs a majority of the {}, \
+             or `forklog cluster recover` if they are lost permanently",
+            describe_affected_topics(&map, principal, &[find_shard(shard_id)?]),
+            format_items("node", &child.replicas)
+        );
+        Some((Health::Unavailable, message))
+    };
+    let splits = map.topology.pending_splits.iter().map(|(id, split)| (*id, split.child_id));
+    let splits = Vec::from_iter(splits.filter(|_| map.supports(Feature::ReopenedSplits)));
+    futures::future::join_all(splits.into_iter().map(explain)).await.into_iter().flatten().collect()
+}
+
 pub(crate) fn find_problems(
     status: &ClusterStatus,
     view: &ClusterView,
@@ -348,7 +375,7 @@ pub(crate) fn find_problems(
         Vec::from_iter(new_shards.filter(|s| s.leader.is_none()).map(|s| s.shard_id));
     if !unformed_ids.is_empty() {
         let message = format!(
-            "the new {} cannot take partitions before all of the first replicas have started; if one is lost permanently, see `forklog cluster recover`",
+            "the new {} cannot take partitions without a leader, which first needs all replicas and later a majority; if one is lost permanently, see `forklog cluster recover`",
             format_items("shard", unformed_ids)
         );
         problems.push((Health::Degraded, message));

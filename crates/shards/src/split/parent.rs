@@ -1,7 +1,7 @@
 //! The steps of a split that run on the parent's leader.
 
 use bytes::Bytes;
-use forklog_cluster::protocol::ExportSplit;
+use forklog_cluster::protocol::{ExportSplit, IsSplitFrozen};
 use forklog_cluster::{RequestError, Result};
 use forklog_core::ShardId;
 use forklog_core::shard::{ShardCommand, SplitCommand};
@@ -42,6 +42,17 @@ pub(crate) async fn export_split(service: &ShardService, request: ExportSplit) -
     wait_for_checkpoint(service, parent_id).await?;
     let snapshot = service.router.host_for(parent_id).read_snapshot(parent_id).await;
     snapshot.ok_or_else(|| RequestError::timed_out("no checkpoint is readable"))
+}
+
+pub(crate) async fn is_split_frozen(
+    service: &ShardService,
+    request: IsSplitFrozen,
+) -> Result<bool> {
+    let has_split = move |machine: &mut ShardMachine| {
+        let mut splits = machine.shard.get_splits().iter();
+        splits.any(|split| split.child_id == request.child_id && !split.is_abandoned())
+    };
+    service.access_shard(Priority::High, request.shard_id, has_split).await
 }
 
 /// Deletes what the finished splits of `parent_id` have moved.

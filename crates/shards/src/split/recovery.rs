@@ -1,12 +1,12 @@
 //! Makes the survivor of a forced recovery agree with the splits in the cluster map.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use forklog_cluster::protocol::GetStartOffsets;
+use forklog_cluster::protocol::{GetStartOffsets, ListSegmentFiles};
 use forklog_cluster::{Freshness, Result, TrafficClass};
-use forklog_core::shard::{Chunk, LiveChunks, ShardCommand, SplitCommand, SplitExport};
-use forklog_core::{Feature, ShardId, ShardSplit, TopicId, encode};
+use forklog_core::shard::{LiveChunks, ShardCommand, SplitCommand, SplitExport};
+use forklog_core::{Feature, LogId, ShardId, ShardSplit, TopicId, encode};
 use forklog_replication::Priority;
 use forklog_storage::{SegmentError, SegmentId, TransferClass};
 
@@ -15,8 +15,9 @@ use crate::segment_identity::check_segment_identity;
 use crate::service::ShardService;
 
 impl ShardService {
-    /// Whether this node has freed all sealed records that `parent_id` has passed to `child_id`, and has
-    /// no copy of some that a topic retains. A full node frees them while its replica still lists them.
+    /// Whether this node has freed the first retained chunk of a partition that `parent_id` has passed to
+    /// `child_id`, and no replica of that has a copy, so that the split could not finish again. A full
+    /// node frees what its leader has released, while its own replica still lists it.
     pub async fn has_freed_moved_records(
         &self,
         parent_id: ShardId,
@@ -24,34 +25,44 @@ impl ShardService {
     ) -> Result<bool> {
         let map = self.cluster.map.load_full();
         let Some((_, &split)) = map.shard_table.find_origin(child_id) else { return Ok(false) };
-        let list_chunks = move |machine: &mut ShardMachine| {
-            machine.shard.list_outer_moved_chunks(&split, machine.durable_index)
-        };
-        let has_chunk = async |shard_id, chunk: Chunk| {
-            let (id, mut chunks) =
-                (SegmentId { shard_id, seal_index: chunk.seal_index }, LiveChunks::default());
-            chunks.add_chunk(&chunk);
-            match check_segment_identity(&self.segments, TransferClass::Urgent, id, &chunks).await {
-                Err(SegmentError::Missing | SegmentError::Corrupt(_)) => Ok(false),
-                result => result.map(|()| true),
-            }
-        };
-        let mut freed_ends = BTreeMap::new();
-        for (log_id, chunk) in self.access_shard(Priority::Low, parent_id, list_chunks).await? {
-            if has_chunk(parent_id, chunk).await? {
-                return Ok(false);
-            }
-            if !has_chunk(child_id, chunk).await? {
-                freed_ends.insert(log_id, chunk.end_offset);
+        let mut copied_indexes = BTreeSet::new();
+        for &node_id in map.topology.get_replicas(child_id) {
+            if self.cluster.gossip.get_view().live_nodes.contains_key(&node_id) {
+                let request = ListSegmentFiles { shard_id: child_id };
+                let call = self.cluster.call(node_id, TrafficClass::Production, request);
+                copied_indexes.extend(call.await?);
             }
         }
-        // The collector deletes the others from the parent's state, and the split then omits them.
-        freed_ends.retain(|log_id, _| map.get_topic_by_id(log_id.owner_id).is_some());
-        for (log_id, end_offset) in freed_ends {
-            let request = GetStartOffsets { topic_id: log_id.owner_id };
-            let starts = self.cluster.call_controller(TrafficClass::Production, request).await?;
-            if starts.get(log_id.partition as usize).is_some_and(|start| *start < end_offset) {
-                return Ok(true);
+        let is_freed = async |log_id, offset| -> Result<bool> {
+            let find_chunk = move |machine: &mut ShardMachine| {
+                machine.shard.find_segment_chunk(log_id, offset, machine.durable_index)
+            };
+            let chunk = self.access_shard(Priority::Low, parent_id, find_chunk).await?;
+            let Some(chunk) = chunk else { return Ok(false) };
+            let mut chunks = LiveChunks::default();
+            chunks.add_chunk(&chunk);
+            let id = SegmentId { shard_id: parent_id, seal_index: chunk.seal_index };
+            match check_segment_identity(&self.segments, TransferClass::Urgent, id, &chunks).await {
+                Err(SegmentError::Missing | SegmentError::Corrupt(_)) => {
+                    Ok(!copied_indexes.contains(&chunk.seal_index))
+                }
+                result => Ok(result.map(|()| false)?),
+            }
+        };
+        for placement in Vec::from_iter(map.iter_topics().map(|topic| topic.placement)) {
+            let topic_id = placement.root_id;
+            for partition in split.first_partition..placement.partition_count {
+                let log_id = LogId { owner_id: topic_id, partition };
+                if !split.has_partition(topic_id, partition) || !is_freed(log_id, 0).await? {
+                    continue;
+                }
+                // The collector deletes the chunks below the start, and the split then omits them.
+                let request = GetStartOffsets { topic_id };
+                let starts =
+                    self.cluster.call_controller(TrafficClass::Production, request).await?;
+                if is_freed(log_id, starts.get(partition as usize).copied().unwrap_or(0)).await? {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)

@@ -18,8 +18,10 @@ pub(crate) async fn record_forced_recovery(
 ) -> Result<()> {
     let map = service.cluster.map.load_full();
     // Such a split ends only after the recovery, whose term then refuses the commit in the child.
-    let mut origins = stopped_shard_ids.iter().filter_map(|id| map.shard_table.find_origin(*id));
-    let has_stopped_child = origins.any(|(parent_id, _)| parent_id == shard_id);
+    let has_stopped_child = stopped_shard_ids.iter().any(|&id| {
+        let parent_id = map.shard_table.find_origin(id).map(|(parent_id, _)| parent_id);
+        parent_id.or(map.topology.find_pending_parent(id)) == Some(shard_id)
+    });
     let read = move |ShardMachine { shard, .. }: &mut ShardMachine, _| {
         let states = shard.iter_coordinator_states().filter(|(key, _)| {
             !has_stopped_child || shard.check_key_hash(key.compute_hash()).is_ok()

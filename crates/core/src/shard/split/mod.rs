@@ -12,7 +12,7 @@ use forklog_groups::GroupKey;
 pub use self::export::SplitExport;
 use super::checkpoint::Key;
 use super::command::decode_entry;
-use super::{AppendItem, Chunk, Log, ReadError, Shard, ShardCommand, ShardOutput};
+use super::{AppendItem, Chunk, ReadError, Shard, ShardCommand, ShardOutput};
 use crate::{LogId, ShardId, ShardSplit, TopicId};
 
 /// Keys and values of a checkpoint.
@@ -99,22 +99,17 @@ impl Shard {
         splits.any(|split| split.child_id == child_id && split.term_offset != 0)
     }
 
-    /// The first and the last chunk of each log that `split` moves, of those that only the segments up
-    /// to `durable_index` hold.
-    pub fn list_outer_moved_chunks(
+    /// The first chunk of a log that ends after `offset` and that no object holds, if its segment is at
+    /// most `durable_index`.
+    pub fn find_segment_chunk(
         &self,
-        split: &ShardSplit,
+        log_id: LogId,
+        offset: i64,
         durable_index: u64,
-    ) -> Vec<(LogId, Chunk)> {
-        let mut outer_chunks = Vec::new();
-        for log_id in self.iter_log_ids().filter(|log_id| split.has_log(*log_id)) {
-            let Some(state) = self.get_log(log_id).map(Log::get_state) else { continue };
-            let chunks = state.chunks.iter();
-            let mut chunks = chunks.filter(|c| c.object.is_none() && c.seal_index <= durable_index);
-            let ends = [chunks.next(), chunks.last()];
-            outer_chunks.extend(ends.into_iter().flatten().map(|chunk| (log_id, chunk)));
-        }
-        outer_chunks
+    ) -> Option<Chunk> {
+        let state = self.get_log(log_id)?.get_state();
+        let chunk = state.chunks.iter_from(offset).find(|chunk| chunk.object.is_none());
+        chunk.filter(|chunk| chunk.seal_index <= durable_index)
     }
 
     pub fn is_frozen(&self) -> bool {
@@ -184,10 +179,11 @@ impl Shard {
         }
     }
 
-    pub(super) fn apply_split_command(&mut self, command: SplitCommand) -> ShardOutput {
+    pub(super) fn apply_split_command(&mut self, command: SplitCommand, term: u64) -> ShardOutput {
         match command {
             SplitCommand::RequestCheckpoint => self.split_state.is_checkpoint_requested = true,
             SplitCommand::Freeze(split) => {
+                self.mark_recovered_transactions(term);
                 let last_owner_id = self
                     .owners
                     .keys()

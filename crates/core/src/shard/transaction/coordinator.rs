@@ -123,6 +123,11 @@ impl LatestTransaction {
             + group_ids.map(count_name).sum::<usize>()
     }
 
+    /// Whether its shard, which is in `term`, has had a forced recovery since its start.
+    fn precedes_recovery(&self, term: u64) -> bool {
+        self.start_term > 0 && term >= self.start_term + TERM_AND_VERSION_STEP
+    }
+
     pub fn is_complete(&self) -> bool {
         self.outcome.is_some() && self.participants.is_empty()
     }
@@ -192,8 +197,7 @@ impl CoordinatorState {
             };
         };
         let number = current.transaction.id.number;
-        let is_recovered = current.has_recovered_participant
-            || current.start_term > 0 && term >= current.start_term + TERM_AND_VERSION_STEP;
+        let is_recovered = current.has_recovered_participant || current.precedes_recovery(term);
         match (current.outcome, target) {
             // A forced recovery has lost the transaction.
             (_, EndTarget::Number(Some(seen))) if seen > number => {
@@ -227,6 +231,20 @@ pub enum TransactionStatus {
 impl Shard {
     pub fn get_coordinator_state(&self, key: &TransactionKey) -> Option<&CoordinatorState> {
         self.transactions.coordinated.get(key)
+    }
+
+    /// Call it before a split, since the child's term does not show its parent's forced recovery.
+    pub(in crate::shard) fn mark_recovered_transactions(&mut self, term: u64) {
+        let is_recovered = |state: &CoordinatorState| {
+            state.get_unfinished_transaction().is_some_and(|latest| latest.precedes_recovery(term))
+        };
+        let states = self.iter_coordinator_states().filter(|(_, state)| is_recovered(state));
+        for key in Vec::from_iter(states.map(|(key, _)| key.clone())) {
+            let state = self.transactions.coordinated.get_mut(&key);
+            if let Some(latest) = state.and_then(|state| state.latest.as_mut()) {
+                latest.has_recovered_participant = true;
+            }
+        }
     }
 
     /// Includes the keys that a split has frozen, and not yet released.

@@ -326,6 +326,12 @@ fn survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_record
             let late = &partitions[late_index as usize];
             scenario.append_batch(late, &scenario.prepare_batch(0..10).await?).await?;
             scenario.create_fork(FORK, "wide").await?;
+            // These are lost. The parent and its first child then have segments that the survivor lacks.
+            let moved = &partitions[3 - late_index as usize];
+            for partition in [moved, &partitions[0]].repeat(10) {
+                scenario.append_batch(partition, &scenario.prepare_batch(0..200).await?).await?;
+            }
+            sleep(Duration::from_secs(2)).await;
             others.iter().for_each(|node| node.host.kill_process());
             disk.set_write_failure(directory.clone(), ErrorKind::StorageFull, u64::MAX);
             others.iter().try_for_each(|node| node.start_server())?;
@@ -350,7 +356,16 @@ fn survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_record
 }
 
 #[test]
+fn survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies() {
+    check_recovery_from_full_survivor(true);
+}
+
+#[test]
 fn survivor_that_has_freed_the_moved_records_of_a_split_continues_its_child_empty() {
+    check_recovery_from_full_survivor(false);
+}
+
+fn check_recovery_from_full_survivor(has_copies: bool) {
     run_scenario(async |scenario| {
         scenario.append_records(TOPIC, 0..100).await?;
         sleep(Duration::from_secs(2)).await;
@@ -364,10 +379,18 @@ fn survivor_that_has_freed_the_moved_records_of_a_split_continues_its_child_empt
         sleep(Duration::from_secs(20)).await;
         survivor.host.cut_power();
         disk.set_write_failure(directory, ErrorKind::StorageFull, 0);
+        if !has_copies {
+            let environment = survivor.host.start_process();
+            let (disk, directory) = (&environment.disk, survivor.get_data_path("segments/1"));
+            for name in disk.list_directory(&directory).await? {
+                disk.remove_file(&directory.join(name)).await?;
+            }
+            disk.sync_directory(&directory).await?;
+        }
         scenario.recover_from_survivor(survivor).await?;
         scenario.check_groups_work(7).await?;
         scenario.append_records(TOPIC, 100..200).await?;
         scenario.restart_cluster().await?;
-        scenario.check_records(TOPIC, 100..200).await
+        scenario.check_records(TOPIC, if has_copies { 0 } else { 100 }..200).await
     });
 }

@@ -143,6 +143,19 @@ fn old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_pre
 
 #[test]
 fn old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing() {
+    let latency = Latency { delay_probability: 1.0, max_delay_ms: 1500, ..Latency::default() };
+    check_old_node_acknowledges_nothing(ObjectStoreFaults { latency, ..Default::default() });
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the node gave Ok(Ok(300))")]
+fn old_node_that_cannot_read_the_store_acknowledges_nothing() {
+    let faults = ObjectStoreFaults { hang_probability: 1.0, ..Default::default() };
+    check_old_node_acknowledges_nothing(faults);
+}
+
+fn check_old_node_acknowledges_nothing(faults: ObjectStoreFaults) {
     for is_paused in [true, false] {
         let settings = ClusterSettings { node_count: 1, ..create_settings(|_| ()) };
         run_unsupervised(&settings, async |scenario| {
@@ -172,9 +185,7 @@ fn old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing() {
             }
             store.replace_object(&owner_url, claim);
             sleep(CLAIM_TAKEOVER_DURATION).await;
-            let latency =
-                Latency { delay_probability: 1.0, max_delay_ms: 1500, ..Latency::default() };
-            store.set_faults(ObjectStoreFaults { latency, ..ObjectStoreFaults::default() });
+            store.set_faults(faults.clone());
             if is_paused {
                 node.host.set_paused(false)
             } else {

@@ -223,6 +223,15 @@ async fn lose_writes(scenario: &Scenario, write: impl Future<Output = Result<()>
 
 #[test]
 fn open_transaction_that_a_split_has_moved_cannot_commit_after_a_forced_recovery() {
+    check_split_and_recovery_prevent_commits(true);
+}
+
+#[test]
+fn open_transaction_of_a_forced_recovery_cannot_commit_after_a_split() {
+    check_split_and_recovery_prevent_commits(false);
+}
+
+fn check_split_and_recovery_prevent_commits(is_split_first: bool) {
     run_unsupervised(&create_settings(3, 0, 1), async |scenario| {
         // The parent's term then exceeds that of its child.
         for _ in 0..8 {
@@ -236,9 +245,15 @@ fn open_transaction_that_a_split_has_moved_cannot_commit_after_a_forced_recovery
             producer.write_records(&TopicPartition::new(WIDE, index), 0..1).await?;
             producers.push(producer);
         }
-        let request = AdminRequest::SplitShard { shard_id: 0, first_partition: 4 };
-        scenario.execute_until_accepted(scenario.cluster.get_node(1), request).await?;
-        sleep(Duration::from_secs(5)).await;
+        let split_shard = async || {
+            let request = AdminRequest::SplitShard { shard_id: 0, first_partition: 4 };
+            scenario.execute_until_accepted(scenario.cluster.get_node(1), request).await?;
+            sleep(Duration::from_secs(5)).await;
+            anyhow::Ok(())
+        };
+        if is_split_first {
+            split_shard().await?;
+        }
         let write = async {
             for (producer, index) in producers.iter().zip(0..) {
                 producer.write_records(&TopicPartition::new(WIDE, index), 1..2).await?;
@@ -246,6 +261,9 @@ fn open_transaction_that_a_split_has_moved_cannot_commit_after_a_forced_recovery
             Ok(())
         };
         lose_writes(scenario, write).await?;
+        if !is_split_first {
+            split_shard().await?;
+        }
         for (index, producer) in producers.iter().enumerate() {
             ensure!(producer.end_transaction(true).await.is_err(), "orders-{index} has committed");
         }
@@ -280,5 +298,58 @@ fn forced_recovery_keeps_all_or_none_of_a_decided_transaction() {
             "the recovery has kept a part of the transaction: {record_count} records"
         );
         Ok(())
+    });
+}
+
+/// A cluster grows by two nodes, and loses both when one split is frozen and another has finished.
+#[test]
+fn status_and_recovery_handle_a_frozen_parent_whose_child_has_lost_its_majority() {
+    const WIDE_COUNT: i32 = 8000;
+    let mut settings = create_settings(3, 2, 3);
+    (settings.node_config.balancing_enabled, settings.node_config.move_rate_mb) = (false, 1);
+    settings.node_config.rebuild_timeout_ms = 3_600_000;
+    run_unsupervised(&settings, async |scenario| {
+        let (cluster, observer) = (&scenario.cluster, scenario.cluster.get_node(1));
+        scenario.client.create_topic(WIDE, WIDE_COUNT as _, &[]).await?;
+        cluster.wait_until_healthy().await?;
+        let leader_id =
+            observer.get_cluster_status().await?.shards[0].leader.expect("it is healthy");
+        let connection = scenario.connect(cluster.get_node(leader_id)).await?;
+        let is_served = async |partition: &TopicPartition| {
+            connection.list_offset(partition, forklog_client::OffsetQuery::Latest).await.is_ok()
+        };
+        let mut slow_partition = TopicPartition::new(WIDE, WIDE_COUNT - 1);
+        while !is_served(&slow_partition).await {
+            slow_partition.partition -= 1;
+        }
+        // These records delay the split of shard 0.
+        for _ in 0..100 {
+            scenario.append_batch(&slow_partition, &scenario.prepare_batch(0..1000).await?).await?;
+        }
+        for index in 0..12 {
+            let name = format!("orders-{index}");
+            let producer = Producer::start(scenario, &name, Generation::Classic).await?;
+            producer.add_partitions(WIDE, (0..WIDE_COUNT).step_by(201).collect()).await?;
+        }
+        while cluster.start_spare_node()?.is_some() {}
+        timeout(TIMEOUT, async {
+            while is_served(&slow_partition).await {
+                sleep(Duration::from_millis(1)).await;
+            }
+        })
+        .await?;
+        [4, 5].into_iter().for_each(|node_id| cluster.get_node(node_id).host.kill_process());
+        sleep(Duration::from_secs(5)).await;
+
+        let problems = observer.get_cluster_status().await?.problems;
+        let has_cause = problems.iter().any(|problem| problem.contains("that shard 0 passes to"));
+        ensure!(has_cause, "{problems:?}");
+        let request = forklog_api::RecoveryRequest {
+            lost_node_ids: [4, 5].into(),
+            survivor_node_ids: [1, 2, 3].into(),
+            accepts_data_loss: true,
+        };
+        observer.execute_admin(AdminRequest::RecoverCluster(request)).await?;
+        scenario.append_batch(&slow_partition, &scenario.prepare_batch(0..1).await?).await.map(drop)
     });
 }
