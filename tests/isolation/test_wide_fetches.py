@@ -1,7 +1,10 @@
 """Fetches of many partitions stay within `memory_limit_mb`."""
 
 import contextlib
+import itertools
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -10,7 +13,7 @@ from kafka.protocol.consumer import FetchRequest
 from support.cluster import Cluster, run_cluster
 from support.memory import MEMORY_LIMIT_MB, read_peak_memory_mb, run_concurrently
 from support.raw import Connection, RawClient
-from support.waiting import TIMEOUT_S
+from support.waiting import TIMEOUT_S, wait_until
 
 TOPICS, PARTITION_COUNT = [f"wide-{index}" for index in range(20)], 2000
 # The sessions' budget has room for three connections.
@@ -96,3 +99,47 @@ def test_idle_session_yields_its_memory_and_misses_no_record(cluster: Cluster) -
         assert response.error_code == FETCH_SESSION_ID_NOT_FOUND
         [topic] = first.call(build_wide_fetch(TOPICS[:1], session_epoch=0)).responses
         assert b"value" in topic.partitions[0].records
+
+
+@pytest.mark.parametrize("partition_count", [600, PARTITION_COUNT])
+def test_consumer_with_records_takes_no_turns_with_idle_fetches(
+    cluster: Cluster, partition_count: int
+) -> None:
+    """The full request for PARTITION_COUNT partitions is large enough to need a reservation."""
+    cluster.create_topic("orders", PARTITION_COUNT)
+    with contextlib.closing(RawClient(cluster)) as raw:
+        raw.append_values("orders", [b"value"])
+    idle_request = build_wide_fetch(TOPICS, max_wait_ms=500)
+    idle_request.with_header(1, "service")
+    idle_frame = idle_request.encode(header=True, framed=True)
+    idle_response_counts, is_finished = [0] * CONNECTION_COUNT, threading.Event()
+
+    def repeat_idle_fetch(index: int) -> None:
+        with open_connection(cluster) as connection:
+            while not is_finished.is_set():
+                connection.socket.sendall(idle_frame)
+                assert connection.receive_frame()
+                idle_response_counts[index] += 1
+
+    def check_session(connection: Connection) -> None:
+        request = build_wide_fetch(["orders"], session_epoch=0)
+        del request.topics[0].partitions[partition_count:]
+        session_id = connection.call(request).session_id
+        # The session survives a turn of each idle connection.
+        min_response_count = max(idle_response_counts) + 2
+        for epoch in itertools.count(1):
+            request.session_id, request.session_epoch = session_id, epoch
+            response = connection.call(request)
+            assert response.error_code == 0
+            assert b"value" in response.responses[0].partitions[0].records
+            if min(idle_response_counts) >= min_response_count or idle_fetches.done():
+                break
+
+    with ThreadPoolExecutor(1) as pool, open_connection(cluster) as connection:
+        idle_fetches = pool.submit(run_concurrently, CONNECTION_COUNT, repeat_idle_fetch)
+        try:
+            wait_until(lambda: all(idle_response_counts), "idle responses", 4 * TIMEOUT_S)
+            check_session(connection)
+        finally:
+            is_finished.set()
+        idle_fetches.result()

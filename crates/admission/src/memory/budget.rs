@@ -89,6 +89,7 @@ impl MemoryBudget {
             MemoryUse::LargeProductionResponse | MemoryUse::PeerRequest => 8,
             MemoryUse::ProductionResponse => 4,
             MemoryUse::ProductionRequest
+            | MemoryUse::ResidentFetchSession
             | MemoryUse::LargeProductionRequest
             | MemoryUse::ServiceForkRequest
             | MemoryUse::AgentCall

@@ -86,6 +86,10 @@ impl ByteBudget {
         Some(BytePermit { total: total.ok()?, principal_share: None })
     }
 
+    pub fn get_capacity(&self) -> usize {
+        self.capacity
+    }
+
     /// Takes no lock.
     pub fn is_half_used(&self) -> bool {
         self.get_available_bytes() < self.capacity / 2

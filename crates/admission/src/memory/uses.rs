@@ -16,6 +16,8 @@ pub enum MemoryUse {
     FetchRequest,
     /// The state of a production connection that fetches many partitions.
     FetchSession,
+    /// Such a state that is small or returns records, and so takes no turns. Nothing waits for it.
+    ResidentFetchSession,
     /// Records that production reads from segments.
     ProductionResponse,
     /// Separate, so that a backfill that stops reading does not delay a consumer that is slightly behind.
@@ -52,12 +54,13 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// In the order of the variants.
-    pub(crate) const ALL: [Self; 22] = [
+    pub(crate) const ALL: [Self; 23] = [
         Self::ProductionRequestStart,
         Self::ProductionRequest,
         Self::LargeProductionRequest,
         Self::FetchRequest,
         Self::FetchSession,
+        Self::ResidentFetchSession,
         Self::ProductionResponse,
         Self::LargeProductionResponse,
         Self::ProductionHttpBody,

@@ -232,6 +232,8 @@ impl Connection {
             let expects_offsets = self.transaction_session.expected_offsets.is_some();
             let is_idle = self.pipeline.is_empty() && self.output.buffer.is_empty();
             self.fetcher.release_contended_session();
+            self.reader.reserved_fetch_size =
+                self.fetcher.session_memory.get_reserved_request_size();
             let controller_loss = is_idle.then(|| watch_named_controller(&self.client)).flatten();
             tokio::select! {
                 biased;

@@ -272,6 +272,7 @@ impl Fetcher {
         }
         client.check_principal().await?;
         session.sent_bytes += pass.byte_count;
+        self.session_memory.record_response(pass.byte_count);
         if pool_class == TrafficClass::Production
             && pass.byte_count > 0
             && !pass.has_failure_or_surplus

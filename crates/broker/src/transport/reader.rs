@@ -44,6 +44,8 @@ pub(crate) struct RequestReader {
     start_permits: Vec<BytePermit>,
     /// The memory of the frame that is being read, or of the last one until its request starts.
     pub permit: Option<MemoryPermit>,
+    /// The connection's fetch session has reserved the memory of a Fetch request up to this size.
+    pub reserved_fetch_size: usize,
 }
 
 impl RequestReader {
@@ -54,6 +56,7 @@ impl RequestReader {
             origin_tracker: OriginTracker::new(environment, catalog_index),
             start_permits: Vec::new(),
             permit: None,
+            reserved_fetch_size: 0,
         }
     }
 
@@ -118,12 +121,12 @@ impl RequestReader {
         client: &mut Client,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> io::Result<RawRequest> {
-        let Self { frames, origin_tracker, start_permits, permit } = self;
+        let Self { frames, origin_tracker, start_permits, permit, reserved_fetch_size } = self;
         // A wait for memory does not show that the socket is empty, so the tracker does not see it.
         let frame = match origin_tracker.observe_read(frames.peek_frame_size(stream)).await? {
             Some(frame_size) if frame_size > MAX_UNRESERVED_BYTES => {
                 let frame = LargeFrame { client, frames, frame_size, start_permits, permit };
-                Box::pin(frame.read_frame(stream)).await?
+                Box::pin(frame.read_frame(stream, *reserved_fetch_size)).await?
             }
             _ => origin_tracker.observe_read(frames.read_frame(stream)).await?,
         };
@@ -179,6 +182,7 @@ impl LargeFrame<'_> {
     async fn read_frame(
         mut self,
         stream: &mut (impl AsyncRead + Unpin),
+        reserved_fetch_size: usize,
     ) -> io::Result<Option<Bytes>> {
         let Client { access, principal, has_fork_traffic, .. } = self.client;
         let _use =
@@ -189,6 +193,9 @@ impl LargeFrame<'_> {
                 let api_key =
                     self.frames.peek_frame_start(stream, size_of::<i16>()).await?.get_i16();
                 let (start_use, memory_use) = self.select_memory_uses(api_key);
+                if memory_use == MemoryUse::FetchRequest && self.frame_size <= reserved_fetch_size {
+                    return self.frames.read_frame(stream).await;
+                }
                 let frame = self.read_start(start_use, stream).await?;
                 if frame.is_none() {
                     *self.permit =
