@@ -1,8 +1,10 @@
 //! Appends batches for a client that is not a Kafka producer. Any node forwards them to the leader.
 
 use bytes::Bytes;
+use forklog_admission::name_largest_forks;
 use forklog_cluster::protocol::{AppendToShard, DirectAppend, PartitionAddress};
 use forklog_cluster::{RequestError, Result};
+use forklog_core::catalog::ForkScope;
 use forklog_core::shard::{AppendCondition, AppendError, AppendItem, AppendResult};
 use forklog_kafka::records::{stamp_append_time, validate_and_visit_batch};
 use forklog_logs::{FORK_WORK_TIMEOUT, RecordSummary, ShardAppend, Target};
@@ -13,6 +15,15 @@ use crate::log_access::LogAccess;
 use crate::principal::Principal;
 
 impl LogAccess {
+    /// Adds the largest forks to a refusal for disk space, if `principal` can see all forks. The names
+    /// are cached, so a refused append waits for no controller.
+    pub fn explain_append_error(&self, principal: &Principal, error: RequestError) -> RequestError {
+        match principal.get_fork_scope() {
+            ForkScope::All => name_largest_forks(error, &self.cluster.gossip.largest_forks.load()),
+            _ => error,
+        }
+    }
+
     /// Checks `batch` against the rules of `target`, and gives it the append time if they say so.
     pub fn prepare_batch(&self, target: &Target, batch: Bytes) -> Result<Bytes> {
         target.check_writable()?;
@@ -48,7 +59,8 @@ impl LogAccess {
         let PartitionAddress { class, shard_id, .. } = address;
         let byte_count = batch.len() as u64;
         let append = DirectAppend { address, batch, condition, other_key_digest };
-        let result = self.cluster.call_shard_leader(class, shard_id, append).await?;
+        let result = self.cluster.call_shard_leader(class, shard_id, append).await;
+        let result = result.map_err(|error| self.explain_append_error(principal, error))?;
         let meter = &self.metrics.throughput;
         Ok(result.inspect(|_| {
             meter.add_bytes(crate::Direction::Append, principal, (target, partition), byte_count)

@@ -8,6 +8,10 @@ use forklog_kafka::protocol::ResponseError;
 /// A message names at most this many forks.
 pub const MAX_NAMED_FORK_COUNT: u32 = 5;
 
+/// In each refusal for disk space that forks hold. The refusing node may not know the principal, so
+/// the node that answers it adds the names with [`name_largest_forks`].
+pub const FORK_USAGE_HINT: &str = " (see `forklog fork usage`)";
+
 /// Returns a remark in parentheses, or nothing.
 fn describe_largest_forks(usages: &[ForkUsage]) -> String {
     match Vec::from_iter(usages.iter().map(|usage| usage.name.as_str())).join(", ") {
@@ -16,13 +20,21 @@ fn describe_largest_forks(usages: &[ForkUsage]) -> String {
     }
 }
 
+/// Adds the names of `usages` to `error` if it has [`FORK_USAGE_HINT`].
+pub fn name_largest_forks(mut error: RequestError, usages: &[ForkUsage]) -> RequestError {
+    if let Some(index) = error.message.find(FORK_USAGE_HINT) {
+        error.message.insert_str(index, &describe_largest_forks(usages));
+    }
+    error
+}
+
 /// Says whether forks take space on `disk`, and what frees some.
 pub fn explain_disk_use(disk: &DiskReport, largest_forks: &[ForkUsage]) -> String {
     if disk.fork_held_bytes <= disk.limit_bytes / 100 {
         return "forks hold at most 1% of it; shorten retention or add space".into();
     }
     format!(
-        "forks hold {} of its {} MiB{}; drop forks (see `forklog fork usage`), shorten retention \
+        "forks hold {} of its {} MiB{}; drop forks{FORK_USAGE_HINT}, shorten retention \
          or add space",
         disk.fork_held_bytes.div_ceil(1 << 20),
         disk.limit_bytes.div_ceil(1 << 20),
@@ -33,7 +45,7 @@ pub fn explain_disk_use(disk: &DiskReport, largest_forks: &[ForkUsage]) -> Strin
 pub fn create_pin_budget_error(error: ResponseError, node_id: NodeId) -> RequestError {
     let message = format!(
         "the pin budget of node {node_id} is exhausted: its remaining disk space is reserved for production. \
-         Drop forks (see `forklog fork usage`), shorten retention, or add disk space"
+         Drop forks{FORK_USAGE_HINT}, shorten retention, or add disk space"
     );
     RequestError::new(error, message)
 }
@@ -84,7 +96,6 @@ pub fn check_replica_capacity(
         .or(full_replicas().nth(tolerated_count))
     {
         Some(node_id) => {
-            // The producer may not be allowed to see the forks' names.
             let cause = explain_disk_use(&view.live_nodes[node_id].disk, &[]);
             let message = format!("the disk of node {node_id} is full: {cause}");
             Err(RequestError::new(ResponseError::KafkaStorageError, message))

@@ -16,8 +16,8 @@ pub use self::background_writes::{BackgroundWrites, check_background_space};
 pub use self::backlog::ReplayBacklogs;
 pub use self::call_meter::CallMeter;
 pub use self::capacity::{
-    MAX_NAMED_FORK_COUNT, check_fork_memory, check_replica_capacity, create_pin_budget_error,
-    explain_disk_use,
+    FORK_USAGE_HINT, MAX_NAMED_FORK_COUNT, check_fork_memory, check_replica_capacity,
+    create_pin_budget_error, explain_disk_use, name_largest_forks,
 };
 pub use self::memory::{
     ByteBudget, BytePermit, CacheUsage, Component, ConnectionMemory, ElasticCaches,

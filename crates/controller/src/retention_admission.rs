@@ -1,6 +1,7 @@
 //! Refuses a topic or a higher retention that would fit on the disks only without what forks pin.
 //! No fork is dropped to make room, so production would be refused once it had filled the rest.
 
+use forklog_admission::FORK_USAGE_HINT;
 use forklog_cluster::protocol::DiskForecast;
 use forklog_cluster::{DiskReport, RequestError, Result};
 use forklog_core::catalog::{CatalogCommand, ClusterMap, TopicConfig};
@@ -125,12 +126,11 @@ impl Controller {
         )
     }
 
-    /// The error names no fork, since the principal may not be allowed to see it.
     pub(crate) fn admit_retention(&self, command: &CatalogCommand) -> Result<()> {
         let Some((node_id, pin_bytes)) = self.find_pinned_node(command) else { return Ok(()) };
         let message = format!(
             "this retention fits on the disk of node {node_id} only without the {} MiB that forks \
-             pin or can pin. Drop forks (see `forklog fork usage`), choose a lower retention, or \
+             pin or can pin. Drop forks{FORK_USAGE_HINT}, choose a lower retention, or \
              add disk space",
             pin_bytes.div_ceil(1 << 20),
         );

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_access::{AuditedAction, LogAccess, Permission, Principal, check_reference};
+use forklog_admission::{FORK_USAGE_HINT, MAX_NAMED_FORK_COUNT, name_largest_forks};
 use forklog_api::{
     CLEANUP_POLICY, COMPRESSION_TYPE, MAX_MESSAGE_BYTES, MESSAGE_TIMESTAMP_AFTER_MAX_MS,
     MESSAGE_TIMESTAMP_BEFORE_MAX_MS, MESSAGE_TIMESTAMP_TYPE, NAME_REUSE, PARTITIONER,
@@ -22,12 +23,14 @@ use tokio::time::{sleep, timeout};
 
 use crate::branches::{create_private_topic, record_topic_deletion};
 use crate::compaction_configs::{COMPACTION_CONFIGS, abort_earlier_passes};
-use crate::forks::confirm_topic_starts;
+use crate::forks::{confirm_topic_starts, measure_forks};
 use crate::kafka_configs::{check_compaction_lags, is_legacy_default};
 use crate::name_reuse::{check_name_history, parse_name_reuse};
 use crate::topic_configs::set_config;
 
 const MAX_PARTITION_COUNT: u32 = 100_000;
+/// A refusal names no fork if their measurement takes longer.
+const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The configs that any node applies to an append or copies into a fork, by its own map.
 const APPEND_CONFIGS: [&str; 8] = [
@@ -54,6 +57,21 @@ pub(crate) async fn change_map(cluster: &Cluster, command: CatalogCommand) -> Re
     let committed = commit_command(cluster, TrafficClass::Production, command).await?;
     wait_for_map_everywhere(cluster, committed.map_version).await;
     Ok(committed.result?)
+}
+
+/// Adds the largest forks that `principal` can see to a refusal for disk space.
+async fn explain_disk_refusal<T>(
+    cluster: &Cluster,
+    principal: &Principal,
+    result: Result<T>,
+) -> Result<T> {
+    let error = match result {
+        Err(error) if error.message.contains(FORK_USAGE_HINT) => error,
+        result => return result,
+    };
+    let usages = measure_forks(cluster, principal, None, MAX_NAMED_FORK_COUNT);
+    let usages = timeout(MEASUREMENT_TIMEOUT, usages).await.ok().and_then(Result::ok);
+    Err(name_largest_forks(error, &usages.unwrap_or_default()))
 }
 
 /// Resolves the target of a change.
@@ -148,7 +166,9 @@ pub async fn create_topic(
         created_at_ms,
         name_reuse,
     };
-    change_map(&access.cluster, access.guards.audit_command(principal, action, command)).await
+    let command = access.guards.audit_command(principal, action, command);
+    let result = change_map(&access.cluster, command).await;
+    explain_disk_refusal(&access.cluster, principal, result).await
 }
 
 /// Whether a limit of `config` is below that of `earlier`, and none is above.
@@ -189,8 +209,9 @@ pub async fn alter_topic(
         // The retry of a rise finds its own configs.
         let may_raise_retention = sets_retention && !is_retention_lowered(&expected, &config);
         let command = CatalogCommand::AlterTopic { topic_id, expected, config };
-        change_map(&access.cluster, access.guards.audit_command(principal, action, command))
-            .await?;
+        let command = access.guards.audit_command(principal, action, command);
+        let result = change_map(&access.cluster, command).await;
+        explain_disk_refusal(&access.cluster, principal, result).await?;
         if !is_incremental || changes.iter().any(|(name, _)| APPEND_CONFIGS.contains(name)) {
             let side = enforce_map(&access.cluster, access.cluster.map.load().version).await?;
             check_no_other_side_serves(side, "configs", &format!("{name} now has the new ones"))?;
@@ -265,7 +286,8 @@ pub async fn add_partitions(
                 .then(|| clock.get_expiry_time_ms().unwrap_or(i64::MIN)),
         };
         let command = access.guards.audit_command(principal, action, command);
-        let committed = commit_command(&access.cluster, TrafficClass::Production, command).await?;
+        let result = commit_command(&access.cluster, TrafficClass::Production, command).await;
+        let committed = explain_disk_refusal(&access.cluster, principal, result).await?;
         wait_for_map_everywhere(&access.cluster, committed.map_version).await;
         committed.result?;
         let outcome = format!("{name} now has {partition_count} partitions");

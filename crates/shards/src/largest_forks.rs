@@ -1,4 +1,4 @@
-//! Keeps the names of the largest forks at hand, for an administrator's status without the controller.
+//! Keeps the names of the largest forks at hand, so that an append's refusal and the status need no controller.
 
 use std::sync::Arc;
 use std::time::Duration;

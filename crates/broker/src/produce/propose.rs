@@ -76,7 +76,8 @@ impl ShardEntries {
                 let copy = order.and_then(|order| order.copy_entry(shard_id, &append));
                 let pending = appender
                     .start_append(class, principal_key, shard_id, append, fork_deadline)
-                    .await;
+                    .await
+                    .map_err(|error| client.access.explain_append_error(&client.principal, error));
                 proposals.push(Proposal { class, shard_id, partition_indexes, pending, copy });
             }
         }

@@ -156,7 +156,8 @@ impl KeyedAppend<'_> {
             let (items, principal_key) =
                 (partitions.iter().map(create_item).collect(), principal.key);
             let request = AppendToShard { shard_id, class, principal_key, items, condition };
-            match access.cluster.call_shard_leader(class, shard_id, request).await?[0] {
+            let results = access.cluster.call_shard_leader(class, shard_id, request).await;
+            match results.map_err(|error| access.explain_append_error(principal, error))?[0] {
                 Ok(_) => {
                     let mut pending = pending_partitions.lock().expect("no holder panics");
                     partitions.iter().for_each(|partition| _ = pending.remove(partition));

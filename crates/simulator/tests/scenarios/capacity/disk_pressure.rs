@@ -249,7 +249,7 @@ fn severed_fork_leaves_space_for_ingest_that_rises_later() {
 }
 
 #[test]
-fn only_the_status_names_the_fork_that_fills_the_disk() {
+fn status_and_error_name_the_fork_that_fills_the_disk() {
     run_with_disk_limit(async |scenario| {
         let list_problems = async || {
             let problems = scenario.cluster.get_node(1).get_cluster_status().await?.problems;
@@ -264,7 +264,7 @@ fn only_the_status_names_the_fork_that_fills_the_disk() {
         };
         let error = format!("{:#}", run_under_load(scenario, 60, watch_status).await.unwrap_err());
         ensure!(
-            error.contains("is full: forks hold") && !error.contains("largest first"),
+            error.contains("is full: forks hold") && error.contains(&format!("first: {FORK}")),
             "{error}"
         );
         ensure!(has_warning.get(), "no status has named {FORK} before the disk was full");
@@ -289,7 +289,8 @@ fn retention_that_fits_only_without_a_fork_is_refused() {
         };
         let check_refusal = |result: Result<()>| {
             let error = result.unwrap_err().to_string();
-            assert!(error.contains("only without") && !error.contains("largest first"), "{error}");
+            assert!(error.contains("only without"), "{error}");
+            assert!(error.contains(&format!("first: {FORK}")), "{error}");
         };
         run_under_load(scenario, 13, async |_| Ok(())).await?;
         sleep(Duration::from_secs(5)).await;
@@ -305,6 +306,51 @@ fn retention_that_fits_only_without_a_fork_is_refused() {
         scenario.set_topic_config("retention.bytes", 999_000).await?;
         scenario.client.delete_topic(FORK).await?;
         wait_until(TIMEOUT, async || create_topic("second", 1_000_000).await).await
+    });
+}
+
+#[test]
+fn error_names_no_fork_that_its_principal_cannot_see() {
+    run_with_disk_limit(async |scenario| {
+        let grants = json!({"write": [TOPIC], "read": [TOPIC]});
+        let service =
+            scenario.create_user("service", json!({"role": "service", "grants": grants})).await?;
+        start_rising_ingest(scenario, &[FORK]).await?;
+        let append_error = run_under_load(&service, 60, async |_| Ok(())).await.unwrap_err();
+        let error = format!("{append_error:#}");
+        ensure!(error.contains("is full: forks hold") && !error.contains(FORK), "{error}");
+        Ok(())
+    });
+}
+
+/// A known issue: no node keeps space for the history that forks pin in a lost node's replicas.
+#[test]
+#[should_panic(expected = "the lost replica is not rebuilt")]
+fn lost_replica_is_rebuilt_although_a_fork_pins_its_history() {
+    check_rebuild_on_smaller_disk(&[FORK]);
+}
+
+#[test]
+fn lost_replica_without_forks_is_rebuilt_on_a_smaller_disk() {
+    check_rebuild_on_smaller_disk(&[]);
+}
+
+fn check_rebuild_on_smaller_disk(fork_names: &[&str]) {
+    let mut settings = crate::membership::create_settings(4, 0, 1);
+    settings.node_config.scrub_interval_ms = 3_600_000;
+    settings.node_config.segment_size_kb = Some(128);
+    run_scenario_with(&settings, async |scenario| {
+        let cluster = &scenario.cluster;
+        cluster.get_node(4).host.get_disk().set_capacity_bytes(LIMIT_MB << 20);
+        run_under_load(scenario, 60, async |_| Ok(())).await?;
+        for name in fork_names {
+            scenario.create_fork(name, TOPIC).await?;
+        }
+        scenario.set_topic_config("retention.ms", 1000).await?;
+        sleep(Duration::from_secs(20)).await;
+        cluster.get_node(3).host.kill_process();
+        let rebuild = scenario.wait_until_vacant(cluster.get_node(1), 3).await;
+        rebuild.map(drop).context("the lost replica is not rebuilt")
     });
 }
 
