@@ -1,13 +1,17 @@
 """Clients stall in the middle of large requests or responses."""
 
 import os
+import select
+import socket
 import struct
+import time
 from functools import partial
 from pathlib import Path
 
 import pytest
 
 from support.cluster import run_cluster
+from support.memory import MEMORY_LIMIT_MB, read_peak_memory_mb
 from support.raw import (
     Connection,
     ErrorCode,
@@ -17,6 +21,8 @@ from support.raw import (
     encode_string,
 )
 from support.waiting import wait_until
+
+KNOWN_ISSUE = "see docs/known-issues.md"
 
 
 @pytest.mark.parametrize(
@@ -81,3 +87,47 @@ def test_stalled_backfill_does_not_delay_a_consumer_of_old_records(tmp_path: Pat
         # A fetch that waits for the backfill's memory gets it only when that connection is closed.
         [partition] = backfill.receive_response().responses[0].partitions
         assert len(partition.records) > 8 << 20
+
+
+def test_unread_responses_of_recent_records_have_a_bound(tmp_path: Path) -> None:
+    """Each consumer fetches other records from the write cache, which then evicts them."""
+    consumer_count, batch_count, batch_size = 40, 30, 500_000
+    settings = [f"memory_limit_mb={MEMORY_LIMIT_MB}", "initial_shard_count=1"]
+    with run_cluster(tmp_path, settings, node_count=1) as cluster:
+        cluster.create_topic("orders", 1, "producer.idempotence.required=false")
+        node, batch = cluster.get_node(), build_batch([os.urandom(batch_size)])
+        producer, *consumers = [Connection(node.kafka_address) for _ in range(1 + consumer_count)]
+
+        def try_append() -> bool:
+            return not producer.produce_batch("orders", batch, version=8).error_code
+
+        for index, consumer in enumerate(consumers):
+            for _ in range(batch_count):
+                wait_until(try_append, "room in the write cache")
+            consumer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+            consumer.send_requests(build_fetch("orders", index * batch_count, max_bytes=50 << 20))
+            consumer.reader.peek(1)
+            # A response counts as unread after 2 s, so this rate bounds the uncounted ones.
+            time.sleep(0.7)
+        peak_mb = read_peak_memory_mb(node.pid)
+        print(f"peak resident memory in MiB: {peak_mb}")
+        assert peak_mb <= MEMORY_LIMIT_MB * 1.25
+        # This response is within the budget, so its connection stays open.
+        [partition] = consumers[0].receive_response().responses[0].partitions
+        assert len(partition.records) == batch_count * len(batch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=KNOWN_ISSUE)
+def test_request_that_stalls_in_its_second_half_delays_no_append(tmp_path: Path) -> None:
+    request_size = 12_000_000
+    with run_cluster(tmp_path, ["memory_limit_mb=256"], node_count=1) as cluster:
+        cluster.create_topic("orders", 1, "producer.idempotence.required=false")
+        sender, stalled = [Connection(cluster.get_node().kafka_address) for _ in range(2)]
+        batch = build_batch([os.urandom(3_000_000)])
+        header = struct.pack(">ihhi", request_size, 0, 8, 1) + encode_string(b"raw")
+        # With a small buffer, the call returns only after the node has read past the first half.
+        stalled.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 64 << 10)
+        stalled.socket.sendall(header + bytes(request_size - 1000))
+        assert sender.produce_batch("orders", batch, version=8).error_code == ErrorCode.NONE
+        # An append that waits for its memory gets it only when the node closes its connection.
+        assert select.select([stalled.socket], [], [], 0.5)[0] == []

@@ -2,13 +2,14 @@
 
 import contextlib
 import itertools
+import os
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from kafka.protocol.consumer import FetchRequest
+from kafka.protocol.consumer import FetchRequest, OffsetFetchRequest
 
 from support.cluster import Cluster, run_cluster
 from support.memory import MEMORY_LIMIT_MB, read_peak_memory_mb, run_concurrently
@@ -22,8 +23,10 @@ FETCH_SESSION_ID_NOT_FOUND = 70
 
 
 @pytest.fixture
-def cluster(tmp_path: Path) -> Iterator[Cluster]:
-    with run_cluster(tmp_path, [f"memory_limit_mb={MEMORY_LIMIT_MB}"], node_count=1) as cluster:
+def cluster(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    """Its optional parameter is a list of further settings."""
+    settings = [f"memory_limit_mb={MEMORY_LIMIT_MB}", *getattr(request, "param", [])]
+    with run_cluster(tmp_path, settings, node_count=1) as cluster:
         for name in TOPICS:
             cluster.create_topic(name, PARTITION_COUNT)
         yield cluster
@@ -143,3 +146,32 @@ def test_consumer_with_records_takes_no_turns_with_idle_fetches(
         finally:
             is_finished.set()
         idle_fetches.result()
+
+
+@pytest.mark.parametrize("cluster", [["initial_shard_count=3"]], indirect=True, ids=["3-shards"])
+def test_wide_offset_fetches_stay_within_the_memory_limit(cluster: Cluster) -> None:
+    # These fill the write cache.
+    with contextlib.closing(RawClient(cluster)) as raw:
+        for name in TOPICS * 15:
+            raw.append_values(name, [os.urandom(500_000)])
+    indexes = list(range(PARTITION_COUNT))
+    topics = [
+        OffsetFetchRequest.OffsetFetchRequestTopic(name=name, partition_indexes=indexes)
+        for name in TOPICS
+    ]
+    request = OffsetFetchRequest(version=7, group_id="billing", topics=topics, require_stable=False)
+    request.with_header(1, "service")
+    frame = request.encode(header=True, framed=True)
+
+    def fetch_offsets(_: int) -> None:
+        with open_connection(cluster) as connection:
+            barrier.wait(TIMEOUT_S)
+            connection.socket.sendall(frame)
+            response = connection.receive_frame()
+            assert response and len(response) > 10 * len(TOPICS) * PARTITION_COUNT
+
+    barrier = threading.Barrier(800)
+    run_concurrently(barrier.parties, fetch_offsets)
+    peak_mb = read_peak_memory_mb(cluster.get_node().pid)
+    print(f"peak resident memory in MiB: {peak_mb}")
+    assert peak_mb <= MEMORY_LIMIT_MB

@@ -85,10 +85,11 @@ impl MemoryBudget {
             MemoryUse::ProductionHttpBody => return (self.limit / 32).max(16 * MIB),
             MemoryUse::FetchSession => 25,
             MemoryUse::Analysis => 20,
-            MemoryUse::QueryFragment => 10,
+            MemoryUse::QueryFragment | MemoryUse::StalledResponse => 10,
             MemoryUse::LargeProductionResponse | MemoryUse::PeerRequest => 8,
             MemoryUse::ProductionResponse => 4,
             MemoryUse::ProductionRequest
+            | MemoryUse::OffsetRequest
             | MemoryUse::ResidentFetchSession
             | MemoryUse::LargeProductionRequest
             | MemoryUse::ServiceForkRequest

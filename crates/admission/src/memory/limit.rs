@@ -102,7 +102,7 @@ impl Memory {
     }
 
     /// Whether the caches cannot shrink enough for a burst of responses.
-    fn is_under_pressure(&self) -> bool {
+    pub fn is_under_pressure(&self) -> bool {
         self.is_under_pressure.load(Relaxed)
     }
 

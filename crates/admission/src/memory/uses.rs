@@ -12,6 +12,8 @@ pub enum MemoryUse {
     ProductionRequest,
     /// Separate, so that a flood of these does not delay requests of the clients' default size.
     LargeProductionRequest,
+    /// An OffsetFetch or ListOffsets request, with its decoded form and its response.
+    OffsetRequest,
     /// Separate, because a fetch holds it while it waits for [`Self::FetchSession`].
     FetchRequest,
     /// The state of a production connection that fetches many partitions.
@@ -22,6 +24,8 @@ pub enum MemoryUse {
     ProductionResponse,
     /// Separate, so that a backfill that stops reading does not delay a consumer that is slightly behind.
     LargeProductionResponse,
+    /// A response without another reservation whose client has stopped reading. Nothing waits for it.
+    StalledResponse,
     ProductionHttpBody,
     /// The values of a JSON body.
     ProductionParsedBody,
@@ -54,15 +58,17 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// In the order of the variants.
-    pub(crate) const ALL: [Self; 23] = [
+    pub(crate) const ALL: [Self; 25] = [
         Self::ProductionRequestStart,
         Self::ProductionRequest,
         Self::LargeProductionRequest,
+        Self::OffsetRequest,
         Self::FetchRequest,
         Self::FetchSession,
         Self::ResidentFetchSession,
         Self::ProductionResponse,
         Self::LargeProductionResponse,
+        Self::StalledResponse,
         Self::ProductionHttpBody,
         Self::ProductionParsedBody,
         Self::ForkRequestStart,

@@ -23,6 +23,8 @@ use crate::decoding::create_protocol_error;
 pub(crate) const MAX_REQUEST_SIZE: usize = 64 << 20;
 /// Twice the default limit of librdkafka and the Java client.
 const MIN_LARGE_REQUEST_SIZE: usize = 2 << 20;
+/// A partition takes as few as 4 bytes in an offset request, and many more once that is decoded.
+const OFFSET_REQUEST_FACTOR: usize = 16;
 /// The API key, its version, the correlation ID and the length of the client ID.
 const FIXED_HEADER_SIZE: usize = 10;
 
@@ -70,11 +72,11 @@ impl RequestReader {
     }
 
     /// Call it before a request that has been read may wait for fork work. A fetch releases its
-    /// memory itself.
+    /// memory itself, and an offset request keeps it until its response is encoded.
     pub fn release_production_memory(&mut self) {
         self.permit.take_if(|MemoryPermit { memory_use, .. }| {
             memory_use.get_class() == TrafficClass::Production
-                && *memory_use != MemoryUse::FetchRequest
+                && !matches!(memory_use, MemoryUse::FetchRequest | MemoryUse::OffsetRequest)
         });
     }
 
@@ -166,12 +168,18 @@ impl LargeFrame<'_> {
     /// The budgets of the frame's start and of the whole frame.
     fn select_memory_uses(&self, api_key: i16) -> (MemoryUse, MemoryUse) {
         use MemoryUse::*;
+        let is_offset_request =
+            matches!(api_key.try_into(), Ok(ApiKey::OffsetFetch | ApiKey::ListOffsets));
         match self.client.get_class() {
             TrafficClass::Fork if self.client.principal.is_agent() => {
                 (ForkRequestStart, AgentRequest)
             }
             TrafficClass::Fork => (ForkRequestStart, ServiceForkRequest),
             _ if api_key == ApiKey::Fetch as i16 => (ProductionRequestStart, FetchRequest),
+            // A request for a fork would hold production's memory while it waits for fork work.
+            _ if is_offset_request && !self.client.has_fork_traffic => {
+                (ProductionRequestStart, OffsetRequest)
+            }
             _ if self.frame_size >= MIN_LARGE_REQUEST_SIZE => {
                 (ProductionRequestStart, LargeProductionRequest)
             }
@@ -198,8 +206,12 @@ impl LargeFrame<'_> {
                 }
                 let frame = self.read_start(start_use, stream).await?;
                 if frame.is_none() {
+                    let byte_count = match memory_use {
+                        MemoryUse::OffsetRequest => self.frame_size * OFFSET_REQUEST_FACTOR,
+                        _ => self.frame_size,
+                    };
                     *self.permit =
-                        Some(access.reserve_memory(principal, memory_use, self.frame_size).await);
+                        Some(access.reserve_memory(principal, memory_use, byte_count).await);
                 }
                 self.start_permits.clear();
                 if frame.is_some() {
