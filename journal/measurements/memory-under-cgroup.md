@@ -17,3 +17,17 @@ The build was optimized, of `1b4ecaef`, or of `de634e1a` for `wide_shard_exhaust
 | `wide_shard_exhausts_memory` | 256 | 243 | 100,000 partitions instead of 36,000 | 285 | Works, and ends at 242 MiB. A topic of 360,000 is refused at once |
 
 Peaks above the limit are at most 11% above it, which is less than the program's pages.
+
+## Further runs, without a cgroup
+
+These single runs compare only the resident peak with the limit. The build was optimized, and the host had a load of about 200.
+
+| Script | Limit, MiB | Larger run | Peak | Outcome |
+| --- | --- | --- | --- | --- |
+| `query_expands_headers` | 1,024 | 200 million headers instead of 20 | 182 | The append is refused in 0.6 s |
+| | 1,024 | 10 queries at once instead of 1 | 185 | All are refused, one after the other, the last after 7 s |
+| `edits_decompress_batch_repeatedly` | 256 | 10,000 edits instead of 1,000 | | The fork is refused |
+| | 256 | A batch of 100 MB instead of 10 | | The append is refused |
+| | 256 | A batch of 60 MB | 194 | Works in 6.9 s of CPU time, against 1.1 s for 10 MB, and 0.6 s with one edit. That factor of 11 was not traced |
+| | 256 | 10 queries at once instead of 1 | 98 | Nine succeed within 15 s, and one gets 429 |
+| `agent_transactions_exceed_memory` | 256 | 1,280 clients instead of 128 | 299 | No client got an exception, and two thirds of the additions got a retriable error. The peak is 17% above the limit, and 7% below the cgroup's limit of the earlier run |

@@ -15,6 +15,7 @@ expire once `retention.ms` has passed on that clock, with the 10% margin of leas
 | Once three clocks agree, commit an entry that lowers future append times | It would survive a change of leader. But those times are also in segment indexes, manifests and a segment's identity, and two slow clocks would lower right ones. |
 
 **What remains.** The note is in the leader's memory, so each change of leader restarts that wait. It begins only when the batch is the log's first, so records can stay for about twice `retention.ms`.
+`record_that_a_fast_clock_has_dated_expires_while_leaders_change` is an expected failure.
 
 **Test.** `records_that_a_fast_clock_has_dated_expire_and_never_early`.
 

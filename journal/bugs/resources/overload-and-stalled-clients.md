@@ -14,6 +14,7 @@ An agent's request waits in its socket without a timeout, as production's does.
 **Test.** `test_stalled_requests_hold_no_memory_for_unsent_bytes`.
 
 **What remains.** A client that stalls in the second half of its request, or while it waits for memory, still costs the waiters up to 2 s.
+`test_request_that_stalls_in_its_second_half_delays_no_append` is an expected failure.
 
 **Stalled readers.** Deliveries once stalled for about 2 s beside a backfill. A consumer that falls out of the write cache reserves memory for its response, and
 its first read can ask for the whole budget. A backfill that does not read keeps its share for 2 s. Beside 4, 8 and 16 such readers, a fetch of 100 KB took 6.8, 15.4 and 30.2 s, against 0.02 s.

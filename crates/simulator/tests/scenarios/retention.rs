@@ -98,6 +98,42 @@ fn changed_retention_applies_to_the_existing_records_of_a_live_topic() {
     });
 }
 
+/// A known issue: each leader starts its own wait of `retention.ms`.
+#[test]
+#[should_panic(expected = "the postdated record has not expired")]
+fn record_that_a_fast_clock_has_dated_expires_while_leaders_change() {
+    check_expiry_while_leaders_change(86_400_000);
+}
+
+#[test]
+fn record_expires_while_leaders_change() {
+    check_expiry_while_leaders_change(0);
+}
+
+fn check_expiry_while_leaders_change(clock_offset_ms: i64) {
+    const RETENTION: Duration = Duration::from_secs(60);
+    run_scenario(async |scenario| {
+        scenario.set_topic_config(RETENTION_MS, RETENTION.as_millis() as i64).await?;
+        let (_, [fast, killed]) = scenario.get_roles().await?;
+        killed.host.kill_process();
+        fast.host.set_clock_offset_ms(clock_offset_ms);
+        sleep(Duration::from_secs(10)).await;
+        scenario.append_records(TOPIC, 0..1).await?;
+        fast.host.set_clock_offset_ms(0);
+        killed.start_server()?;
+        for _ in 0..12 {
+            sleep(RETENTION / 3).await;
+            let (leader, _) = scenario.get_roles().await?;
+            leader.host.kill_process();
+            scenario.wait_for_successor(leader).await?;
+            leader.start_server()?;
+        }
+        scenario.cluster.wait_until_healthy().await?;
+        ensure!(get_start_offset(scenario).await? == 1, "the postdated record has not expired");
+        Ok(())
+    });
+}
+
 #[test]
 fn records_that_a_fast_clock_has_dated_expire_and_never_early() {
     const RETENTION: Duration = Duration::from_secs(60);
