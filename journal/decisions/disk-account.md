@@ -33,7 +33,7 @@ so a burst between two measurements cannot pass the reserve.
   An interrupted copy's chunks that have since been uploaded are freed, since they would use up that reserve.
 - **The WAL** follows the present limit, and not the volume's size at the start.
 
-The periodic pass that frees deleted chunks stays, since other programs can take the reserve. A follower whose chunks are only uploaded then still needs space from the operator.
+The periodic pass that frees deleted chunks stays, since other programs can take the reserve. A follower whose chunks are only uploaded then releases [a preallocated file](../bugs/resources/pins-block-production.md#a-follower-without-its-reserve), which was added later.
 
 ## What failed
 

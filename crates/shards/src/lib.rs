@@ -33,6 +33,7 @@ mod recent_appends;
 mod reclamation;
 mod repair;
 mod requests;
+mod reserve_file;
 mod retention;
 mod router;
 mod segment_identity;

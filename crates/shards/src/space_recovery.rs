@@ -13,6 +13,7 @@ use forklog_storage::{SegmentId, SegmentStore};
 
 use crate::disk_account::compute_growth;
 use crate::machine::ShardMachine;
+use crate::reserve_file::{extend_reserve_file, release_reserve_file};
 use crate::service::ShardService;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(5);
@@ -85,6 +86,12 @@ pub(crate) async fn free_deleted_chunks(
 pub(crate) async fn free_space_of_lagging_replicas(service: Arc<ShardService>) {
     loop {
         tokio::time::sleep(PASS_INTERVAL).await;
+        let report = service.disk_report.load_full();
+        if service.tiering.is_some()
+            && let Err(error) = extend_reserve_file(&service.cluster, &report).await
+        {
+            tracing::debug!(%error, "cannot extend the reserve file");
+        }
         for (&shard_id, status) in service.router.get_status().iter() {
             let view = service.cluster.gossip.get_view().clone();
             let (shard, node_id) = (view.get_shard(shard_id), service.cluster.config.node_id);
@@ -105,6 +112,9 @@ pub(crate) async fn free_space_of_lagging_replicas(service: Arc<ShardService>) {
                 let (host, segments) = (service.router.host_for(shard_id), &service.segments);
                 free_deleted_chunks(host, segments, shard_id, &snapshot, kept_indexes).await;
                 if compute_growth(host, shard_id, &snapshot).await == 0 {
+                    if let Err(error) = release_reserve_file(&service.cluster, &report).await {
+                        tracing::debug!(%error, "cannot release the reserve file");
+                    }
                     host.skip_to_leader_checkpoint(shard_id);
                 }
             }

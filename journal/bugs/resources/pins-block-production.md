@@ -10,9 +10,10 @@
 `retention.bytes` counts in full. A higher `retention.ms` scales what the topic retains. Limits that exceed the disk even without forks are accepted as before, since they say nothing about the need.
 
 While a disk is short of space, the status names the node, what forks hold there, and the five largest forks that its principal can see.
+The node that answers a refused request adds the names too: for a topic's change those that the principal can see, and for an append only if it can see all, since those names are cached for all principals.
 
 **What remains.** The bug is open for rising ingest, for a topic without `retention.bytes` or with a limit above the disk, which is accepted unchecked, and for a node that receives a lost node's replicas.
-The disk then cannot hold both production's retention and the fork's prefix, and appends are refused. `severed_fork_leaves_space_for_ingest_that_rises_later` stays an expected failure.
+The disk then cannot hold both production's retention and the fork's prefix, and appends are refused. `severed_fork_leaves_space_for_ingest_that_rises_later` and `lost_replica_is_rebuilt_although_a_fork_pins_its_history` are expected failures.
 
 **A rejected proof.** The argument was that a server can only refuse appends, delete records within their retention, or take from a fork what it has shown, and that no admission prevents this, except one that
 refuses every fork of a topic without `retention.bytes`. A model-written tester rejected it:
@@ -22,7 +23,7 @@ refuses every fork of a topic without `retention.bytes`. A model-written tester 
 - It says nothing about a received replica. Its size is known before the move, so the controller could delay the move, or the admission could keep room for one lost node. Neither is built.
 - It holds only for an unbounded rate into a topic without `retention.bytes`, after a fork was admitted.
 
-**Tests.** `retention_that_fits_only_without_a_fork_is_refused`, `only_the_status_names_the_fork_that_fills_the_disk`.
+**Tests.** `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `error_names_no_fork_that_its_principal_cannot_see`.
 
 **Cost.** While forks hold space on a disk that is short of it, a node measures all forks every 15 s. Not measured.
 
@@ -32,7 +33,7 @@ A model-written tester found these three. The first two were regressions.
 
 | Script | Symptom and cause | Fix | Test |
 | --- | --- | --- | --- |
-| `refusals_name_hidden_forks` | The refusals of a topic and of an append told a service the names of others' forks. They checked the traffic class, or nothing. | Neither names a fork. Both refer to `forklog fork usage`, which filters by principal. | The two above |
+| `refusals_name_hidden_forks` | The refusals of a topic and of an append told a service the names of others' forks. They checked the traffic class, or nothing. | Both first named no fork, and now filter by principal. | The two above |
 | `first_size_limit_refused` | A topic's first `retention.bytes`, or one lowered from above the disk's size, was refused as growth. The estimate of the earlier limit was the present size. | A change that raises neither limit is admitted. | `lower_retention_is_accepted_although_it_fits_only_without_a_fork` |
 | `fork_ignores_empty_topic_retention` | With the second topic created before the fork and still empty, the fork was admitted, and production stopped later. A node forecast only partitions with records, also in 0.4.0. | `retention.bytes` counts for all of a node's partitions. If that sum exceeds the disk, the written ones count, as before. | `fork_leaves_space_for_the_retention_of_partitions_without_records` |
 
@@ -43,12 +44,19 @@ The last fix has a cost: an empty topic's `retention.bytes` now takes the forks'
 
 ## A follower without its reserve
 
-**Symptom.** A follower whose reserve other programs have taken stays full after an outage of the object store. It is open.
+**Symptom.** A follower whose reserve other programs have taken stayed full after an outage of the object store.
 
 **Cause.** It frees an uploaded chunk only after a checkpoint has recorded the upload, and has no space for that checkpoint.
 
 **Failed attempt.** The follower freed its oldest chunks that the leader's committed checkpoint had in objects, until the installation fitted. Its own state names no object for them before that installation,
 which never comes if other programs take the freed space too. A forced recovery from that replica then lacked records that it had stored, and stayed unready:
-`full_follower_frees_deleted_chunks_and_keeps_folded_ones` failed. That is worse than a lagging follower, so the change was reverted. A preallocated reserve was [rejected before](../../decisions/disk-account.md).
+`full_follower_frees_deleted_chunks_and_keeps_folded_ones` failed. That is worse than a lagging follower, so the change was reverted.
 
-**Test.** `follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage`, an expected failure.
+**Fix.** With an object store, a node holds a second reserve as a file, and a full follower removes it just before it installs a checkpoint that adds nothing. That avoids both [earlier objections](../../decisions/disk-account.md):
+a suspended follower accepts no writes that could take the space, and a node writes the file only once it uses four times as much.
+
+**What remains.** Other programs can take the released space too, or fill the disk before the file is written. A file system that compresses zeros holds no space for it.
+
+**Tests.** `follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage` was an expected failure. `follower_whose_released_space_other_programs_take_evicts_after_an_outage` is one.
+
+**Cost.** 2% of the limit, and at most 1 GiB, which is written at up to 16 MiB every 5 s. Its effect on latency was not measured.

@@ -92,11 +92,20 @@ fn follower_that_an_outage_of_the_store_has_filled_evicts_after_it() {
     check_eviction_after_outage(|_| ());
 }
 
+#[test]
+fn follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage() {
+    check_eviction_after_outage(|follower| set_free_bytes(follower, 0));
+}
+
 /// A known issue: the follower has no space for the checkpoint that records the uploads.
 #[test]
 #[should_panic(expected = "the replica of shard 0 is catching up")]
-fn follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage() {
-    check_eviction_after_outage(|follower| set_free_bytes(follower, 0));
+fn follower_whose_released_space_other_programs_take_evicts_after_an_outage() {
+    check_eviction_after_outage(|follower| {
+        let disk = follower.host.get_disk();
+        let reserve_bytes = disk.get_used_bytes(follower.get_data_path("reserve.tmp"));
+        disk.set_capacity_bytes(disk.get_used_bytes("/") - reserve_bytes);
+    });
 }
 
 /// Fills a follower during an outage of the store, and calls `change_disk` before the outage ends.
