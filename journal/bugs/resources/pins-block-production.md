@@ -23,6 +23,16 @@ refuses every fork of a topic without `retention.bytes`. A model-written tester 
 - It says nothing about a received replica. Its size is known before the move, so the controller could delay the move, or the admission could keep room for one lost node. Neither is built.
 - It holds only for an unbounded rate into a topic without `retention.bytes`, after a fork was admitted.
 
+**A narrower proof,** which nobody else has checked. It covers only a cluster without an object store in which some topic has no `retention.bytes`, as by default, and whose ingest rises after a fork's creation.
+It does not cover a received replica, which stays a bug. Let a disk hold D bytes, and a fork's prefix P. These histories are equal up to the fork's creation:
+
+1. The rate stays, and production's retention needs less than D − P.
+2. After the prefix has left its topic's retention, that rate rises until production's retention needs more than D − P, but less than D.
+
+Such a rate exists for every P above 0, so no headroom excludes the second history. If the server admits the fork, it must then refuse appends that would fit without the fork, delete records within their retention,
+or take from the fork what it has shown. If it refuses the fork in both, it refuses every fork with a prefix on the default configs, however empty the disk is, which breaks the promise that a topic can be forked.
+Of the three, only the refusal of appends loses no acknowledged record. `severed_fork_leaves_space_for_ingest_that_rises_later` and `topic_without_forks_has_space_for_ingest_that_rises` are the second history with and without the fork.
+
 **Tests.** `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `error_names_no_fork_that_its_principal_cannot_see`.
 
 **Cost.** While forks hold space on a disk that is short of it, a node measures all forks every 15 s. Not measured.
