@@ -61,6 +61,21 @@ fn generate_workload_options(random: &mut impl Rng) -> WorkloadOptions {
     }
 }
 
+/// Leases wait for a node that is cut off only for `rebuild_timeout_ms`, so if a fault can last longer,
+/// the requests that it refuses for lack of peers renew nothing.
+fn ignore_uses_of_dead_nodes(history: &mut History, rebuild_timeout_ms: u64) {
+    if Duration::from_millis(rebuild_timeout_ms) > RECOVERY_TIMEOUT {
+        return;
+    }
+    for operation in &mut history.operations {
+        let failure = operation.outcome.get_failure();
+        if failure.is_some_and(|failure| failure.message.starts_with("too few storage nodes have"))
+        {
+            operation.context.is_continuous_use = false;
+        }
+    }
+}
+
 async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<RunSummary> {
     let _guard = options.trace_filter.as_deref().map(enable_tracing).transpose()?;
     let mut random = simulation.create_random_generator();
@@ -124,10 +139,11 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
     let result = cluster.supervise(run_phases).await;
 
     // A safety violation is often the cause of a later failure, so it is reported first.
-    let history = match final_history {
+    let mut history = match final_history {
         Some(history) => history,
         None => workload.finish_within(Duration::ZERO).await.unwrap_or_else(|error| error.history),
     };
+    ignore_uses_of_dead_nodes(&mut history, cluster_settings.node_config.rebuild_timeout_ms);
     save_history(&history, options)?;
     let report = check_history(&history);
     if let Some((first, others)) = report.violations.split_first() {
