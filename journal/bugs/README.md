@@ -719,12 +719,12 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | --- | --- | --- | --- |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
-| `rebuilt_replica_needs_controller` | Open: a regression since 0.4 | [rebuilt-replica-needs-controller](producers/rebuilt-replica-needs-controller.md) | [`rebuilt_replica_needs_controller`](../../tests/known_bugs/rebuilt_replica_needs_controller.py) |  |
+| `rebuilt_replica_needs_controller` | Open: a regression since 0.4 | [rebuilt-replica-needs-controller](producers/rebuilt-replica-needs-controller.md) | `rebuilt_replica_needs_controller` |  |
 | `pool_loses_records_after_thread_append` | Open: two attempts failed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` |  |
-| `wide_pollers_slow_consumers` | Open: a regression since 0.4 | [wide-pollers-slow-consumers](resources/wide-pollers-slow-consumers.md) | [`wide_pollers_slow_consumers`](../../tests/known_bugs/wide_pollers_slow_consumers.py) |  |
-| `aiokafka_assignment_never_commits_after_reset` | Open: a regression since 0.4, whose fix was undone | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members`, [`aiokafka_assignment_never_commits_after_reset`](../../tests/known_bugs/aiokafka_assignment_never_commits_after_reset.py) |  |
+| `wide_pollers_slow_consumers` | Open: a regression since 0.4 | [wide-pollers-slow-consumers](resources/wide-pollers-slow-consumers.md) | `wide_pollers_slow_consumers` |  |
+| `aiokafka_assignment_never_commits_after_reset` | Open: a regression since 0.4, whose fix was undone | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members`, `aiokafka_assignment_never_commits_after_reset` |  |
 | A consumer with its own assignment skips records after a restore | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore` |  |
-| `aiokafka_commits_without_batch_of_cut_off_leader` | Open | [aiokafka-commits-without-batch-of-cut-off-leader](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md) | [`aiokafka_commits_without_batch_of_cut_off_leader`](../../tests/known_bugs/aiokafka_commits_without_batch_of_cut_off_leader.py) |  |
+| `aiokafka_commits_without_batch_of_cut_off_leader` | Open | [aiokafka-commits-without-batch-of-cut-off-leader](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md) | `aiokafka_commits_without_batch_of_cut_off_leader` |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork` | 16 bytes for each descriptor |
 | `latest_group_rereads_recreated_topic` | Partly fixed: a regression since 0.4; one repeated read remains after a crash or a join | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `only_a_group_that_commits_gets_the_first_offset_again_after_its_members_change` | A confirmed read for each LeaveGroup |
 | `compacted_link_misses_truncation` | Partly fixed: not for a source of release 0.4 | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted` | A recovery that has lost nothing can stop a partition |
