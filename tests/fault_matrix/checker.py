@@ -46,6 +46,8 @@ class StoredRecord(NamedTuple):
 @dataclass
 class History:
     partition_count: int
+    # The client chooses the partitions. Each `Send` then has partition 0, of a count of 1.
+    is_unkeyed: bool = False
     # By key.
     sends: dict[str, Send] = field(default_factory=dict)
     # The error message, by key.
@@ -64,7 +66,8 @@ def find_unrecovered_partitions(
     """
     deadlines = dict.fromkeys(range(history.partition_count), start_time + timeout_s)
     start_index = bisect.bisect_left(history.acknowledgements, (start_time,))
-    for time, key, partition, _ in history.acknowledgements[start_index:]:
+    for time, key, *_ in history.acknowledgements[start_index:]:
+        partition = history.sends[key].partition
         if partition in deadlines and time <= deadlines[partition]:
             deadlines[partition] = time + timeout_s
             if history.sends[key].time >= start_time:
@@ -98,12 +101,17 @@ def find_anomalies(
     for record in stored_records:
         copies_by_key[record.key].append(record)
         send = history.sends.get(record.key)
-        if not send or (send.partition, send.value) != (record.partition, record.value):
+        partition = 0 if history.is_unkeyed else record.partition
+        if not send or (send.partition, send.value) != (partition, record.value):
             anomalies["unsent"].append(f"{record}")
 
     for copies in copies_by_key.values():
         if len(copies) > 1:
-            sequences = {(c.producer_id, c.epoch, c.sequence) for c in copies if c.producer_id >= 0}
+            sequences = {
+                (c.partition, c.producer_id, c.epoch, c.sequence)
+                for c in copies
+                if c.producer_id >= 0
+            }
             kind = "resequenced" if len(sequences) == len(copies) else "duplicated"
             anomalies[kind].append(f"{copies}")
 

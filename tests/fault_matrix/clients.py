@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from support.java import build_java_command
@@ -23,6 +24,7 @@ class Client:
     # Whether its sends overlap. They then have no order, and can store a record again under a new
     # sequence: see docs/guide/kafka-clients.md.
     can_resequence: bool = False
+    supports_unkeyed_records: bool = True
 
 
 def build_debian_sarama_driver(output_directory: Path, source_name: str) -> str:
@@ -73,18 +75,26 @@ def find_clients(build_directory: Path) -> dict[str, Client]:
     if (SOURCE_DIRECTORY / "kafkajs/node_modules").exists():
         command = ["node", str(SOURCE_DIRECTORY / "kafkajs/producer.mjs")]
         arguments = ["--gzip"], ["--request-timeout=2000"], []
-        clients["kafkajs"] = Client(command, *arguments, can_resequence=True)
+        # known_bugs/kafkajs_unkeyed_retry_stored_twice.py has its unkeyed records.
+        create_client = partial(Client, supports_unkeyed_records=False)
+        clients["kafkajs"] = create_client(command, *arguments, can_resequence=True)
         mixed_command = [*command, "--mix-partitions"]
-        clients["kafkajs-mixed"] = Client(mixed_command, *arguments, can_resequence=True)
-        clients["kafkajs-safe"] = Client([*command, "--concurrent-sends=1"], *arguments)
+        clients["kafkajs-mixed"] = create_client(mixed_command, *arguments, can_resequence=True)
+        clients["kafkajs-safe"] = create_client([*command, "--concurrent-sends=1"], *arguments)
 
-    go_arguments = ["-gzip"], ["-timeout=2s"], ["-max-bytes=4000000"]
+    create_go_client = partial(
+        Client,
+        gzip_arguments=["-gzip"],
+        timeout_arguments=["-timeout=2s"],
+        size_arguments=["-max-bytes=4000000"],
+        supports_unkeyed_records=False,
+    )
     if (DEBIAN_GOPATH / "src/github.com/Shopify/sarama").exists():
         driver = build_debian_sarama_driver(build_directory, "producer.go")
-        clients["sarama-debian"] = Client([driver], *go_arguments)
+        clients["sarama-debian"] = create_go_client([driver])
     if driver := os.environ.get("SARAMA_DRIVER"):
-        clients["sarama"] = Client([driver], *go_arguments)
-        clients["sarama-retries"] = Client([driver, "-retries=1000"], *go_arguments)
+        clients["sarama"] = create_go_client([driver])
+        clients["sarama-retries"] = create_go_client([driver, "-retries=1000"])
     if driver := os.environ.get("FRANZ_GO_DRIVER"):
-        clients["franz-go"] = Client([driver], *go_arguments)
+        clients["franz-go"] = create_go_client([driver])
     return clients

@@ -7,6 +7,7 @@ A driver takes the arguments `[SETTING...] BOOTSTRAP_SERVERS TOPIC`. For each in
     failed KEY MESSAGE
     fatal MESSAGE
 
+With the PARTITION -1 the record has neither key nor partition. Java and Python have that case.
 After `fatal` the driver is replaced, as an application would replace its producer.
 """
 
@@ -33,11 +34,12 @@ SEND_INTERVAL_S = 0.03
 
 class Producer:
     def __init__(self, command: list[str], partition_count: int, records_per_s: int) -> None:
+        """With a `partition_count` of 0, the client chooses the partitions."""
         self.command = command
         self.topic = command[-1]
         self.max_burst_size = round(2 * records_per_s * SEND_INTERVAL_S)
-        self.history = History(partition_count)
-        self.pending_keys: list[set[str]] = [set() for _ in range(partition_count)]
+        self.history = History(partition_count or 1, is_unkeyed=not partition_count)
+        self.pending_keys: list[set[str]] = [set() for _ in range(partition_count or 1)]
         # The partitions that get an oversized record next.
         self.oversized_partitions: deque[int] = deque()
         self.random = random.Random(self.topic)
@@ -85,7 +87,10 @@ class Producer:
         key = f"{self.topic}/{len(self.history.sends)}"
         self.history.sends[key] = Send(time.monotonic(), partition, value)
         self.pending_keys[partition].add(key)
-        self.process.stdin.write(f"{partition} {key} {value}\n".encode())
+        line = (
+            f"-1 {key} {key}:{value}" if self.history.is_unkeyed else f"{partition} {key} {value}"
+        )
+        self.process.stdin.write(f"{line}\n".encode())
 
     def read_events(self) -> bool:
         """Returns True after a fatal error, and False at the end of the driver's output."""

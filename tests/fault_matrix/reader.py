@@ -8,6 +8,14 @@ from support.cluster import Cluster
 from support.raw import RawClient, retry_request, split_batches
 
 
+def decode_key_and_value(record: Any) -> tuple[str, str]:
+    """An unkeyed record of a `Producer` has the value `KEY:VALUE`."""
+    if record.key is not None:
+        return record.key.decode(), (record.value or b"").decode()
+    key, _, value = (record.value or b"").decode().rpartition(":")
+    return key, value
+
+
 def read_partition(
     cluster: Cluster, topic: str, partition: int, start_offset: int
 ) -> list[StoredRecord]:
@@ -28,8 +36,7 @@ def read_partition(
             StoredRecord(
                 partition,
                 record.offset,
-                (record.key or b"").decode(),
-                (record.value or b"").decode(),
+                *decode_key_and_value(record),
                 batch.producer_id,
                 batch.producer_epoch,
                 batch.base_sequence + record.offset - batch.base_offset,

@@ -36,6 +36,8 @@ class Result:
     anomalies: dict[str, list[str]]
     # The count and the first instance of each kind of anomaly that the client must not have.
     violations: list[str]
+    # Those of the kinds that docs/reference/limits.md describes for the client.
+    known_violations: list[str]
 
 
 def run_scenario(
@@ -46,7 +48,10 @@ def run_scenario(
         proxy = stack.enter_context(contextlib.closing(LossyProxy(cluster)))
         faults = Faults(cluster, proxy, [], random.Random(seed))
         servers = (proxy if scenario.uses_proxy else cluster).bootstrap_servers
+        partition_count = 0 if scenario.is_unkeyed else scenario.partition_count
         for name, client in clients.items():
+            if scenario.is_unkeyed and not client.supports_unkeyed_records:
+                continue
             command = [
                 *client.command,
                 *(client.gzip_arguments if scenario.uses_gzip else []),
@@ -54,7 +59,7 @@ def run_scenario(
             ]
             topic, fork = create_topic_and_fork(cluster, scenario, name)
             faults.producers += [
-                Producer(command + arguments, scenario.partition_count, scenario.records_per_s)
+                Producer(command + arguments, partition_count, scenario.records_per_s)
                 for arguments in ([servers, topic], [*client.size_arguments, servers, fork])
             ]
 
@@ -69,14 +74,14 @@ def run_scenario(
     results = []
     for producer in faults.producers:
         name = producer.topic.rsplit(".", 1)[0]
-        records = read_own_records(faults, producer)
+        records = read_own_records(faults, producer, scenario.partition_count)
         anomalies = find_anomalies(producer.history, records, fault_ends)
-        violations = [
-            f"{producer.topic}: {len(items)} {kind}, first: {items[0]}"
-            for kind, items in anomalies.items()
-            if not (kind in ("resequenced", "reordered") and clients[name].can_resequence)
-        ]
-        results.append(Result(name, producer.topic, producer.history, anomalies, violations))
+        result = Result(name, producer.topic, producer.history, anomalies, [], [])
+        for kind, items in anomalies.items():
+            is_known = kind in ("resequenced", "reordered") and clients[name].can_resequence
+            descriptions = result.known_violations if is_known else result.violations
+            descriptions.append(f"{producer.topic}: {len(items)} {kind}, first: {items[0]}")
+        results.append(result)
         if anomalies or producer.history.fatal_errors:
             with (cluster.directory / f"{producer.topic}.trace").open("w") as trace:
                 trace.writelines(proxy.describe_batches(producer.topic))
@@ -130,7 +135,9 @@ def inject_faults(
     return fault_ends
 
 
-def read_own_records(faults: Faults, producer: Producer) -> list[StoredRecord]:
+def read_own_records(
+    faults: Faults, producer: Producer, partition_count: int
+) -> list[StoredRecord]:
     """Includes deleted records. Leaves out what a fork inherited, which must match its parent."""
 
     def read_from_zero(topic: str, partition: int) -> list[StoredRecord]:
@@ -139,7 +146,7 @@ def read_own_records(faults: Faults, producer: Producer) -> list[StoredRecord]:
 
     parent = producer.topic.removesuffix(FORK_SUFFIX) + TOPIC_SUFFIX
     own_records = []
-    for partition in range(producer.history.partition_count):
+    for partition in range(partition_count):
         records = read_from_zero(producer.topic, partition)
         own_records += [record for record in records if not record.key.startswith(parent)]
         if inherited_keys := [record.key for record in records if record.key.startswith(parent)]:

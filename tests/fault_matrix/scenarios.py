@@ -17,6 +17,8 @@ class Scenario:
     # For each producer.
     records_per_s: int = 200
     fork_mode: str = "severed"
+    # The records have neither key nor partition.
+    is_unkeyed: bool = False
 
 
 NODE_FAULTS = [Faults.kill_node, Faults.restart_each_node]
@@ -36,6 +38,9 @@ OUTAGES = [
 
 SCENARIOS = {
     "standard": Scenario(STANDARD_FAULTS),
+    "unkeyed": Scenario(
+        [Faults.lose_responses, Faults.lose_responses_and_kill_node, *NODE_FAULTS], is_unkeyed=True
+    ),
     "saturated": Scenario(STANDARD_FAULTS, records_per_s=5000),
     "oversized": Scenario(
         [Faults.send_oversized_records] * 4, uses_proxy=False, records_per_s=20_000

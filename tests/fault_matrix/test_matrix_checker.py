@@ -101,3 +101,11 @@ def test_record_follows_one_that_was_sent_later(
     history.sends = {"c": Send(100, 1, "B")} | history.sends
     history.acknowledgements += [Acknowledgement(103, "c", 1, 1)] * is_acknowledged
     assert find_kinds(history, SECOND, COPY._replace(key="c", epoch=epoch, sequence=1)) == expected
+
+
+def test_unkeyed_record_is_stored_in_exactly_one_partition(history: History) -> None:
+    history.partition_count, history.is_unkeyed = 1, True
+    history.sends["b"] = Send(101, 0, "B")
+    assert find_kinds(history, SECOND) == []
+    assert find_kinds(history, SECOND, COPY._replace(partition=0, sequence=1)) == ["resequenced"]
+    assert find_kinds(history, COPY._replace(partition=0, sequence=1)) == ["wrong_offset"]

@@ -26,7 +26,10 @@ public class ProducerDriver {
         for (String line; (line = input.readLine()) != null; ) {
             String[] fields = line.split(" ");
             String key = fields[1];
-            var record = new ProducerRecord<>(topic, Integer.valueOf(fields[0]), key, fields[2]);
+            int partition = Integer.parseInt(fields[0]);
+            ProducerRecord<String, String> record = partition < 0
+                    ? new ProducerRecord<>(topic, fields[2])
+                    : new ProducerRecord<>(topic, partition, key, fields[2]);
             try {
                 producer.send(record, (metadata, error) -> reportDelivery(key, metadata, error));
             } catch (KafkaException error) {

@@ -23,15 +23,15 @@ async def send_records() -> None:
         bootstrap_servers=bootstrap_servers, enable_idempotence=True, **settings
     ) as producer:
         while record := await asyncio.to_thread(next, records, None):
-            partition, key, value = record
+            key, fields = record
             try:
-                future = await producer.send(topic, value, key, partition)
+                future = await producer.send(topic, **fields)
             except KafkaTimeoutError as error:
-                report_event("failed", key.decode(), error)
+                report_event("failed", key, error)
             except KafkaError as error:
                 report_event("fatal", error)
             else:
-                future.add_done_callback(partial(report_delivery, key.decode()))
+                future.add_done_callback(partial(report_delivery, key))
 
 
 asyncio.run(send_records())

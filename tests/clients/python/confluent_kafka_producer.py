@@ -1,17 +1,18 @@
 """The fault matrix's driver for confluent-kafka."""
 
 import threading
+from functools import partial
 
 from confluent_kafka import KafkaError, KafkaException, Message, Producer
 from line_protocol import parse_arguments, read_records, report_event
 
 
-def report_delivery(error: KafkaError | None, message: Message) -> None:
+def report_delivery(key: str, error: KafkaError | None, message: Message) -> None:
     if error:
-        report_event("failed", message.key().decode(), error.name())
+        report_event("failed", key, error.name())
     else:
         offset = -1 if message.offset() is None else message.offset()
-        report_event("acknowledged", message.key().decode(), message.partition(), offset)
+        report_event("acknowledged", key, message.partition(), offset)
 
 
 def report_fatal_error(error: KafkaError) -> None:
@@ -20,11 +21,11 @@ def report_fatal_error(error: KafkaError) -> None:
 
 
 def send_records() -> None:
-    for partition, key, value in read_records():
+    for key, fields in read_records():
         try:
-            producer.produce(topic, value, key, partition, on_delivery=report_delivery)
+            producer.produce(topic, **fields, on_delivery=partial(report_delivery, key))
         except KafkaException as error:
-            report_event("failed", key.decode(), error)
+            report_event("failed", key, error)
 
 
 bootstrap_servers, topic, settings = parse_arguments()

@@ -20,11 +20,11 @@ def report_failure(key: str, error: Exception) -> None:
 
 bootstrap_servers, topic, settings = parse_arguments()
 producer = KafkaProducer(bootstrap_servers=bootstrap_servers, **settings)
-for partition, key, value in read_records():
+for key, fields in read_records():
     try:
-        future = producer.send(topic, value, key, partition=partition)
+        future = producer.send(topic, **fields)
     except KafkaTimeoutError as error:
-        report_event("failed", key.decode(), error)
+        report_event("failed", key, error)
     else:
-        future.add_callback(report_acknowledgement, key.decode())
-        future.add_errback(report_failure, key.decode())
+        future.add_callback(report_acknowledgement, key)
+        future.add_errback(report_failure, key)

@@ -13,10 +13,12 @@ def parse_arguments() -> tuple[str, str, dict[str, Any]]:
     return bootstrap_servers, topic, settings
 
 
-def read_records() -> Iterator[tuple[int, bytes, bytes]]:
+def read_records() -> Iterator[tuple[str, dict[str, Any]]]:
+    """Yields the key that the events report, and the keyword arguments of the client's call."""
     for line in sys.stdin.buffer:
         partition, key, value = line.split()
-        yield int(partition), key, value
+        routing = {"key": key, "partition": int(partition)} if int(partition) >= 0 else {}
+        yield key.decode(), {"value": value, **routing}
 
 
 def report_event(*fields: object) -> None:
