@@ -86,6 +86,10 @@ impl<M: StateMachine> Host<M> {
             insert_replica(&mut replicas);
         }
         drop(opened);
+        // The WAL can hold the records of replicas that an earlier process has deleted.
+        if recovery.last_sequence > 0 {
+            replicas.schedule_erasure();
+        }
         environment.spawn(
             host.0.options.pool,
             replicas.run(Queues { high_priority, low_priority, links }),

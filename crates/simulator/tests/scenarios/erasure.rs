@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
+use forklog_api::AdminRequest;
 use forklog_client::FetchOptions;
 use forklog_simulator::{ClusterSettings, Fault, FaultSettings, Nemesis, Node, NodeFault};
 use serde_json::json;
@@ -217,4 +218,36 @@ fn faults_during_erasures_destroy_no_live_record() {
         scenario.restart_cluster().await?;
         scenario.check_records(TOPIC, 0..end_offset).await
     });
+}
+
+#[test]
+fn drained_node_resumes_its_erasure_after_a_power_loss() {
+    // The power loss is during the deletion of the replica's files, or after it.
+    for (blob_min_batch_bytes, delay_ms) in [(1 << 20, 5000), (64, 0)] {
+        let mut settings = ClusterSettings { node_count: 4, ..create_settings() };
+        settings.node_config.erasure_deadline_ms = 90_000;
+        settings.node_config.blob_min_batch_bytes = blob_min_batch_bytes;
+        settings.node_config.blob_min_rate_mb_s = 0;
+        run_scenario_with(&settings, async |scenario| {
+            scenario.client.create_topic(DROPPED_TOPIC, 1, &[]).await?;
+            append_marked_records(scenario, DROPPED_TOPIC).await?;
+            seal_segment(scenario).await?;
+            let mut nodes = scenario.cluster.nodes.iter();
+            let node = nodes.find(|node| !list_marked_files(node).is_empty()).unwrap();
+            let request = AdminRequest::DrainNode { node_id: node.get_id() };
+            scenario.execute_until_accepted(node, request).await?;
+            let checkpoint_directory = node.get_data_path("shards/checkpoints");
+            while !node.host.get_disk().list_files(&checkpoint_directory).is_empty() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(Duration::from_millis(delay_ms)).await;
+            node.host.cut_power();
+            assert!(!list_marked_files(node).is_empty());
+            node.start_server()?;
+            scenario.client.delete_topic(DROPPED_TOPIC).await?;
+            sleep(Duration::from_millis(node.config.erasure_deadline_ms)).await;
+            assert_eq!(list_marked_files(node), [""; 0]);
+            scenario.check_records(TOPIC, 0..40).await
+        });
+    }
 }
