@@ -1,9 +1,13 @@
 //! Erases the entries of dropped topics and forks from the cache's files.
 
 use std::collections::BTreeSet;
+use std::io;
+
+use forklog_env::{OpenMode, read_file};
 
 use super::ChunkCache;
-use super::store::DATA_EXTENSION;
+use super::format::clear_table_records;
+use super::store::{DATA_EXTENSION, TABLE_EXTENSION};
 use crate::files::{OPEN_DIRECT, allow_not_found};
 
 impl ChunkCache {
@@ -23,6 +27,15 @@ impl ChunkCache {
         records.map(|record| record.owner_id).collect()
     }
 
+    /// Keeps the next process from recovering the entries at `positions`.
+    async fn erase_records(&self, region_id: u32, positions: BTreeSet<u64>) -> io::Result<()> {
+        let disk = &*self.store.environment.disk;
+        let path = self.store.get_path(region_id, TABLE_EXTENSION);
+        let Some(table) = read_file(disk, &path).await? else { return Ok(()) };
+        let file = disk.open(&path, OpenMode { create: false, direct: false }).await?;
+        file.write_at(0, clear_table_records(&table, &positions).into()).await
+    }
+
     /// A region that cannot be changed is removed.
     pub async fn erase_entries(&self, owner_ids: &BTreeSet<u64>) {
         let store = &self.store;
@@ -34,10 +47,12 @@ impl ChunkCache {
             let path = store.get_path(region_id, DATA_EXTENSION);
             let erase_ranges = async {
                 let file = store.environment.disk.open(&path, OPEN_DIRECT).await?;
-                for range in ranges {
+                for range in &ranges {
                     file.punch_hole(range.start, range.end - range.start).await?;
                 }
-                file.sync().await
+                file.sync().await?;
+                // No later erasure finds an entry without a record, so its bytes go first.
+                self.erase_records(region_id, ranges.iter().map(|r| r.start).collect()).await
             };
             if let Err(error) = allow_not_found(erase_ranges.await) {
                 store.report_error(&error);

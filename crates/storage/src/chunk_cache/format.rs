@@ -1,5 +1,6 @@
 //! How a chunk is divided into cache entries, and the table that lists the entries of a file.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -94,7 +95,7 @@ pub(super) fn pad_to_page(length: usize) -> usize {
     length.next_multiple_of(PAGE_SIZE)
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct TableRecord {
     pub key: u64,
     pub owner_id: u64,
@@ -113,7 +114,7 @@ pub(super) fn encode_table_records(records: &[TableRecord], output: &mut Vec<u8>
 
 /// A record needs no checksum: a damaged one matches no key, or leads to bytes that fail theirs.
 /// A table of another version has no records.
-pub(super) fn decode_table(table: &[u8], data_length: u64) -> impl Iterator<Item = TableRecord> {
+fn decode_records(table: &[u8]) -> impl Iterator<Item = TableRecord> {
     let records = table.strip_prefix(&Format::CACHE_TABLE.encode_header());
     let decode_record = |mut record: &[u8]| TableRecord {
         key: record.get_u64_le(),
@@ -121,9 +122,28 @@ pub(super) fn decode_table(table: &[u8], data_length: u64) -> impl Iterator<Item
         position: record.get_u32_le(),
         length: record.get_u32_le(),
     };
-    let records = records.unwrap_or_default().chunks_exact(TABLE_RECORD_LENGTH).map(decode_record);
-    records
-        .filter(move |record| u64::from(record.position) + u64::from(record.length) <= data_length)
+    records.unwrap_or_default().chunks_exact(TABLE_RECORD_LENGTH).map(decode_record)
+}
+
+/// Omits the records of erased entries, which are zeros.
+pub(super) fn decode_table(table: &[u8], data_length: u64) -> impl Iterator<Item = TableRecord> {
+    decode_records(table).filter(move |record| {
+        record.length > 0 && u64::from(record.position) + u64::from(record.length) <= data_length
+    })
+}
+
+/// Returns `table` with zeros for the records of the entries at `positions`. It ends with the last
+/// of those, so that writing it back overwrites no record that is being appended.
+pub(super) fn clear_table_records(table: &[u8], positions: &BTreeSet<u64>) -> Vec<u8> {
+    let is_erased = |record: &TableRecord| positions.contains(&record.position.into());
+    let mut records = Vec::from_iter(decode_records(table));
+    records.truncate(records.iter().rposition(is_erased).map_or(0, |index| index + 1));
+    for record in records.iter_mut().filter(|record| is_erased(record)) {
+        *record = TableRecord::default();
+    }
+    let mut output = Format::CACHE_TABLE.encode_header().to_vec();
+    encode_table_records(&records, &mut output);
+    output
 }
 
 /// The parsers of the cache, for the fuzz target.

@@ -152,6 +152,31 @@ fn concurrent_readers_fetch_each_byte_once_and_a_restart_keeps_it() {
 }
 
 #[test]
+fn erased_entries_are_not_recovered_after_a_restart() {
+    run_test(1, async |simulation| {
+        let (host, origins) = (simulation.add_host("node"), create_mixed_origins());
+        let (erased_origins, kept_origins) = origins.split_at(3);
+        let cache = TestCache::open(&host.start_process(), 64 << 20).await;
+        cache.check_chunks(erased_origins).await;
+        for origin in kept_origins {
+            let source = cache.cache.open_chunk(origin.clone(), 2, Lifetime::Persistent);
+            source.prefetch(true).await.unwrap();
+        }
+        sleep_ms(500).await;
+        cache.cache.erase_entries(&[1].into()).await;
+        sleep_ms(500).await;
+
+        host.kill_process();
+        kept_origins.iter().for_each(|origin| origin.is_down.store(true, Relaxed));
+        let cache = TestCache::open(&host.start_process(), 64 << 20).await;
+        let recovered_owner_ids = cache.cache.list_owner_ids();
+        cache.check_chunks(&origins).await;
+        assert_eq!(cache.cache.get_statistics().disk_error_count, 0);
+        assert_eq!(recovered_owner_ids, [2].into());
+    });
+}
+
+#[test]
 fn a_point_read_fills_one_part_and_a_prefetch_the_rest() {
     run_test(2, async |simulation| {
         let (host, origins) = (simulation.add_host("node"), create_origins(&[(600, 10_000)]));
