@@ -138,15 +138,17 @@ async fn has_expected_size(service: &ShardService, shard_id: ShardId) -> bool {
     byte_count.is_ok_and(|byte_count| expected_bytes.contains(&byte_count))
 }
 
+/// False for the child of a split until `map` has that split.
+pub(crate) fn has_shard_state(map: &ClusterMap, shard_id: ShardId) -> bool {
+    map.topology.is_shard_complete(shard_id) || map.shard_table.find_origin(shard_id).is_some()
+}
+
 /// After a restart or a snapshot: repeats deletions that were interrupted or never seen, and finds
 /// missing files. Only its index shows whether a segment has lost its last chunks, so an old one
 /// without a gap in its ordinals is read last, and slowly.
 async fn reconcile_shard(service: Arc<ShardService>, shard_id: ShardId) {
     // The child of a split has its files before the state that refers to them.
-    let has_state = |map: &ClusterMap| {
-        map.topology.is_shard_complete(shard_id) || map.shard_table.find_origin(shard_id).is_some()
-    };
-    while !has_state(&service.cluster.map.load()) {
+    while !has_shard_state(&service.cluster.map.load(), shard_id) {
         sleep(PASS_INTERVAL).await;
     }
     let Ok(live) = list_live_segments(&service, shard_id, 0).await else { return };

@@ -20,6 +20,7 @@ use super::replacement::{
 };
 use super::state::{Tiering, is_under_disk_pressure};
 use crate::machine::ShardMachine;
+use crate::reclamation::has_shard_state;
 use crate::service::ShardService;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,6 +46,9 @@ impl Evictor {
         list: impl FnOnce(&mut ShardMachine) -> Vec<(LogId, Chunk)> + Clone + Send + 'static,
     ) -> Vec<LocalCopy> {
         let shards = self.service.access_local_shards(list).await.into_iter();
+        let map = self.service.cluster.map.load();
+        // Otherwise an inherited object is looked up in the child's directory, and seems missing.
+        let shards = shards.filter(|(shard_id, _)| has_shard_state(&map, *shard_id));
         let add_shard_id = |(shard_id, copies): (ShardId, Vec<_>)| {
             copies.into_iter().map(move |(log_id, chunk)| (shard_id, log_id, chunk))
         };
