@@ -52,3 +52,35 @@ The model compared over 470,000 offsets without a difference, and made over 10,0
 | Failovers of links, isolation, latency, lost objects, store moves, rebuilds and balancing, forced recovery, backup, restore and upgrade, security other than revocation, limits, `minority_refuses` | Not checked, or only in part |
 
 The [index of bugs](../bugs/README.md#later-finds) has the present state of each find.
+
+## Eight histories with power losses
+
+Another model-written tester recorded 8 runs of `e094e5c3`, with 1,240 s of load, and checked them with a checker of their own, which reported each of 16 mutations. The scripts are not in the repository.
+23 processes used librdkafka, kafka-python, raw Kafka requests and HTTP. The clusters had 1 to 7 storage nodes, up to 2 replay nodes, TLS without authentication, a `file://` store and two links.
+Four runs were on FUSE disks that discard unsynced writes. The host's load was 35 to 220, so no latency was judged.
+The checker was corrected three times after a run, for documented behaviour: queries omit open transactions, a disk limit refuses forks, and a node exits after EIO.
+
+| In 8 runs | Count |
+| --- | ---: |
+| Acknowledgements | 339,369 |
+| Transactions | 8,046 |
+| Reads, of 3.5 million records | 123,003 |
+| Forks, with those of branches | 1,882 |
+| Promotion reports | 1,435 |
+| Faults and membership changes | 252 |
+| Of those, splits | 94 |
+| Of those, power losses, 26 of them on FUSE | 31 |
+
+| Promise | Result on `e094e5c3`, with the number of checks |
+| --- | --- |
+| No loss (218,631), no duplicates (3.8 million), order (350,316), fresh and gapless reads (142,883) | Held |
+| Reads of forks (2.2 million), fork points (9,872), promotion (1,435), copied offsets (2,734), leases (463), drops (1,204), reused names (234) | Held |
+| Transactions (8,046), compaction (306,551), committed offsets and configs (5,733), linked copies (372,276) | Held |
+| Queries (217,536), searches (20,505), diffs (649), timestamps, content | Held |
+| Erasure of dropped records | **Broke** [on a drained node that had restarted](../bugs/security/drained-node-keeps-dropped-records.md) |
+| Replication, and recovery from faults | Checked only by their effects on records |
+| Authentication and grants, other clients, links' group offsets and cut-overs, latency and isolation, quotas and limits, S3, backups, forced recovery, upgrades, MCP, the console | Not checked |
+
+The logs showed two false alarms: [of cache corruption](../bugs/replay-nodes/erased-entries-look-corrupt.md) and [of a missing object](../bugs/object-store/split-replaces-intact-object.md).
+In one run kafka-python stalled on 8 of 16 partitions for 90 s or more, which was neither traced nor repeated.
+Three more runs on shrinking volumes had 224,964 acknowledgements, and no lost or wrong record.
