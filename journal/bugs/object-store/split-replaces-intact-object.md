@@ -8,6 +8,7 @@
 
 **Fix.** The evictor skips a shard until the node's map has its split, as the reconciliation of its segments already did.
 
-**Test.** `child_replaces_no_inherited_object_before_the_map_has_its_split`.
+**Test.** `child_misses_no_inherited_object_before_the_map_has_its_split` counts the failed lookups.
+A first version counted uploads, and passed without the fix: those need a chunk that the child has copied before its upload.
 
 **Cost.** The child's copies are evicted up to one pass later.

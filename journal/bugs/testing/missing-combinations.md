@@ -27,7 +27,7 @@ The fault matrix has the anomaly `reordered`, and passed 6 of 6 runs with it.
   which neither the sequences' model nor `no_spurious_error` allows. A librdkafka admin client also stayed [without a controller](../producers/clients-recover-slowly.md).
 
 Three later runs of all workloads had only the fault `kill_all`, and a proxy that timed each handshake. All passed, in up to 268 s, which keeps them out of CI. None repeated the stall of 50 s.
-One was confined to 4 busy cores, where the replay nodes again refused peers with timeouts, and needed up to 17 s to restart. The proxy held a first message for a median of 10 to 50 ms.
+One was confined to 4 busy cores, where the replay nodes again refused peers with timeouts, and restarted about 17 s after each kill. The proxy held a first message for a median of 10 to 50 ms.
 The storage nodes took a median of 0.4 s, and up to 2.2 s, to answer one, and their background threads waited for a core 17 times as long as they ran.
 A node accepts a new process only after a second handshake back to it, within the first one's 2 s. So the probable cause is a lack of CPU time. No state that outlasts it was found.
 

@@ -8,7 +8,7 @@ The runs were on 32 cores with a load of 80 to 170.
 
 | Gap | Now | Runs |
 | --- | --- | --- |
-| No test on real processes checked the sync of a direct write, which ext4 on a loop device keeps anyway | `tests/disks/power_loss.py` cuts the power of FUSE disks under appends and transactions, on one node and on three | RUNS_POWER |
+| No test on real processes checked the sync of a direct write, which ext4 on a loop device keeps anyway | `tests/disks/power_loss.py` cuts the power of FUSE disks under appends and transactions, on one node and on three | 5 of 5 passed, in about 45 s for both |
 | Three disk scripts had become simulator scenarios (`aed4e095`) | They are ordinary tests in `tests/disks`, two of them on a tmpfs that fills. `wal_takes_freed_space` has [the corrected setup](../../decisions/disk-account.md#results) | Each passed 5 of 5 |
 | CI ran no transaction workload | Its second independent run has transactions, compaction, links, TLS, replay nodes and a store [in one history](missing-combinations.md) | 12 of 12 passed |
 | The fault matrix always named partitions | The scenario `unkeyed` leaves them to Java and the three Python clients. kafkajs has `kafkajs_unkeyed_retry_stored_twice`, and the drivers in Go lack the case | 5 of 5 passed |

@@ -136,10 +136,10 @@ fn split_serves_partitions_and_groups_while_the_controller_commits_nothing() {
 }
 
 #[test]
-fn child_replaces_no_inherited_object_before_the_map_has_its_split() {
+fn child_misses_no_inherited_object_before_the_map_has_its_split() {
     let mut settings = ClusterSettings::default();
     settings.node_config.object_store_url = Some(OBJECT_STORE_URL.into());
-    settings.node_config.local_retention_ms = 80_000;
+    settings.node_config.local_retention_ms = 0;
     run_scenario_with(&settings, async |scenario| {
         let nodes = &scenario.cluster.nodes;
         let set_controller_failures = |failure_count| {
@@ -148,28 +148,23 @@ fn child_replaces_no_inherited_object_before_the_map_has_its_split() {
                 disk.set_write_failure(directory, ErrorKind::StorageFull, failure_count);
             }
         };
-        let count_uploads = || {
-            let series = r#"object_requests_total{kind="put"}"#;
+        scenario.append_records(TOPIC, 0..800).await?;
+        scenario.cluster.wait_until_segments_are_deleted().await?;
+        let count_failed_lookups = || {
+            let series = r#"object_request_errors_total{kind="head"}"#;
             nodes.iter().map(|node| node.get_metric(series)).sum::<Result<u64>>()
         };
-        // Local copies expire during each split.
-        for index in 0..80 {
-            scenario.append_records(TOPIC, 200 * index..200 * (index + 1)).await?;
-            sleep(Duration::from_millis(300)).await;
-        }
-        // The first split seals the last segment, which is uploaded 30 s later.
-        scenario.split_shard(0, 0).await?;
-        sleep(Duration::from_secs(50)).await;
-        let upload_count = count_uploads()?;
-        for shard_id in 1..9 {
+        let initial_count = count_failed_lookups()?;
+        // An eviction pass starts once a second, and a split is announced after half a second.
+        for shard_id in 0..4 {
             scenario.start_freeze(shard_id).await?;
             set_controller_failures(u64::MAX);
-            sleep(Duration::from_millis(2130)).await;
+            sleep(Duration::from_secs(2)).await;
             set_controller_failures(0);
             scenario.cluster.wait_until_healthy().await?;
         }
-        assert_eq!(count_uploads()?, upload_count);
-        scenario.check_records(TOPIC, 0..16_000).await
+        assert_eq!(count_failed_lookups()?, initial_count);
+        scenario.check_records(TOPIC, 0..800).await
     });
 }
 
