@@ -11,6 +11,7 @@ The runs were on 32 cores with a load of 80 to 170.
 | No test on real processes checked the sync of a direct write, which ext4 on a loop device keeps anyway | `tests/disks/power_loss.py` cuts the power of FUSE disks under appends and transactions, on one node and on three | 5 of 5 passed, in about 45 s for both |
 | Three disk scripts had become simulator scenarios (`aed4e095`) | They are ordinary tests in `tests/disks`, two of them on a tmpfs that fills. `wal_takes_freed_space` has [the corrected setup](../../decisions/disk-account.md#results) | Each passed 5 of 5 |
 | CI ran no transaction workload | Its second independent run has transactions, compaction, links, TLS, replay nodes and a store [in one history](missing-combinations.md) | 12 of 12 passed |
+| The overflow that `cde27f55` fixed had no directed test | It has `group_in_both_shards_of_a_split_has_only_the_offsets_of_the_child` | |
 | The fault matrix always named partitions | The scenario `unkeyed` leaves them to Java and the three Python clients. kafkajs has `kafkajs_unkeyed_retry_stored_twice`, and the drivers in Go lack the case | 5 of 5 passed |
 | The fault matrix silently excused the duplicates of kafkajs's concurrent sends | They make a test an expected failure. It is not strict, since they depend on timing | |
 
@@ -27,5 +28,5 @@ It found lost records in 3 of 3 runs on three nodes, and in 2 of 3 on one. Only 
 | The tests of promotion jobs and of DeleteRecords on older connections went with their mechanisms (`a78d5822`, `ee510d40`) | Restore them with the fixes |
 | A `race` script passes whether or not its bug shows | Make the triggers deterministic |
 | 2,214 of 5,000 seeds are recorded, without the slowest. Random seeds move no `ctime` | Run them to the end |
-| One planted bug, uncorrected offsets of a branch, failed 2 of 20 seeds and no scenario. `cde27f55` had no directed test | Add tests |
+| One planted bug, uncorrected offsets of a branch, failed 2 of 20 seeds and no scenario | Add a scenario |
 | Production first, quotas, Amazon S3 and links from Kafka were never checked independently | Check them |
