@@ -7,6 +7,7 @@ of NAME in the group NAME, and prints each value. MODE is a group protocol, or `
 import contextlib
 import json
 import signal
+import struct
 import subprocess
 import sys
 import threading
@@ -21,8 +22,10 @@ import confluent_kafka
 import forklog
 import pytest
 from kafka.protocol.consumer import (
+    JoinGroupRequest,
     OffsetCommitRequest,
     OffsetForLeaderEpochRequest,
+    SyncGroupRequest,
 )
 
 from fault_matrix.clients import build_debian_sarama_driver
@@ -34,6 +37,7 @@ from support.raw import (
     ErrorCode,
     RawClient,
     decode_records,
+    encode_string,
     is_retriable,
     retry_request,
     split_batches,
@@ -359,3 +363,39 @@ def test_member_commits_and_reads_a_position_of_a_dropped_log_with_another_name(
         consumer.subscribe([log.name], on_assign=lambda member, _: member.assign(positions))
         assert consumer.poll(TIMEOUT_S).offset() == offset
         assert consumer.commit(offsets=positions, asynchronous=False)[0].error is None
+
+
+@pytest.mark.parametrize("is_fork", [False, True])
+def test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets(
+    cluster: Cluster, raw: RawClient, is_fork: bool
+) -> None:
+    log = ReusedName(cluster, is_fork)
+    log.create_log("old", OLD_RECORD_COUNT)
+    coordinator = raw.connect_coordinator(log.name)
+    # Version 0 of a subscription, without user data.
+    subscription = struct.pack(">hi", 0, 1) + encode_string(log.name.encode()) + b"\xff" * 4
+    join = JoinGroupRequest(
+        version=3,
+        group_id=log.name,
+        session_timeout_ms=300_000,
+        rebalance_timeout_ms=300_000,
+        member_id="",
+        protocol_type="consumer",
+        protocols=[JoinGroupRequest.JoinGroupRequestProtocol(name="range", metadata=subscription)],
+    )
+    joined = retry_request(lambda: coordinator.call(join))
+    member = {"group_id": log.name, "member_id": joined.member_id}
+    sync = SyncGroupRequest(version=2, generation_id=joined.generation_id, assignments=[], **member)
+    assert coordinator.call(sync).error_code == ErrorCode.NONE
+    log.admin.delete_topic(log.name)
+    log.create_log("new", NEW_RECORD_COUNT)
+    entry_type = OffsetCommitRequest.OffsetCommitRequestTopic
+    partition = entry_type.OffsetCommitRequestPartition(committed_offset=NEW_RECORD_COUNT)
+    commit = OffsetCommitRequest(
+        version=5,
+        generation_id_or_member_epoch=joined.generation_id,
+        topics=[entry_type(name=log.name, partitions=[partition])],
+        **member,
+    )
+    error_code = coordinator.call(commit).topics[0].partitions[0].error_code
+    assert is_retriable(error_code) if is_fork else error_code == ErrorCode.NONE

@@ -28,6 +28,9 @@ pub struct RequestAttempt {
     /// The catalog index of the connection's handshake, if the request alters or deletes a log. It can
     /// have been pipelined, so no later response shows that it means the name's current log.
     pub handshake_index: Option<u64>,
+    /// Whether the request stores the positions of a group's member. A position in an earlier log is
+    /// harmless in one that does not repeat its offsets.
+    pub is_member_commit: bool,
     /// The ID that the request's target must have, which for a creation is the parent.
     pub expected_id: Option<TopicId>,
     /// Whether an existing fork answers a creation only if the same request ID has created it.

@@ -16,7 +16,7 @@ macro_rules! implement_group_requests {
     (changes_offsets_by_name: $changes_offsets_by_name:expr, $($request:ident => $method:ident,)*) => {$(
         impl GroupRequest for messages::$request {
             fn coordinate<'a>(self, caller: &'a GroupCaller<'_>) -> BoxFuture<'a, Self::Response> {
-                let context = caller.create_context($changes_offsets_by_name(caller.version));
+                let context = caller.create_context($changes_offsets_by_name);
                 let coordinator = caller.broker.coordinators.select(caller.principal);
                 Box::pin(async move { coordinator.$method(&context, self).await })
             }
@@ -24,19 +24,23 @@ macro_rules! implement_group_requests {
     )*};
 }
 
-implement_group_requests! {
-    changes_offsets_by_name: |version| version < FIRST_TOPIC_ID_VERSION,
-    OffsetCommitRequest => commit_offsets,
+impl GroupRequest for messages::OffsetCommitRequest {
+    fn coordinate<'a>(self, caller: &'a GroupCaller<'_>) -> BoxFuture<'a, Self::Response> {
+        let mut context = caller.create_context(caller.version < FIRST_TOPIC_ID_VERSION);
+        context.principal.attempt.is_member_commit = self.generation_id_or_member_epoch >= 0;
+        let coordinator = caller.broker.coordinators.select(caller.principal);
+        Box::pin(async move { coordinator.commit_offsets(&context, self).await })
+    }
 }
 
 implement_group_requests! {
-    changes_offsets_by_name: |_| true,
+    changes_offsets_by_name: true,
     OffsetDeleteRequest => delete_offsets,
     DeleteGroupsRequest => delete_groups,
 }
 
 implement_group_requests! {
-    changes_offsets_by_name: |_| false,
+    changes_offsets_by_name: false,
     OffsetFetchRequest => fetch_offsets,
     JoinGroupRequest => join_group,
     SyncGroupRequest => sync_group,

@@ -88,7 +88,11 @@ impl RequestGuards {
     ) -> Result<()> {
         let Some(mut origin) = principal.attempt.origin else { return Ok(()) };
         origin.catalog_index = principal.attempt.handshake_index.unwrap_or(origin.catalog_index);
-        if !target.may_have_predecessor() || self.is_known_at(target, origin.catalog_index) {
+        let is_ambiguous = match principal.attempt.is_member_commit {
+            true => target.may_repeat_offsets(),
+            false => target.may_have_predecessor(),
+        };
+        if !is_ambiguous || self.is_known_at(target, origin.catalog_index) {
             return Ok(());
         }
         let class = principal.get_class(target);

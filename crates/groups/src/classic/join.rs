@@ -80,6 +80,8 @@ impl ClassicGroup {
             member.record.assignment = previous.record.assignment;
             member.record.instance_id = previous.record.instance_id;
             member.is_sync_pending = previous.is_sync_pending;
+            member.first_sole_generation =
+                previous.first_sole_generation.filter(|_| is_metadata_unchanged && !is_replacement);
         } else if !self.has_members() {
             self.leader_id.clone_from(&member_id);
         }

@@ -56,6 +56,8 @@ pub struct Member {
     pub(super) is_unconfirmed: bool,
     /// The connection of those commits.
     pub(super) commit_connection_id: Option<u64>,
+    /// Each generation from this one has had only this member, with the same protocol metadata.
+    pub(super) first_sole_generation: Option<i32>,
 }
 
 impl Member {
@@ -80,6 +82,7 @@ impl Member {
             is_sync_pending: false,
             is_unconfirmed: false,
             commit_connection_id: None,
+            first_sole_generation: None,
         }
     }
 

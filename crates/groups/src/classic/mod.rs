@@ -187,6 +187,8 @@ impl ClassicGroup {
         generation: i32,
         now: Instant,
     ) -> KafkaResult<()> {
+        let is_equivalent = self.is_equivalent_generation(identity.member_id, generation);
+        let generation = if is_equivalent { self.generation } else { generation };
         self.authenticate_member(identity, generation)?.renew_session(now);
         match self.state {
             State::PreparingRebalance { .. } => Err(ResponseError::RebalanceInProgress),
@@ -200,9 +202,13 @@ impl ClassicGroup {
         &mut self,
         connection_id: u64,
         identity: MemberIdentity<'_>,
-        generation: i32,
+        (generation, is_transactional): (i32, bool),
         now: Instant,
     ) -> KafkaResult<()> {
+        // A consumer returns to its committed offsets when it rejoins, so its transaction must fail.
+        let is_equivalent =
+            !is_transactional && self.is_equivalent_generation(identity.member_id, generation);
+        let generation = if is_equivalent { self.generation } else { generation };
         let member = self.authenticate_member(identity, generation)?;
         // librdkafka retries its commits under a member ID that it has given up.
         match member.is_unconfirmed {
@@ -210,7 +216,10 @@ impl ClassicGroup {
             false => member.renew_session(now),
         }
         match self.state {
-            State::CompletingRebalance => Err(ResponseError::RebalanceInProgress),
+            // The error is fatal for a producer. The next owner of a partition waits for the transaction.
+            State::CompletingRebalance if !is_equivalent && !is_transactional => {
+                Err(ResponseError::RebalanceInProgress)
+            }
             _ => Ok(()),
         }
     }
@@ -331,6 +340,13 @@ impl ClassicGroup {
             (_, Some(id)) if is_replaced(id) => Err(ResponseError::FencedInstanceId),
             _ => Err(ResponseError::UnknownMemberId),
         }
+    }
+
+    /// Whether `generation` is an earlier one since which no other member can have had a partition.
+    /// kafkajs rejoins after each failed fetch, while it processes and commits its other fetches.
+    fn is_equivalent_generation(&self, member_id: &str, generation: i32) -> bool {
+        let first_generation = self.get_member(member_id).and_then(|m| m.first_sole_generation);
+        first_generation.is_some_and(|first| (first..self.generation).contains(&generation))
     }
 
     /// Returns a member of the current generation.

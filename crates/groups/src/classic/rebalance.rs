@@ -179,8 +179,11 @@ impl ClassicGroup {
         self.state = State::CompletingRebalance;
         self.write_state = WriteState::Idle;
         self.sync_deadline = Some(now + self.get_rebalance_timeout());
+        let has_one_member = self.members.len() == 1;
         for member in self.members.values_mut() {
             member.is_sync_pending = true;
+            member.first_sole_generation =
+                has_one_member.then(|| member.first_sole_generation.unwrap_or(self.generation));
         }
         for member_id in Vec::from_iter(self.members.keys().cloned()) {
             self.reply_with_generation(&member_id, now);

@@ -192,16 +192,12 @@ impl<B: GroupBackend> Coordinator<B> {
             if !is_simple_commit {
                 table.update_group(&key, scope, |group| match consumer_scope {
                     Some(_) => group.consumer.check_commit_epoch(member_id, generation),
-                    None => match group.classic.handle_commit(
+                    None => group.classic.handle_commit(
                         context.origin.connection_id,
                         identity,
-                        generation,
+                        (generation, producer.is_some()),
                         now,
-                    ) {
-                        // It is fatal for a producer. The next owner of a partition waits for the transaction.
-                        Err(ResponseError::RebalanceInProgress) if producer.is_some() => Ok(()),
-                        result => result,
-                    },
+                    ),
                 })?;
             }
             // Before version 3, TxnOffsetCommit cannot name the member.

@@ -3,8 +3,11 @@ use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::offset_delete_request::{
     OffsetDeleteRequestPartition, OffsetDeleteRequestTopic,
 };
+use kafka_protocol::messages::txn_offset_commit_request::{
+    TxnOffsetCommitRequestPartition, TxnOffsetCommitRequestTopic,
+};
 use kafka_protocol::messages::{
-    DeleteGroupsRequest, ListGroupsRequest, OffsetDeleteRequest, TopicName,
+    DeleteGroupsRequest, ListGroupsRequest, OffsetDeleteRequest, TopicName, TxnOffsetCommitRequest,
 };
 
 use crate::client::*;
@@ -48,6 +51,47 @@ async fn commit_requires_the_current_generation() {
     leader.sync_group().await.unwrap();
     assert_eq!(previous_leader.commit_offset("orders", 4).await, Err(IllegalGeneration));
     assert_eq!(leader.fetch_offset("orders").await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sole_member_commits_with_the_generation_before_its_rejoins() {
+    let mut member = Client::start_production();
+    rebalance_clients(&mut [&mut member]).await;
+    let previous = member.clone();
+    for offset in [1, 3] {
+        member.join_group().await.unwrap();
+        assert_eq!(previous.commit_offset("orders", offset).await, Ok(()));
+        member.sync_group().await.unwrap();
+        assert_eq!(previous.send_heartbeat().await, Ok(()));
+        assert_eq!(previous.commit_offset("orders", offset + 1).await, Ok(()));
+        assert_eq!(member.fetch_offset("orders").await, Ok(offset + 1));
+    }
+    assert_eq!(previous.sync_group().await, Err(IllegalGeneration));
+    let partitions = vec![TxnOffsetCommitRequestPartition::default()];
+    let topic = TxnOffsetCommitRequestTopic::default().with_name(TopicName("orders".into()));
+    let request = TxnOffsetCommitRequest::default()
+        .with_group_id(previous.create_heartbeat_request().group_id)
+        .with_member_id(previous.joined.member_id.clone())
+        .with_generation_id_or_member_epoch(previous.joined.generation_id)
+        .with_topics(vec![topic.with_partitions(partitions)]);
+    let response = member.coordinator.stage_offsets(&member.create_context(3), request).await;
+    assert_eq!(check_code(response.topics[0].partitions[0].error_code), Err(IllegalGeneration));
+}
+
+#[tokio::test(start_paused = true)]
+async fn generation_before_that_of_another_member_stays_fenced() {
+    let mut member = Client::start_production();
+    let mut other = member.clone();
+    rebalance_clients(&mut [&mut member]).await;
+    let previous = member.clone();
+    other.joined.member_id = other.send_join(other.create_join_request()).await.member_id;
+    rebalance_clients(&mut [&mut other, &mut member]).await;
+    other.commit_offset("orders", 7).await.unwrap();
+    other.leave_group().await.unwrap();
+    rebalance_clients(&mut [&mut member]).await;
+    assert_eq!(previous.commit_offset("orders", 1).await, Err(IllegalGeneration));
+    assert_eq!(previous.send_heartbeat().await, Err(IllegalGeneration));
+    assert_eq!(member.fetch_offset("orders").await, Ok(7));
 }
 
 #[tokio::test(start_paused = true)]
