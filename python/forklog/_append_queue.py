@@ -70,6 +70,11 @@ class AppendQueue:
                 _exit_check.register_in_child()
         return future
 
+    def wait_for_record(self, future: Delivery) -> None:
+        """Raises the record's failure."""
+        self._appender.wait_for_record(future)
+        future.result()
+
     def flush_log(self) -> None:
         """Waits for the client's queues of this log."""
         _flush_queues(self._list_queues(includes_unbound=True))

@@ -116,6 +116,10 @@ class Appender:
         if producer := self._producer:
             producer.wait_for_deliveries()
 
+    def wait_for_record(self, future: Delivery) -> None:
+        if producer := self._producer:
+            producer.wait_for_record(future)
+
     def discard_records(self) -> None:
         """The queued records count as failed."""
         with self._lock:

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import contextvars
 import functools
 import sys
 import threading
@@ -11,6 +12,7 @@ from typing import Any
 from confluent_kafka import KafkaError, Message, Producer
 
 from forklog._failures import HandleFailures
+from forklog._flushing_blocks import has_exit_check
 from forklog._processes import check_process
 from forklog.errors import DeliveryError, ForklogError, convert_kafka_error
 from forklog.models import AppendReceipt
@@ -20,6 +22,7 @@ POLL_TIMEOUT_S = 0.01
 _FLUSH_TIMEOUT_S = 0.001
 # These read a future's error without returning it to the program.
 _FORWARDING_MODULES = ("asyncio.futures", "concurrent.futures._base")
+_is_in_callback = contextvars.ContextVar("is_in_callback", default=False)
 
 
 class Delivery(Future[AppendReceipt]):
@@ -89,10 +92,22 @@ class TrackedProducer:
         `message.timeout.ms`. Other threads can keep the producer's queue from ever being empty."""
         with self._lock:
             futures = list(self._pending)
+        # A callback can append, and no exit check would wait for that record.
+        includes_callbacks = not (has_exit_check() or _is_in_callback.get())
         for future in futures:
-            while not future.done():
+            while not future.done() or (includes_callbacks and future in self._pending):
                 self.client.flush(_FLUSH_TIMEOUT_S)
                 self._complete_futures()
+
+    def wait_for_record(self, future: Delivery) -> None:
+        """Completes no other future, so the callbacks that call it do not nest."""
+        while future in self._pending and not future.done():
+            self.client.flush(_FLUSH_TIMEOUT_S)
+            # Another thread can take the outcome first.
+            with contextlib.suppress(StopIteration, ValueError):
+                item = next(item for item in self._outcomes.copy() if item[0] is future)
+                self._outcomes.remove(item)
+                self._complete_future(*item)
 
     def wait_for_reports(self) -> None:
         """Waits until the queue is empty and its failures are recorded. It completes no future."""
@@ -118,15 +133,21 @@ class TrackedProducer:
     def _complete_futures(self) -> None:
         with contextlib.suppress(IndexError):
             while True:
-                future, outcome = self._outcomes.popleft()
-                if isinstance(outcome, ForklogError):
-                    error = DeliveryError(f"the record was not acknowledged: {outcome}")
-                    error.__cause__ = outcome
-                    future.set_exception(error)
-                else:
-                    future.set_result(outcome)
-                with self._lock:
-                    self._pending.discard(future)
+                self._complete_future(*self._outcomes.popleft())
+
+    def _complete_future(self, future: Delivery, outcome: AppendReceipt | ForklogError) -> None:
+        token = _is_in_callback.set(True)
+        try:
+            if isinstance(outcome, ForklogError):
+                error = DeliveryError(f"the record was not acknowledged: {outcome}")
+                error.__cause__ = outcome
+                future.set_exception(error)
+            else:
+                future.set_result(outcome)
+        finally:
+            _is_in_callback.reset(token)
+            with self._lock:
+                self._pending.discard(future)
 
     def _poll_until_idle(self) -> None:
         while True:

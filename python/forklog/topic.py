@@ -229,8 +229,7 @@ class Topic(Resource):
             timestamp=timestamp_ms or 0,
         )
         if not is_flush_guaranteed(self, self._api.owner or self._api):
-            queue.flush_log()
-            future.result()
+            queue.wait_for_record(future)
         return future
 
     def append_records(

@@ -142,6 +142,30 @@ if __name__ == "__main__":
     assert expected_values or "DeliveryError" in result.stderr
 
 
+def test_pool_delivers_the_records_of_callbacks(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    """Each level of a recursion takes several frames, and the last callback outlasts the others."""
+    script = f"""
+import forklog, multiprocessing.util, signal, sys, time
+def run_task():
+    multiprocessing.util.Finalize(None, signal.pause, exitpriority=100)
+    sys.setrecursionlimit(150)
+    with forklog.Client({cluster.bootstrap_servers!r}, client_id="service") as client:
+        topic = client.get_topic({topic!r})
+        def append_receipt(future):
+            time.sleep(0.2 * (future.result().offset == 99))
+            topic.append_record("receipt", partition=0)
+        for _ in range(100):
+            topic.append_record("order", partition=0).add_done_callback(append_receipt)
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    pool.apply(run_task)
+"""
+    directory = Path(forklog.__file__).parents[1]
+    subprocess.run([sys.executable, "-c", script], cwd=directory, timeout=TIMEOUT_S, check=True)
+    assert sorted(api.read_values(topic)) == ["order"] * 100 + ["receipt"] * 100
+
+
 def test_pool_terminates_a_worker_that_holds_the_interpreter_lock(
     cluster: Cluster, topic: str
 ) -> None:

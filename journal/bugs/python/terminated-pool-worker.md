@@ -12,6 +12,9 @@ entered, it queues as before, since the block's end flushes (`python/forklog/_fl
 **Test.** `test_pool_delivers_or_reports_the_records_of_its_tasks`. Five of its seven cases fail without the fix, and the other two check that blocks still batch. Its earlier form often passed, since
 the worker could exit by itself before the signal.
 
+**A regression of that fix.** A model-written tester's callbacks appended while a block's end flushed (`daemonic_callback_append_recurses`). Each wait ran the next callback, until the recursion limit lost 84 to 268 of 1,000 records.
+The wait now completes only its own future, and a flush in a daemonic process also waits for the callbacks. `test_pool_delivers_the_records_of_callbacks` shows it.
+
 **Cost.** A task that calls `flush()` instead of using a block appended 220 to 318 records a second, against 28,000 to 33,000 inside a block (three alternating runs of 1,000 records on a busy host).
 
 **First failed attempt.** A handler of SIGTERM raised `SystemExit`, so that the worker's finalizers would deliver the records. In 40 pools of four workers on a busy host, all 16,000 records were stored, but `terminate()` hung
