@@ -87,6 +87,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [An agent's members kept each other in the unresolved scope](groups/agent-members-stay-unresolved.md)
 - [A former member with its own assignment could not commit after an election](groups/former-member-cannot-commit-after-election.md)
 - [A group that commits nothing read a recreated topic again at each restart](groups/latest-group-rereads-recreated-topic.md)
+- [kafkajs read a partition of a recreated topic twice](groups/kafkajs-rereads-after-its-own-rejoin.md)
+- [A monitor made a group skip the records of a recreated topic](groups/monitor-ends-first-offset.md)
 
 ## Interfaces
 
@@ -139,6 +141,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A retry whose body stalled got a final error](interfaces/stalled-body-gets-final-error.md)
 - [`consume --group --until-end` ignored `--timeout` while a transaction had offsets of its group](interfaces/group-until-end-waits-for-transaction.md)
 - [`consume --until-end` printed nothing after a recreation, and succeeded](interfaces/consume-ends-on-recreated-topic.md)
+- [`consume --json` printed text as Base64](interfaces/cli-prints-text-as-base64.md)
+- [`consume --group` hid deleted records, and failed after a recreation](interfaces/group-consume-misjudges-skips.md)
 
 ## Late requests
 
@@ -160,6 +164,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Two admin clients that change one topic in turn are refused](late-requests/admin-clients-take-turns.md)
 - [Stricter rules for late requests refuse admin clients without a fault](late-requests/strict-rules-refuse-admin-clients.md)
 - [A delayed, pipelined append reached the newer log of its name](late-requests/pipelined-append-reaches-newer-log.md)
+- [A stalled listener refused a connection that followed a name's reuse](late-requests/stalled-listener-refuses-new-connection.md)
 
 ## Links
 
@@ -182,6 +187,9 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A link showed a restored source as following](links/restored-source-changes-cluster-id.md)
 - [A resumed link accepted later losses until it had caught up](links/resume-accepts-later-losses.md)
 - [One unavailable shard of a source stopped a link's other partitions](links/unavailable-shard-stalls-link.md)
+- [A branch skipped inputs whose outputs an added topic lacked](links/branch-skips-input-of-added-topic.md)
+- [A cut-over succeeded without records that the copy had deleted under an earlier retention](links/cutover-hides-records-of-old-retention.md)
+- [A link stalled at an aborted transaction while its source had no controller](links/link-needs-source-controller.md)
 
 ## Membership
 
@@ -237,6 +245,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A replay from a slow store discarded nearly all that it downloaded](object-store/slow-store-stalls-replay.md)
 - [The status was healthy although the store lacked records](object-store/sweep-hides-lost-objects.md)
 - [A replay node reported a repacked object as missing](object-store/repacked-object-reported-missing.md)
+- [The child of a split replaced an intact object](object-store/split-replaces-intact-object.md)
+- [The status was healthy while production could not read](object-store/status-hides-unreadable-records.md)
 
 ## Producers
 
@@ -260,7 +270,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [An agent delayed production's new producers](producers/agent-delays-production-producer.md)
 - [A forced recovery repeated the producer IDs of a burst](producers/recovery-repeats-producer-id.md)
 - [A librdkafka admin client still waited for a removed controller](producers/admin-client-waits-for-removed-controller.md)
-- [A replica that was rebuilt without the controller grants no map lease](producers/rebuilt-replica-needs-controller.md)
+- [A replica that was rebuilt without the controller granted no map lease](producers/rebuilt-replica-needs-controller.md)
 - [A burst of producer IDs stopped other producers](producers/burst-refuses-producer-ids.md)
 
 ## Promotion
@@ -296,6 +306,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A resumed promotion stayed split after an append](promotion/resumed-promotion-stays-split-after-append.md)
 - [A conflict went unreported after the coordinator of a transaction's promotion died](promotion/killed-promotion-hides-conflict.md)
 - [A refused request stored a conflict that never existed](promotion/refused-promotion-stores-false-conflict.md)
+- [A promotion took records above its limits to finish a transaction](promotion/completion-exceeds-record-limits.md)
 
 ## Python
 
@@ -331,7 +342,9 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A proxy's error counted as a success](python/python-takes-proxy-error-for-success.md)
 - [A Python program that dropped a tree of forks exited with 120](python/python-recursive-drop-fails-exit.md)
 - [A process exited with 0 if only the standard library had read a lost record's error](python/python-forwarded-error-hides-failure.md)
-- [A terminated pool's worker loses its queued records silently (open)](python/terminated-pool-worker.md)
+- [A terminated pool's worker lost its queued records silently](python/terminated-pool-worker.md)
+- [A drop missed some queues, and emptied a topic's](python/python-drop-selects-wrong-queues.md)
+- [An exception in a `with` block hid a lost record](python/python-exception-in-block-hides-failure.md)
 
 ## Reads
 
@@ -362,6 +375,9 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A query mishandled sums of both infinities, and aliases named `true`](reads/query-sums-and-boolean-aliases.md)
 - [Release 0.4 refused a search's cursor during an upgrade](reads/search-cursor-refused-during-upgrade.md)
 - [A query took the alias `oid` for a row ID](reads/query-takes-oid-for-row-id.md)
+- [A stream with `end_offset` missed a compacted key](reads/bounded-stream-misses-compacted-key.md)
+- [The diff by content ignored a transaction that the fork point had cut](reads/content-diff-ignores-cut-transaction.md)
+- [Queries refused two forms of valid SQLite](reads/query-refuses-valid-sqlite.md)
 
 ## Replay nodes
 
@@ -375,6 +391,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Upgrading the last storage node ended all older replay nodes](replay-nodes/upgrade-ends-replay-nodes.md)
 - [Idle consumers of nested forks took a replay node past its memory limit](replay-nodes/shard-caches-exceed-memory.md)
 - [A replay node showed the partitions of a reopened split as empty](replay-nodes/reopened-split-looks-empty.md)
+- [A replay node reported erased cache entries as corrupt](replay-nodes/erased-entries-look-corrupt.md)
 
 ## Replication
 
@@ -440,7 +457,9 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A flush counted twice, and production was refused](resources/flush-counted-twice.md)
 - [A split's temporary copies stopped all continuous forks](resources/split-stops-continuous-forks.md)
 - [Wide fetches took several times the memory limit](resources/wide-fetches-exceed-memory.md)
-- [Idle wide fetches slow down other wide consumers (open)](resources/wide-pollers-slow-consumers.md)
+- [Idle wide fetches slowed down other wide consumers](resources/wide-pollers-slow-consumers.md)
+- [Wide offset requests took a node past its memory limit](resources/offset-requests-memory.md)
+- [Unread responses of recent records had no bound](resources/unread-responses-memory.md)
 
 ## Restores
 
@@ -480,10 +499,11 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A forced recovery after a split deleted partitions that the survivor had](restores/recovery-empties-split-partitions.md)
 - [A forced recovery succeeded, and left the parent of a new split frozen](restores/recovery-freezes-split-parent.md)
 - [A restore did not fence a producer that had started in a burst](restores/untagged-producer-survives-restore.md)
-- [A consumer with its own assignment skips records after a restore (open)](restores/consumer-keeps-offset-across-restore.md)
+- [A consumer with its own assignment skips records after a restore (partly fixed)](restores/consumer-keeps-offset-across-restore.md)
 - [A drill of a backup from before a restore took production for its successor](restores/drill-takes-sibling-for-successor.md)
 - [A restore counted a recovering replica towards a majority](restores/restore-counts-recovering-node.md)
 - [A transaction that was open during a forced recovery committed without its lost record](restores/open-transaction-commits-after-recovery.md)
+- [A frozen parent refused every forced recovery, and the status hid its outage](restores/frozen-parent-blocks-recovery.md)
 
 ## Reused names
 
@@ -533,6 +553,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A manifest kept a dropped topic's other partitions in the store](security/manifest-keeps-dropped-partitions.md)
 - [Dropped records stayed in blob files after a crash or a repair](security/orphaned-blobs-outlive-erasure.md)
 - [A restore revived revoked credentials](security/restore-revives-credentials.md)
+- [A drained node that restarted kept dropped records in its WAL](security/drained-node-keeps-dropped-records.md)
 
 ## Testing
 
@@ -544,10 +565,11 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Two tests rejected a correct answer](testing/tests-reject-correct-answers.md)
 - [A test's seventh node used another worker's ports](testing/seven-nodes-share-ports.md)
 - [Observations that were not reproduced (open)](testing/unreproduced-observations.md)
-- [Tests that were relaxed or removed, or lack cases (open)](testing/weakened-tests.md)
+- [Tests that were relaxed or removed, or lack cases (partly fixed)](testing/weakened-tests.md)
 - [The workload left a topic behind](testing/workload-leaves-a-topic.md)
 - [The manual of 0.4.0 contradicted itself, its help texts or its defaults in 43 places](testing/manual-contradictions.md)
 - [The checkers' histories lacked the combinations behind known bugs](testing/missing-combinations.md)
+- [The checker demanded that a dead node's failed requests keep a fork alive](testing/checker-ignores-silence-bound.md)
 
 ## Transactions
 
@@ -566,7 +588,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [aiokafka committed without the batch of a partition that had no leader](transactions/aiokafka-commits-without-expired-batch.md)
 - [kafkajs committed without a partition whose leader had moved](transactions/kafkajs-commits-without-moved-partition.md)
 - [A second send of kafkajs hid an omitted batch](transactions/kafkajs-second-send-hides-omitted-batch.md)
-- [aiokafka commits without an expired batch if the cut-off leader keeps its term (open)](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md)
+- [aiokafka committed without an expired batch if the cut-off leader kept its term](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -578,22 +600,24 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 36 | 7 | 2 | 1 |
-| [Later finds](#later-finds) | 127 | 98 | 20 | 9 | 0 |
-| [Other reports](#other-reports), without a script | 16 | 10 | 3 | 3 | 0 |
-| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 16 | 33 | 13 |
+| [Later finds](#later-finds) | 180 | 132 | 21 | 27 | 0 |
+| [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
+| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
-- A row with several scripts counts once for each. The test of an open bug is an expected failure.
+- A row with several scripts counts once for each. The test of an open bug, and that of a remainder, is an expected failure.
 - A bug is partly fixed if its symptom remains in a case that its entry names.
 - It is proven unfixable only once someone other than the proof's author has checked the proof.
+- Two scripts now fail in their setup by design. The failover of `revoked_group_grant_erases_copied_offsets` needs `--keep-offsets`, and the restore of [`replay_node_keeps_abandoned_map`](restores/replay-node-keeps-abandoned-map.md) needs `--keep-credentials`.
+  Both pass with that option. `test_failover_keeps_the_offset_of_a_group_whose_grant_was_revoked` and `test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant` replace them.
 - Many fixes apply only at protocol version 7. Costs are reasoned and not measured, unless the entry has figures. A [measurement](../measurements/cost-of-fixes.md) has their total.
 
 ### Set `worst`
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `evicted_aiokafka_undoes_reset` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | An evicted member gets its uncommitted records again |
-| `old_cluster_acknowledges_after_claim` | Partly fixed: open for a paused node, and proven unfixable without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix` | `claim-objects` takes 10 s, and in a drill stops the original |
-| `recovery_empties_split_partitions` | Partly fixed: not if a later split's child has its import, or the survivor's disk was full | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent`, `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor` | A second copy |
+| `evicted_aiokafka_undoes_reset` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | An evicted member gets its uncommitted records again |
+| `old_cluster_acknowledges_after_claim` | Partly fixed: proven unfixable for a node that cannot read the store; the proof for a slow store is unchecked | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`, `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing` | `claim-objects` takes 10 s, and in a drill stops the original. While the store hangs, appends wait 2 s after a start or a pause |
+| `recovery_empties_split_partitions` | Partly fixed: by reading, not while a later split is imported and unfinished, or in two cases of a full survivor | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies` | A second copy |
 | `cut_off_nodes_serve_dropped_user` | Partly fixed: for all but services, for which it is proven unfixable | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [Expected failure](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Agents, and administrators other than `admin`, need the controller |
 | `kafkajs_commit_after_abort_loses_records` | Partly fixed: not for a delayed batch with a further fault | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a lost connection can cost kafkajs its transaction |
 | `kafkajs_unkeyed_retry_stored_twice` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
@@ -605,7 +629,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `keyed_append_lost_in_split` | Fixed | [keyed-append-lost-in-split](interfaces/keyed-append-lost-in-split.md) | `split_during_the_grouping_divides_no_shard` | None |
 | `keyed_retry_misses_first_attempt`, `http_retry_refused_by_record_rules` | Fixed | [retry-refused-before-lookup](interfaces/retry-refused-before-lookup.md) | [`test_append_retries.py`](../../tests/http_api/test_append_retries.py) | A topic's first partitioner counts as a change |
 | `stalled_body_gets_final_error` | Fixed | [stalled-body-gets-final-error](interfaces/stalled-body-gets-final-error.md) | `body_times_out_only_without_progress_and_retriably` | A slow client holds memory for 20 s for each 64 KiB |
-| `revoked_group_grant_erases_copied_offsets`, `moved_group_loses_copied_offsets` | Fixed | [absent-offsets](links/absent-offsets.md) | `test_offset_stays_after_the_source_has_stopped_listing_its_group` | A group that the source has dropped stays in the copy |
+| `revoked_group_grant_erases_copied_offsets`, `moved_group_loses_copied_offsets` | Fixed | [absent-offsets](links/absent-offsets.md) | `test_offset_stays_after_the_source_has_stopped_listing_its_group`, `test_failover_keeps_the_offset_of_a_group_whose_grant_was_revoked` | A group that the source has dropped stays in the copy |
 | `cutover_accepts_trial_offset` | Fixed | [absent-offsets](links/absent-offsets.md) | `test_cutover_refuses_an_offset_that_only_the_target_has` | More cut-overs need `--keep-offsets` |
 | `open_transaction_hides_link_lag` | Fixed | [hidden-lag](links/hidden-lag.md) | `test_lag_counts_the_records_behind_an_open_transaction` | A partition can stop needlessly |
 | `cutover_skips_records_of_recreated_topic` | Fixed | [offsets-below-a-recreated-topic](links/offsets-below-a-recreated-topic.md) | `test_offset_of_an_earlier_source_topic_becomes_the_first_offset` | Not measured |
@@ -634,8 +658,8 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `linked_fork_splits_transaction` | Partly fixed: not for a copy of a copy, or a branch over two links | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions` | A fork at the end is refused while the source's transactions never pause for 2 s |
-| `link_misses_tombstone_after_config_change` | Partly fixed: not if the config of a Kafka or 0.4 source is changed back | [missed-tombstones](links/missed-tombstones.md) | `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs` | DescribeConfigs after a fetch with holes |
+| `linked_fork_splits_transaction` | Partly fixed: not through a cluster of release 0.4, or for records copied before protocol version 7 | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s. Two ListOffsets and one entry in each shard, up to every 50 ms |
+| `link_misses_tombstone_after_config_change` | Partly fixed: not if a Kafka or 0.4 source lowers and raises `delete.retention.ms`, or changes its policy twice in release 0.4 or during a first copy | [missed-tombstones](links/missed-tombstones.md) | `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs`, `link_stops_at_a_hole_of_kafka_without_a_known_policy_unless_it_is_in_the_first_copy` | DescribeConfigs after a fetch with holes |
 | `branch_cuts_output_below_copied_offset` | Fixed | [branch-cuts-output-below-copied-offset](branches/branch-cuts-output-below-copied-offset.md) | `test_branch_has_the_output_of_each_input_below_a_plain_commit` | None |
 | `rerun_skips_input_of_uncommitted_partition`, `rerun_skips_topic_without_offsets`, `rerun_skips_intermediate_partition` | Fixed | [branch-skips-input](branches/branch-skips-input.md) | `test_rerun_reads_each_partition_without_an_offset_from_its_start` | More refusals |
 | `branch_skips_compacted_input` | Fixed | [branch-skips-input](branches/branch-skips-input.md) | `test_branch_point_is_refused_once_its_input_is_compacted` | More refusals |
@@ -672,14 +696,14 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `dead_replay_node_stops_expiry` | Open: its fix was undone. Proven unfixable only for an earlier fork that an agent may use | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | [Expected failure](../../tests/known_bugs/dead_replay_node_stops_expiry.py) |  |
+| `dead_replay_node_stops_expiry` | Open: its fix was undone. A tester confirmed that two promises exclude each other, but found that the unbounded pause is a choice | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | [Expected failure](../../tests/known_bugs/dead_replay_node_stops_expiry.py) |  |
 | `fork_tails_prolong_split` | Open | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | [`fork_tails_prolong_split`](../../tests/known_bugs/fork_tails_prolong_split.py) |  |
 | `rack_consumer_stalls_on_silent_node` | Partly fixed: not with one partition on each leader; a tester rejected the proof for that | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_leader_keeps_one_of_several_partitions_that_one_follower_would_get`, `test_consumer_with_one_partition_on_each_leader_keeps_two_nodes` | One partition on each leader can cross racks |
 | `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
-| `saturated_link_blocks_elections` | Partly fixed: a failover still waits for a follower that has fallen behind | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover` | About 27 probes a second to each peer |
-| `wide_shard_exhausts_memory` | Partly fixed: summaries still grow until retention, at a quarter of the rate | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `any_number_of_logs_with_many_chunks_makes_no_checkpoint_due`, `a_small_chunk_takes_at_most_16_bytes` | A lookup decodes up to 128 summaries |
-| `pins_block_production` | Partly fixed: not for rising ingest, a topic without an effective size limit, or a lost node's replicas; a tester rejected the proof | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `only_the_status_names_the_fork_that_fills_the_disk` | A new topic or a higher retention can be refused |
-| `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction` | One more peer call through a replay node |
+| `saturated_link_blocks_elections` | Partly fixed: not if one batch takes seconds, or a follower gets under a quarter of its shard's rate | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, `failover_waits_for_no_large_batch_on_a_slow_link` | About 27 probes a second to each peer, and up to 16% of the throughput in an overload |
+| `wide_shard_exhausts_memory` | Partly fixed: summaries still grow until retention, at a quarter of the rate | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `any_number_of_logs_with_many_chunks_makes_no_checkpoint_due`, `a_small_chunk_takes_at_most_16_bytes`, [`wide_topic_exceeds_memory`](../../tests/known_bugs/wide_topic_exceeds_memory.py) | A lookup decodes up to 128 summaries |
+| `pins_block_production` | Partly fixed: not for a lost node's replicas, or for rising ingest without an effective size limit, whose second proof is unchecked | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
+| `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction`, `test_addition_is_late_after_its_coordinator_has_moved_away_and_back` | One more peer call through a replay node |
 | `kafkajs_cannot_commit_after_reconnection` | Partly fixed: not after the coordinator has moved | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_commit_succeeds_on_a_new_connection` | Not measured |
 | `copy_on_fork_fences_production` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
 | `pass_exceeds_batch_limit` | Fixed | [rewritten-batches](compaction/rewritten-batches.md) | `a_large_zstd_batch_keeps_its_distant_repetitions_compressed` | A partition whose batch would exceed 16 MiB stays uncompacted |
@@ -717,75 +741,111 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
+| `member_removal_ends_recreated_start` | Open | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | None |  |
+| `uncommitted_group_skips_recreated_topic` | Open | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | None |  |
+| `python_0_4_diff_fails` | Open | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | None |  |
+| `reuse_stalls_unchanged_topic` | Open | [pipelined-append-reaches-newer-log](late-requests/pipelined-append-reaches-newer-log.md) | None |  |
+| `continuous_branch_skips_added_output` | Open | [branch-skips-input-of-added-topic](links/branch-skips-input-of-added-topic.md) | None |  |
+| `late_first_commit_skips_after_cutover` | Open | [failover-skips-copied-records](links/failover-skips-copied-records.md) | None |  |
+| `relinked_topics_block_forks` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
+| `source_fault_invents_transactions` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
+| `compacted_copy_refuses_forks` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
+| `cut_over_source_hides_transactions` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
+| `chained_links_split_transaction` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
+| `second_process_stops_samples` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
-| `rebuilt_replica_needs_controller` | Open: a regression since 0.4 | [rebuilt-replica-needs-controller](producers/rebuilt-replica-needs-controller.md) | `rebuilt_replica_needs_controller` |  |
-| `pool_loses_records_after_thread_append` | Open: two attempts failed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` |  |
-| `wide_pollers_slow_consumers` | Open: a regression since 0.4 | [wide-pollers-slow-consumers](resources/wide-pollers-slow-consumers.md) | `wide_pollers_slow_consumers` |  |
-| `aiokafka_assignment_never_commits_after_reset` | Open: a regression since 0.4, whose fix was undone | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members`, `aiokafka_assignment_never_commits_after_reset` |  |
-| A consumer with its own assignment skips records after a restore | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore` |  |
-| `aiokafka_commits_without_batch_of_cut_off_leader` | Open | [aiokafka-commits-without-batch-of-cut-off-leader](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md) | `aiokafka_commits_without_batch_of_cut_off_leader` |  |
-| `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork` | 16 bytes for each descriptor |
-| `latest_group_rereads_recreated_topic` | Partly fixed: a regression since 0.4; one repeated read remains after a crash or a join | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `only_a_group_that_commits_gets_the_first_offset_again_after_its_members_change` | A confirmed read for each LeaveGroup |
-| `compacted_link_misses_truncation` | Partly fixed: not for a source of release 0.4 | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted` | A recovery that has lost nothing can stop a partition |
-| `large_group_offsets_never_copied` | Partly fixed: not for one group above 64 MiB | [large-offsets-never-copied](links/large-offsets-never-copied.md) | `large_offsets_are_sent_in_several_requests_of_whole_groups` | None |
-| `linked_fork_lacks_keys_after_policy_change` | Partly fixed: not for a copy of a copy | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused` | A description of the topic for each fetch with holes |
-| `narrow_fork_refused_after_trim` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
-| `pass_invents_conflict_with_history` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
-| `trimmed_transaction_hides_conflict`, `parent_history_hides_conflict` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_continuous_fork_has_not_seen_records_behind_a_deleted_open_transaction`, `test_continuous_fork_has_not_seen_records_behind_a_transaction_before_its_parents_history` | 32 bytes in a descriptor, and for each such transaction |
-| `pass_hides_conflict_with_history` | Partly fixed: not in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_narrow_fork_conflicts_with_an_open_transaction_after_a_pass` | 32 bytes in a descriptor, and for each such transaction |
-| After a second slow link, a handover takes 19 s | Partly fixed: not if the same node was demoted in the last 30 s | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `only_slow_link_displaces_a_recovered_node_at_once_unless_it_has_just_had_its_turn` | Not measured |
-| `former_member_undoes_reset_after_restart` | Partly fixed: not if the offset is deleted, missing in the backup, set by aiokafka or committed since | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | A confirmed read for such a commit, and 13 bytes for a mark |
-| `open_transaction_commits_after_recovery` | Partly fixed: by reading, not for one that an unfinished split moves to a recovered shard | [open-transaction-commits-after-recovery](restores/open-transaction-commits-after-recovery.md) | `test_transaction_with_a_recovered_participant_can_only_be_aborted` | A recovery needs a leader in each intact shard |
-| `restore_counts_recovering_node` | Partly fixed: not for a backup that release 0.4 has made | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | `replica_that_is_catching_up_does_not_count_towards_a_majority` | Such a backup needs `--accept-data-loss`, and release 0.4 cannot read its manifest |
-| `manifest_keeps_dropped_partitions` | Partly fixed: not for a manifest of which a fork has inherited a part | [manifest-keeps-dropped-partitions](security/manifest-keeps-dropped-partitions.md) | `a_dropped_partition_leaves_the_objects_of_a_pinned_manifest` | The pinned history of a dropped topic is copied |
-| `aiokafka_commits_without_expired_batch` | Partly fixed: not if a cut-off leader keeps its term, nor for a first batch after an abort if the coordinator was unavailable too | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_does_not_commit_without_an_expired_batch` | Reads before each commit; an election fails a transaction that takes over 20 s |
-| `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit; an election fails a transaction of several partitions |
-| `kafkajs_second_send_hides_omitted_batch` | Partly fixed: not for the producer's first batch in that partition, an archived producer, or a move away and back | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_second_send_hides_no_omitted_batch` | After a move, the next transaction of several partitions fails |
-| `split_batch_fails_commit_with_api_version` | Partly fixed: only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch` | None |
-| `pinned_api_version_fails_after_abort` | Partly fixed: a regression since 0.4; only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch` | None |
+| `repeated_promotion_leaves_split_transaction` | Open | [completion-exceeds-record-limits](promotion/completion-exceeds-record-limits.md) | None |  |
+| `pass_invents_promotion_conflict` | Open | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | None |  |
+| In a general overload, healthy nodes count as slow, and their leaders step down | Open | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | None |  |
+| `slow_follower_and_burst` | Open | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | None |  |
+| `former_member_after_faults` | Open | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | None |  |
+| `commit_relabels_truncated_offset` | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | None |  |
+| `old_node_acknowledges_forwarded_append` | Open | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | None |  |
+| `aiokafka_refused_after_idle_abort` | Open | [aiokafka-commits-without-batch-of-cut-off-leader](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md) | None |  |
 | kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Open: the only known fix ends the producer at each abort | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
+| kafkajs commits without records of an unkeyed send after a lost request | Open | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_lost_request_of_a_send_without_keys_loses_no_record` |  |
+| `kafkajs_keyed_retry_after_added_partitions` | Open | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | None |  |
+| `kafkajs_metadata_from_connect_hides_batch` | Open | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | None |  |
+| `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | None |  |
+| `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`, `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` | 16 bytes for each descriptor |
+| `latest_group_rereads_recreated_topic` | Partly fixed: a regression since 0.4; one repeated read after a crash or a join is proven unfixable | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `only_a_group_that_commits_gets_the_first_offset_again_after_its_members_change` | A confirmed read for each LeaveGroup |
+| A stalled listener refused a connection that followed a name's reuse | Partly fixed: not after a stall of 1 s | [stalled-listener-refuses-new-connection](late-requests/stalled-listener-refuses-new-connection.md) | `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause` | One system call for each connection after a stall |
+| `cutover_hides_records_of_old_retention` | Partly fixed: the copy still deletes, and the cut-over misses that with `retention.bytes` or old timestamps | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention` | Such a cut-over needs `--accept-deleted-records` |
+| `link_needs_source_controller` | Partly fixed: a regression since 0.4; not for holes of compaction, a 0.4 source, or a process that has never read the configs | [link-needs-source-controller](links/link-needs-source-controller.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | None |
+| `linked_fork_lacks_keys_after_policy_change` | Partly fixed: not through a cluster of release 0.4, or for holes copied before protocol version 7 | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused` | A description of the topic for each fetch with holes |
+| `narrow_fork_refused_after_trim` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
+| `pass_invents_conflict_with_history` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
+| `content_diff_ignores_cut_transaction` | Partly fixed: by reading, not for records below a fork's history limit, or that a continuous or edited parent has deleted | [content-diff-ignores-cut-transaction](reads/content-diff-ignores-cut-transaction.md) | `test_compares_a_transaction_that_the_fork_point_cuts` | The diff reads the transaction's offsets, and is refused if they are deleted |
+| Queries refused `AS MATERIALIZED`, and the name of a subquery's expression | Partly fixed: not for an expression that prints with other tokens, or a name that the subquery has too | [query-refuses-valid-sqlite](reads/query-refuses-valid-sqlite.md) | [`queries.sql`](../../crates/query/tests/queries.sql) | None |
+| A replay node reported erased cache entries as corrupt | Partly fixed: by reading, not after a crash inside an erasure, or for a read that overlaps one | [erased-entries-look-corrupt](replay-nodes/erased-entries-look-corrupt.md) | `erased_entries_are_not_recovered_after_a_restart` | One write of each affected table |
+| After a second slow link, a handover takes 19 s | Partly fixed: not if the same node was demoted in the last 30 s | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `only_slow_link_displaces_a_recovered_node_at_once_unless_it_has_just_had_its_turn` | Not measured |
+| `aiokafka_assignment_never_commits_after_reset` | Partly fixed: a regression since 0.4; not in a group that may have had members, which is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_aiokafka_with_its_own_assignment_replaces_a_reset_on_a_new_connection`, `aiokafka_with_its_own_assignment_replaces_a_reset_after_the_members_have_exited` | 8 KiB in each shard |
+| `former_member_undoes_reset_after_restart` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | A confirmed read for such a commit, and 13 bytes for a mark |
+| A consumer with its own assignment skips records after a restore | Partly fixed: not for clients without leader epochs, forks, a second restore of one backup, or a topic that the backup lacks | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery` | After a restore or a recovery, one small entry for each election |
+| `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit |
+| `kafkajs_second_send_hides_omitted_batch` | Partly fixed: not if the client has Metadata from before InitProducerId | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_second_send_hides_no_omitted_batch` | A whole transaction is refused after its coordinator's move, or a retry at a new leader |
+| kafkajs committed without an addition that was lost with its coordinator | Partly fixed: a narrower race remains by reasoning | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_addition_that_is_lost_with_its_coordinator_hides_no_batch` | A move of the coordinator fails the transaction |
+| An election failed a whole kafkajs transaction | Partly fixed: not if the client reads Metadata in it, or its coordinator moves; the proof for a crashed leader is unchecked | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_handover_after_the_last_send_fails_no_commit`, `test_retry_at_a_new_leader_fails_no_commit` | After a move, each commit of several partitions calls all nodes |
+| `split_batch_fails_commit_with_api_version` | Partly fixed: with its own `client_id`, not for a fork or a batch above 16 MiB | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch`, `test_other_records_do_not_replace_an_oversized_batch` | None |
+| `pinned_api_version_fails_after_abort` | Partly fixed: a regression since 0.4; only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch`, `test_unrecognized_kafka_python_reconnects_after_an_abort` | None |
 | `child_of_rerun_skips_input` | Fixed | [child-of-rerun-skips-input](branches/child-of-rerun-skips-input.md) | `test_rerun_reads_each_partition_without_an_offset_from_its_start` | None |
 | `offset_metadata_stops_branch_points` | Fixed | [metadata-stops-branch-points](branches/metadata-stops-branch-points.md) | `test_large_metadata_of_one_group_stops_no_branch_point` | Above 1 MiB of metadata, the largest groups cannot be copied from a point |
 | `pass_ignores_answered_config_change` | Fixed | [pass-ignores-answered-config-change](compaction/pass-ignores-answered-config-change.md) | [`test_config_changes.py`](../../tests/compaction/test_config_changes.py) | Such a change needs the topic's shards |
 | `replay_outage_expires_used_branch` | Fixed | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | `no_fork_expires_while_no_replay_node_serves` | No fork expires while all replay nodes are down |
+| `fork_by_old_time_refused_without_upgrade_step` | Fixed: the changelog has the step | [fork-by-time-among-removed-records](forks/fork-by-time-among-removed-records.md) | None | None |
 | `fork_by_time_passes_marker_at_start` | Fixed | [fork-by-time-passes-marker](forks/fork-by-time-passes-marker.md) | `test_fork_at_a_time_before_a_retained_marker_is_refused`, `test_fork_of_a_fork_at_a_time_among_deleted_records_is_refused` | One lookup |
 | `fork_loses_partitioner_with_topic` | Fixed | [fork-loses-partitioner-with-topic](forks/fork-loses-partitioner-with-topic.md) | `test_keyed_retry_in_a_fork_outlives_the_partitioner_of_its_topic` | Two more commits; new appends must name a partitioner |
 | `insertion_at_start_of_compacted_topic_never_ends` | Fixed | [insertion-into-empty-compacted-fork](forks/insertion-into-empty-compacted-fork.md) | `test_fork_at_the_start_of_a_compacted_partition_takes_an_insertion` | None |
 | A wide rerun could exceed the limit of copied offsets | Fixed | [trim-passes-rerun-input](forks/trim-passes-rerun-input.md) | `unread_inputs_can_exceed_the_limit_of_copied_offsets` | A larger command |
 | An agent's members kept each other in the unresolved scope | Fixed | [agent-members-stay-unresolved](groups/agent-members-stay-unresolved.md) | `members_of_an_agent_leave_the_unresolved_scope_once_their_name_exists` | None |
 | `former_member_cannot_commit_after_election` | Fixed | [former-member-cannot-commit-after-election](groups/former-member-cannot-commit-after-election.md) | `former_member_with_its_own_assignment_commits_after_a_failover` | The rule for former members applies only to aiokafka |
+| kafkajs read a partition of a recreated topic twice | Fixed | [kafkajs-rereads-after-its-own-rejoin](groups/kafkajs-rereads-after-its-own-rejoin.md) | `sole_member_commits_with_the_generation_before_its_rejoins`, `test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets` | The coordinator accepts some commits that Kafka refuses |
+| `offset_monitor_ends_recreated_start` | Fixed | [monitor-ends-first-offset](groups/monitor-ends-first-offset.md) | `offset_fetch_of_a_monitor_does_not_end_the_first_offset` | A member that fetches its offsets on another connection can read the topic once more |
 | `replaced_member_fences_successor` | Fixed | [replaced-member-fences-successor](groups/replaced-member-fences-successor.md) | `replaced_static_member_is_fenced_after_a_failover` | A static member's ID is 41 bytes longer |
+| `consume_json_prints_text_as_base64` | Fixed | [cli-prints-text-as-base64](interfaces/cli-prints-text-as-base64.md) | `test_json_has_all_text_as_strings` | None |
 | `consume_commits_unprinted_records` | Fixed | [consume-commits-unprinted-records](interfaces/consume-commits-unprinted-records.md) | `test_signal_commits_no_unprinted_record` | None |
 | `consume_ignores_pending_offsets`, `consume_accepts_offset_above_end`, `consume_misses_added_partition`, `relative_time_uses_client_clock` | Fixed | [consume-starts-at-wrong-offsets](interfaces/consume-starts-at-wrong-offsets.md) | [`test_consume_positions.py`](../../tests/operations/test_consume_positions.py) | A status request for a relative time |
 | `reset_to_end_splits_transaction` | Fixed | [end-splits-transaction](interfaces/end-splits-transaction.md) | `test_reset_to_the_end_keeps_the_whole_transaction` | None |
+| `group_consume_hides_deleted_backlog` | Fixed | [group-consume-misjudges-skips](interfaces/group-consume-misjudges-skips.md) | `test_group_reports_once_that_all_its_unread_records_are_deleted` | None |
+| `consume --group` exited with 1 after a recreation | Fixed | [group-consume-misjudges-skips](interfaces/group-consume-misjudges-skips.md) | `test_group_fails_after_a_recreation_only_if_it_misses_records_of_the_new_topic` | One description for each such error |
 | `group_consume_ignores_timeout_in_transaction` | Fixed | [group-until-end-waits-for-transaction](interfaces/group-until-end-waits-for-transaction.md) | `test_until_end_times_out_while_a_transaction_has_offsets` | A transaction that outlasts `--timeout` fails the command |
 | `idempotency_key_accepts_other_body` | Fixed | [idempotency-key-accepts-other-body](interfaces/idempotency-key-accepts-other-body.md) | `test_key_cannot_serve_one_partition_and_several`, `test_refused_one_of_two_overlapping_bodies_appends_nothing` | One more round of commits for an append that spans shards |
 | `keyed_retry_refused_after_growth` | Fixed | [retry-refused-before-lookup](interfaces/retry-refused-before-lookup.md) | [`test_append_retries.py`](../../tests/http_api/test_append_retries.py) | A topic's first partitioner counts as a change |
 | `failover_uses_offset_of_dropped_group` | Fixed | [absent-offsets](links/absent-offsets.md) | `test_failover_uses_no_offset_from_before_a_group_restarted`, `test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped` | A failover needs `--keep-offsets` for such a group |
 | `added_topic_lacks_output_of_copied_offset` | Fixed | [added-topic-lacks-output](links/added-topic-lacks-output.md) | `test_failover_refuses_offsets_whose_outputs_an_added_topic_can_lack` | Such a failover needs `--keep-offsets` |
+| `branch_skips_input_of_added_topic` | Fixed | [branch-skips-input-of-added-topic](links/branch-skips-input-of-added-topic.md) | `test_branch_skips_no_input_whose_output_an_added_topic_lacks` | Such a branch is refused |
+| `compacted_link_misses_truncation` | Fixed | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted` | A recovery that has lost nothing, or a split of a 0.4 source, can stop a partition |
 | `link_misses_recovery_at_source_start` | Fixed | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `reports_the_absence_of_the_last_record_if_the_source_starts_at_the_end_of_the_copy` | A recovery that has lost nothing can stop a partition |
 | `cutover_skips_input_of_reset_group` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | More cut-overs need `--keep-offsets` |
 | `cutover_accepts_trimmed_group_offset` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | An abandoned group needs `--keep-offsets` |
 | No status showed that a link copied no group offsets | Fixed | [failing-offset-rounds-only-logged](links/failing-offset-rounds-only-logged.md) | `test_status_shows_why_group_offsets_are_not_copied` | One entry for each round |
+| `link status` of release 0.4 could not decode an error of the group offsets | Fixed | [failing-offset-rounds-only-logged](links/failing-offset-rounds-only-logged.md) | `test_command_of_release_0_4_shows_a_status_with_an_offsets_error` | None |
 | `branch_starts_at_link_placeholder` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset` | The group is listed without offsets |
 | `failover_skips_copied_records` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_failover_starts_a_group_in_each_partition_without_a_copied_offset` | A failover needs the target's group coordinators |
 | `failover_skips_topic_without_offset` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset` | Each round describes the source's active groups |
 | `failover_uses_trial_offset` | Fixed | [failover-uses-trial-offset](links/failover-uses-trial-offset.md) | `test_cutover_refuses_an_offset_that_only_the_target_has` | A group that runs on the copy needs `--keep-offsets` |
+| `large_group_offsets_never_copied` | Fixed | [large-offsets-never-copied](links/large-offsets-never-copied.md) | `large_offsets_are_sent_in_several_requests_of_whole_groups`, `test_group_above_64_mib_is_copied` | One group is limited to 256 MiB |
 | `link_follows_restored_source_silently` | Fixed | [restored-source-changes-cluster-id](links/restored-source-changes-cluster-id.md) | `test_link_stops_after_its_source_is_restored_or_replaced` | A drill has its original's Kafka cluster ID |
 | A resumed link accepted later losses | Fixed | [resume-accepts-later-losses](links/resume-accepts-later-losses.md) | `test_resume_accepts_no_later_loss` | A copy with holes can stop again while it catches up |
-| `link_stalls_behind_unavailable_partition` | Fixed | [unavailable-shard-stalls-link](links/unavailable-shard-stalls-link.md) | `test_unavailable_shard_of_the_source_stops_only_its_own_partitions` | A hole that a 0.4 source serves meanwhile counts as compacted |
+| `link_stalls_behind_unavailable_partition` | Fixed | [unavailable-shard-stalls-link](links/unavailable-shard-stalls-link.md) | `test_unavailable_shard_of_the_source_stops_only_its_own_partitions` | None |
 | `recovery_records_split_twice` | Fixed | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `recovery_from_a_map_with_an_announced_split_records_the_split_once` | One copy of the map for each recovery |
 | A replay node reported a repacked object as missing | Fixed | [repacked-object-reported-missing](object-store/repacked-object-reported-missing.md) | `a_replay_node_reads_a_chunk_that_was_repacked_after_it_was_listed` | None |
 | `restart_loop_stalls_store_move` | Fixed | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | `a_move_allows_each_restart_unless_a_node_is_down_or_has_an_outdated_copy` | `--check` passes during a move |
 | After an old move, `cluster status --check` ignored the store's other problems | Fixed | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | `a_node_with_the_url_of_a_finished_move_hides_no_lag_of_the_others` | None |
+| A split's child replaced an intact object | Fixed | [split-replaces-intact-object](object-store/split-replaces-intact-object.md) | `child_misses_no_inherited_object_before_the_map_has_its_split` | An eviction can be one pass later |
+| `status_hides_unreadable_records` | Fixed | [status-hides-unreadable-records](object-store/status-hides-unreadable-records.md) | `test_status_names_the_cause_until_the_read_succeeds` | One lock for each read of the store |
 | `store_copy_reported_complete` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `a_truncated_object_counts_as_missing` | After a move, the status is `degraded` during a leader's first sweep |
 | `failing_sweep_hides_lost_object` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `failing_sweeps_are_a_problem` | None |
 | `agent_delays_production_producer` | Fixed | [agent-delays-production-producer](producers/agent-delays-production-producer.md) | `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production` | Agents get at most half of a shard's producer IDs |
 | `agent_exhausts_producer_ids_of_others` | Fixed | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `test_burst_of_an_agent_gets_all_its_ids` | A request beyond the limit waits for a later second |
 | `sarama_keeps_refused_producer_id` | Fixed | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `test_burst_of_an_agent_gets_all_its_ids` | A request beyond the limit waits for a later second |
+| `rebuilt_replica_needs_controller` | Fixed | [rebuilt-replica-needs-controller](producers/rebuilt-replica-needs-controller.md) | `test_replica_that_was_rebuilt_without_the_controller_counts_for_appends` | One more round trip in each enforcement |
 | A forced recovery repeated the producer IDs of a burst | Fixed | [recovery-repeats-producer-id](producers/recovery-repeats-producer-id.md) | [`test_recovered_producer_ids.py`](../../tests/operations/test_recovered_producer_ids.py) | A shard starts at most 1,152 producers a second |
+| A promotion took records above its limits to finish a transaction | Fixed | [completion-exceeds-record-limits](promotion/completion-exceeds-record-limits.md) | `earlier_request_takes_no_record_to_finish_a_transaction` | Fewer requests finish a partly promoted transaction |
 | `concurrent_promotions_split_transaction` | Fixed | [concurrent-promotions-split-transaction](promotion/concurrent-promotions-split-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
+| `trimmed_transaction_hides_conflict`, `parent_history_hides_conflict` | Fixed | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_continuous_fork_has_not_seen_records_behind_a_deleted_open_transaction`, `test_continuous_fork_has_not_seen_records_behind_a_transaction_before_its_parents_history`, [`test_unknown_transactions.py`](../../tests/forks/test_unknown_transactions.py) | A promotion is refused if its open transactions are unknown |
+| `pass_hides_conflict_with_history` | Fixed | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_narrow_fork_conflicts_with_an_open_transaction_after_a_pass`, [`test_unknown_transactions.py`](../../tests/forks/test_unknown_transactions.py) | A promotion is refused if its open transactions are unknown |
 | `pass_blocks_promotion_with_history`, `dropped_ancestor_blocks_promotion` | Fixed | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
 | `dry_run_keeps_aborted_conflict` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_conflict_of_a_dry_run_ends_with_its_abort` | The cut range is read twice |
 | `pass_turns_seen_record_into_conflict` | Fixed | [false-conflicts-beside-transactions](promotion/false-conflicts-beside-transactions.md) | `test_inherited_record_behind_a_cut_is_no_conflict_after_a_pass` | The cut range is read twice |
@@ -798,12 +858,18 @@ The audit, also model-written, read the manual, the tests and the code.
 | `promotion_overwrites_without_split_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `resumed_promotion_overwrites_nothing_for_the_transaction_of_an_earlier_one` | One more query of the catalog for each promotion |
 | `retried_promotion_splits_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
 | `resumed_promotion_stays_split_after_append` | Fixed | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | `repetition_finishes_a_transaction_although_the_fork_has_later_records` | One more query of the catalog for each promotion |
+| `python_branch_exit_abandons_fork_handle` | Fixed | [python-drop-selects-wrong-queues](python/python-drop-selects-wrong-queues.md) | `test_end_of_a_branch_leaves_no_record_in_the_queues_of_its_owner` | None |
+| A refused `drop()` of a topic failed its queued records | Fixed | [python-drop-selects-wrong-queues](python/python-drop-selects-wrong-queues.md) | `test_refused_drop_of_a_topic_keeps_its_queued_records` | None |
+| `python_exit_in_block_hides_lost_record` | Fixed | [python-exception-in-block-hides-failure](python/python-exception-in-block-hides-failure.md) | `test_exception_in_a_block_defers_only_the_failures_that_were_not_received` | The exit status is 120 |
 | `python_recursive_drop_fails_exit` | Fixed | [python-recursive-drop-fails-exit](python/python-recursive-drop-fails-exit.md) | `test_recursive_drop_discards_the_records_of_descendants` | Two requests for each log with queued records |
 | A refused `Fork.drop()` hid the records that it had discarded | Fixed | [python-refused-drop-hides-records](python/python-refused-drop-hides-records.md) | `test_refused_drop_keeps_the_failures_of_its_fork` | None |
 | `python_replay_hides_recreation` | Fixed | [python-replay-hides-recreation](python/python-replay-hides-recreation.md) | `test_replay_does_not_end_at_the_end_of_a_recreated_topic` | One request |
 | `python_append_ignores_proxy_error` | Fixed | [python-takes-proxy-error-for-success](python/python-takes-proxy-error-for-success.md) | `test_response_of_a_proxy_is_no_success` | None |
-| `pool_terminate_hangs_after_append` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_terminates_a_worker_that_holds_the_interpreter_lock` | A terminated pool's worker loses its queued records again |
-| `pool_worker_dies_with_its_forked_child` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | None: the handler is gone | A terminated pool's worker loses its queued records again |
+| `pool_loses_records_after_thread_append` | Fixed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` | In a daemonic process, a round trip for each record outside a `with` block |
+| `pool_terminate_hangs_after_append` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_terminates_a_worker_that_holds_the_interpreter_lock` | None |
+| `pool_worker_dies_with_its_forked_child` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | None: the handler is gone | None |
+| `daemonic_callback_append_recurses` | Fixed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_the_records_of_callbacks` | None |
+| `bounded_stream_misses_compacted_key` | Fixed | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | One more empty read |
 | `diff_after_promotion_invents_records` | Fixed | [diff-after-promotion-invents-records](reads/diff-after-promotion-invents-records.md) | `test_continuous_fork_equals_its_busy_parent_after_a_promotion` | 8 bytes in each prefix |
 | `query_join_of_subqueries_times_out` | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `joins_on_moved_expressions_have_an_index` | A join can copy its rows |
 | Subqueries with `NATURAL` or `json_type` exceeded the memory limit | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `natural_join_of_named_aggregates_is_split`, `subquery_with_json_type_keeps_no_valid_document` | None |
@@ -814,31 +880,41 @@ The audit, also model-written, read the manual, the tests and the code.
 | `linked_search_misses_key` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_from_before_the_source_grew` | Such a search reads all partitions |
 | `search_ignores_partitioner_config` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_that_another_has_placed` | Such a search reads all partitions |
 | `replay_node_shows_reopened_split_empty` | Fixed | [reopened-split-looks-empty](replay-nodes/reopened-split-looks-empty.md) | `a_shard_that_awaits_its_import_refuses_a_sync` | Not measured |
-| `slow_follower_stops_commits` | Fixed | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `one_slow_follower_delays_no_commit_after_the_round_trip_has_risen` | A failover on saturated links again waits for a lagging follower |
+| `slow_follower_stops_commits` | Fixed | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `one_slow_follower_delays_no_commit_after_the_round_trip_has_risen` | A failover waits for such a follower |
 | `slow_inbound_link_keeps_leadership` | Fixed | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `node_whose_inbound_link_is_too_slow_stops_leading` | Responses are sent twice while a window is full |
 | A flush counted twice, and production was refused | Fixed | [flush-counted-twice](resources/flush-counted-twice.md) | `stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows` | A sum for each segment |
+| One message of many entries took a follower's reserve | Fixed | [message-passes-disk-credit](resources/message-passes-disk-credit.md) | `follower_that_an_outage_of_the_store_has_filled_evicts_after_it` | Not measured |
 | `first_size_limit_refused` | Fixed | [pins-block-production](resources/pins-block-production.md) | `lower_retention_is_accepted_although_it_fits_only_without_a_fork` | None |
-| `refusals_name_hidden_forks` | Fixed | [pins-block-production](resources/pins-block-production.md) | `only_the_status_names_the_fork_that_fills_the_disk` | A refusal names no fork, also for an administrator |
+| `refusals_name_hidden_forks` | Fixed | [pins-block-production](resources/pins-block-production.md) | `error_names_no_fork_that_its_principal_cannot_see` | An append's refusal names forks only to a principal that can see all |
 | `fork_ignores_empty_topic_retention` | Fixed | [pins-block-production](resources/pins-block-production.md) | `fork_leaves_space_for_the_retention_of_partitions_without_records` | An empty topic's `retention.bytes` takes the forks' headroom |
 | `split_stops_continuous_forks` | Fixed | [split-stops-continuous-forks](resources/split-stops-continuous-forks.md) | `copies_of_a_split_stop_no_continuous_fork` | New forks are still refused during the copies |
 | A compaction's pending base stopped continuous forks | Fixed | [split-stops-continuous-forks](resources/split-stops-continuous-forks.md) | `a_pending_base_stops_no_continuous_fork` | Not measured |
+| `wide_pollers_slow_consumers` | Fixed | [wide-pollers-slow-consumers](resources/wide-pollers-slow-consumers.md) | `test_consumer_with_records_takes_no_turns_with_idle_fetches` | Sessions can take 30% of the memory limit instead of 25% |
 | `former_member_cannot_commit` | Fixed | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `member_that_has_left_commits_after_a_change_of_other_offsets` | None |
 | `drill_of_older_backup_exits` | Fixed | [drill-takes-sibling-for-successor](restores/drill-takes-sibling-for-successor.md) | `test_drill_of_a_backup_from_before_a_restore_runs_beside_its_original` | A node with only outdated addresses can miss a later restore |
+| `frozen_parent_blocks_recovery`, `status_hides_frozen_parent` | Fixed | [frozen-parent-blocks-recovery](restores/frozen-parent-blocks-recovery.md) | `status_and_recovery_handle_a_frozen_parent_whose_child_has_lost_its_majority` | One request in the status for each such split |
 | `drill_on_bucket_copy_stops_original_node` | Fixed | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `test_move_to_the_prefix_of_a_drill_stops_no_node` | None |
 | `cancelled_move_hides_successor` | Fixed | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `a_cancelled_move_does_not_hide_a_successor` | None |
+| `open_transaction_commits_after_recovery` | Fixed | [open-transaction-commits-after-recovery](restores/open-transaction-commits-after-recovery.md) | `test_transaction_with_a_recovered_participant_can_only_be_aborted`, `open_transaction_that_a_split_has_moved_cannot_commit_after_a_forced_recovery`, `open_transaction_of_a_forced_recovery_cannot_commit_after_a_split` | A recovery needs a leader in each intact shard |
 | `recovery_freezes_split_parent` | Fixed | [recovery-freezes-split-parent](restores/recovery-freezes-split-parent.md) | `one_recovery_finishes_a_split_whose_child_has_no_surviving_replica_yet` | Not measured |
+| `restore_counts_recovering_node` | Fixed | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | `replica_that_is_catching_up_does_not_count_towards_a_majority`, `test_plan_without_a_node_reads_the_archives_of_release_0_4` | Such a backup needs `--accept-data-loss`, and release 0.4 cannot read its manifest. `--without-nodes` reads the archives of release 0.4 |
 | `anonymous_fork_ignores_owner_grant` | Fixed | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | A reader without the grant scans the fork's prefix table |
 | `anonymous_branch_follows_secured_topic` | Fixed | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | Such a branch needs a new credential |
+| `drained_node_keeps_dropped_records` | Fixed | [drained-node-keeps-dropped-records](security/drained-node-keeps-dropped-records.md) | `drained_node_resumes_its_erasure_after_a_power_loss` | A host without replicas erases its WAL once after each start |
+| `manifest_keeps_dropped_partitions` | Fixed | [manifest-keeps-dropped-partitions](security/manifest-keeps-dropped-partitions.md) | `a_dropped_partition_leaves_the_objects_of_a_pinned_manifest`, `a_dropped_topic_keeps_only_the_pinned_chunks_of_a_manifest` | The pinned history of a dropped topic is copied |
 | `recovery_keeps_branch_connection` | Fixed | [recovery-keeps-branch-connection](security/recovery-keeps-branch-connection.md) | `test_recovery_closes_the_connections_of_a_branch` | None |
 | `security_files_lost_after_power_loss` | Fixed | [security-init-syncs-no-directory](security/security-init-syncs-no-directory.md) | [`test_durable_files.py`](../../tests/security/test_durable_files.py) | A few syncs |
+| The simulator's check of leases ignored the bound on a silent node | Fixed | [checker-ignores-silence-bound](testing/checker-ignores-silence-bound.md) | None: seeds 1300665 and 1300756 | None |
 | The simulator's workload left a topic behind | Fixed | [workload-leaves-a-topic](testing/workload-leaves-a-topic.md) | None: seed 714192 | None |
+| A service's transaction listings exceeded the memory limit | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `test_concurrent_listings_stay_within_the_memory_limit` | They run one at a time |
+| `aiokafka_commits_without_batch_of_cut_off_leader` | Fixed | [aiokafka-commits-without-batch-of-cut-off-leader](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md) | `test_old_transaction_commits_unless_its_client_was_told_of_no_leader` | Any node's failure fails a transaction that is older than `request_timeout_ms` |
+| `aiokafka_commits_without_expired_batch` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_does_not_commit_without_an_expired_batch`, `test_aiokafka_does_not_commit_without_a_first_batch_that_precedes_its_transaction` | Reads before each commit |
 | `aiokafka_consumer_stalls_beside_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `aiokafka_sends_to_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `corrupt_batch_is_missing_from_commit` | Fixed | [commit-lacks-corrupt-batch](transactions/commit-lacks-corrupt-batch.md) | `test_batch_that_is_damaged_in_transit_is_repeated` | A batch that is always corrupt is retried |
 | After an abort, a reconnection made kafkajs commit keyed records twice | Fixed | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a reconnection fails a transaction in a topic with several partitions |
 | `kafkajs_stops_after_abort_and_lost_response` | Fixed | [kafkajs-stops-after-lost-response](transactions/kafkajs-stops-after-lost-response.md) | `test_lost_response_after_an_abort_fails_no_transaction` | None |
 | `recovery_repeats_transaction_epoch` | Fixed | [recovery-repeats-epoch](transactions/recovery-repeats-epoch.md) | `first_epoch_after_a_forced_recovery_takes_a_new_producer_id` | Not measured |
-| One message of many entries took a follower's reserve | Fixed | [message-passes-disk-credit](resources/message-passes-disk-credit.md) | `follower_that_an_outage_of_the_store_has_filled_evicts_after_it` | Not measured |
 
 ### Other reports
 
@@ -846,16 +922,16 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | --- | --- | --- | --- |
 | `consume --from end` started inside an open transaction | Fixed | [end-splits-transaction](interfaces/end-splits-transaction.md) | `test_consume_prints_the_whole_transaction` | None |
 | The console showed 12 wrong or stale states | Fixed | [console-misreports](interfaces/console-misreports.md) | [`test_console.py`](../../tests/http_api/test_console.py), `test_tails_count_before_they_are_sealed` | Each measurement of the disk visits the written logs |
-| Diffs and descriptions of forks count offsets as records | Partly fixed: the JSON fields keep their names and unit | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | `test_report_counts_only_offsets_with_records` | The texts of `fork diff` and `fork describe` change |
+| Diffs and descriptions of forks count offsets as records | Fixed: the fields were renamed | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | `test_counts_of_offsets_are_not_named_as_records` | Programs must read the new fields |
 | A flood of large batches passed the memory limit | Fixed | [unflushed-large-entries](resources/unflushed-large-entries.md) | `test_flood_of_large_batches` | A large append waits for a flush earlier |
 | A producer that sends nothing stays on a paused replay node | Open: its attempted fix failed | [full-producer-stays-on-paused-node](replay-nodes/full-producer-stays-on-paused-node.md) | `test_waiting_producer_leaves_a_paused_replay_node` |  |
 | A test's seventh node used another worker's ports | Fixed | [seven-nodes-share-ports](testing/seven-nodes-share-ports.md) | `test_paused_link_stops_after_a_forced_recovery_of_its_source` | None |
 | In simulator seeds 910095, 700022 and 713466, a move did not end within 120 s | Fixed | [short-lived-topics-move-replicas](membership/short-lived-topics-move-replicas.md), [small-segments-wait-for-syncs](membership/small-segments-wait-for-syncs.md) | `short_lived_topics_move_no_replica`, `small_segments_are_copied_and_deleted_concurrently_on_slow_disks` | A new topic can be balanced up to `load_window_ms` later; more concurrent syncs |
-| Agents that reuse names through shared admin clients are refused | Open | [active-admin-refused-after-reuse](reused-names/active-admin-refused-after-reuse.md) | [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
+| Agents that reuse names through shared admin clients are refused | Proven unfixable | [active-admin-refused-after-reuse](reused-names/active-admin-refused-after-reuse.md), [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
 | The manual contradicted itself, its help texts or its defaults in 43 places | Partly fixed: its entry has the state of each | [manual-contradictions](testing/manual-contradictions.md) | None | None |
 | A trim during its creation made a rerun skip input | Fixed | [trim-passes-rerun-input](forks/trim-passes-rerun-input.md) | `rerun_has_its_input_without_a_copied_offset_or_is_refused` | One offset for each partition in the command |
 | `consume --until-end` succeeded after a recreation | Fixed | [consume-ends-on-recreated-topic](interfaces/consume-ends-on-recreated-topic.md) | `test_recreation_before_the_first_fetch_fails_the_command` | None |
-| A terminated pool's worker loses its queued records | Open: two attempts failed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` |  |
+| A terminated pool's worker loses its queued records | Fixed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` | In a daemonic process, a round trip for each record outside a `with` block |
 | Python exited with 0 if only the standard library had read a lost record's error | Fixed | [python-forwarded-error-hides-failure](python/python-forwarded-error-hides-failure.md) | `test_unseen_failure_sets_the_exit_status` | An error that asyncio only returns gives the status 120 |
 | A read of a chunk from a peer had 5 s | Partly fixed: not behind many short responses | [chunk-read-times-out-on-slow-link](replication/chunk-read-times-out-on-slow-link.md) | `a_chunk_may_outlast_the_call_timeout` | None |
 | A pause was reported as stalled I/O | Fixed | [pause-counts-as-stalled-io](replication/pause-counts-as-stalled-io.md) | `only_a_slow_operation_is_a_stall` | None |
@@ -867,13 +943,13 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | --- | --- | --- | --- |
 | kafkajs stores a retry twice if sends overlap or span partitions | Proven unfixable | [kafkajs-resequenced-retry](producers/kafkajs-resequenced-retry.md) | [`kafkajs_stores_retry_twice`](../../tests/known_bugs/kafkajs_stores_retry_twice.py) |  |
 | So does one awaited record without a key or partition | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [`kafkajs_unkeyed_retry_stored_twice`](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
-| A delayed deletion of a group erases a later commit | Partly fixed: for Java; a tester found that the proof for the rest shows only a trade-off | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_deletion_by_java_is_refused_once_after_a_later_commit`, [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py) | One more attempt of Java's deletion |
-| A delayed pipelined request counts as recent | Partly fixed: for the appends of idempotent producers other than kafkajs and sarama 1.22 | [pipelined-append-reaches-newer-log](late-requests/pipelined-append-reaches-newer-log.md), [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_only_the_retry_of_a_refused_batch_reaches_the_newer_log`, `test_request_after_a_response_counts_as_recent` | One retriable error on each older connection after a reuse |
+| A delayed deletion of a group erases a later commit | Partly fixed: for Java; proven unfixable for clients that do not repeat the request | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_deletion_by_java_is_refused_once_after_a_later_commit`, [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py) | One more attempt of Java's deletion |
+| A delayed pipelined request counts as recent | Partly fixed: for the appends of idempotent producers other than kafkajs and sarama 1.22, and all of librdkafka, Java and aiokafka that ask for a response | [pipelined-append-reaches-newer-log](late-requests/pipelined-append-reaches-newer-log.md), [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_only_the_retry_of_a_refused_batch_reaches_the_newer_log`, `test_batch_without_a_producer_id_needs_a_connection_newer_than_the_log`, `test_request_after_a_response_counts_as_recent` | One retriable error on each older connection after a reuse; without idempotence, that connection ends |
 | A node votes on a rolled-back block snapshot | Proven unfixable | [disk-rollback](restores/disk-rollback.md) | [`disk_rollback_loses_records`](../../tests/known_bugs/disk_rollback_loses_records.py) |  |
 | A snapshot from before the cluster grew leads alone | Proven unfixable | [restored-first-node-leads-alone](restores/restored-first-node-leads-alone.md) | [`restored_first_node_leads_alone`](../../tests/known_bugs/restored_first_node_leads_alone.py) |  |
 | Snapshots of all nodes repeat IDs, and suspend the original's uploads | Proven unfixable | [restore-reuses-log-ids](restores/restore-reuses-log-ids.md) | [`volume_restore_reuses_ids`](../../tests/known_bugs/volume_restore_reuses_ids.py), [`snapshot_suspends_original`](../../tests/known_bugs/snapshot_suspends_original.py) |  |
-| Old nodes acknowledge records after a restore | Partly fixed: open for a paused node, and proven unfixable without the store | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix` | `claim-objects` takes 10 s, and in a drill stops the original |
-| aiokafka commits its old position after a restore or an eviction | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | An evicted member gets its uncommitted records again |
+| Old nodes acknowledge records after a restore | Partly fixed: proven unfixable for a node that cannot read the store; the proof for a slow store is unchecked | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`, `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing` | `claim-objects` takes 10 s, and in a drill stops the original. While the store hangs, appends wait 2 s after a start or a pause |
+| aiokafka commits its old position after a restore or an eviction | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | An evicted member gets its uncommitted records again |
 | A repeated `cluster init` forms a second cluster | Proven unfixable | [second-cluster-after-erasure](membership/second-cluster-after-erasure.md) | [`init_forms_second_cluster`](../../tests/known_bugs/init_forms_second_cluster.py) |  |
 | Another cluster on a node's address serves its clients | Partly fixed: only for clients that send ApiVersions 5 | [reused-kafka-address](membership/reused-kafka-address.md) | `test_node_refuses_a_client_of_another_default_cluster`, [`reused_kafka_address`](../../tests/known_bugs/reused_kafka_address.py) | A new cluster has its own Kafka cluster ID |
 | With `name.reuse`, an old consumer skips records | Proven unfixable | [reused-name-skips-records](reused-names/reused-name-skips-records.md) | [`test_reused_names.py`](../../tests/consistency/test_reused_names.py) |  |
@@ -889,15 +965,15 @@ The audit, also model-written, read the manual, the tests and the code.
 | A bounded read misses a key that a pass has replaced | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | `test_readers_fail_after_compaction_has_passed_their_end` | The read fails if a pass goes beyond its end |
 | A delayed batch is stored after its successor | Fixed | [delayed-batch-follows-successor](producers/delayed-batch-follows-successor.md) | `skipped_sequence_is_accepted_only_in_the_session_that_skipped_it` | 4 bytes for each batch; the delayed batch is refused |
 | A delayed promotion takes later records | Fixed | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | `test_delayed_promotion_takes_no_later_record` | An idle connection can need a second request |
-| A list of groups omits those of a coordinator that moves | Proven unfixable | [incomplete-group-list](groups/incomplete-group-list.md) | [`group_list_retries_one_node`](../../tests/known_bugs/group_list_retries_one_node.py) |  |
+| A list of groups omits those of a coordinator that moves | Open: a tester refuted its proof, since one fixed node could list all groups | [incomplete-group-list](groups/incomplete-group-list.md) | [`group_list_retries_one_node`](../../tests/known_bugs/group_list_retries_one_node.py) |  |
 | One late timestamp ends a fork by time early | Proven unfixable | [fork-by-time-outlier](forks/fork-by-time-outlier.md) | [`fork_by_time_truncated_by_outlier`](../../tests/known_bugs/fork_by_time_truncated_by_outlier.py) |  |
 | A pause that no clock shows outlasts leases | Proven unfixable | [hidden-pause](reads/hidden-pause.md) | [`frozen_node_serves_stale_reads`](../../tests/known_bugs/frozen_node_serves_stale_reads.py) |  |
 | With two live nodes, a drifting clock shifts relative times | Fixed | [two-clocks-shift-relative-times](reads/two-clocks-shift-relative-times.md) | `two_clocks_that_drift_apart_give_no_time_until_they_agree` | Beyond 2 s of drift, HTTP appends without timestamps fail |
 | librdkafka's new records fail beside a resent one | Proven unfixable | [new-records-fail-with-resent-one](producers/new-records-fail-with-resent-one.md) | `test_new_records_do_not_fail_with_a_resent_one` |  |
 | Under a reused name, another log's position is refused | Proven unfixable | [new-name-counts-as-reused](reused-names/new-name-counts-as-reused.md) | `test_position_with_an_earlier_epoch_is_refused_only_under_a_reused_name` |  |
-| A fork of a linked topic has a part of a transaction | Partly fixed: not for a copy of a copy, or a branch over two links | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions` | A fork at the end is refused while the source's transactions never pause for 2 s |
+| A fork of a linked topic has a part of a transaction | Partly fixed: not through a cluster of release 0.4, or for records copied before protocol version 7 | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s. Two ListOffsets and one entry in each shard, up to every 50 ms |
 | A link from Kafka before 3.1 appends the records of a recreated topic | Fixed | [source-without-topic-ids](links/source-without-topic-ids.md) | `test_source_that_cannot_fetch_by_topic_id_is_refused` | Such a source is refused |
-| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a complete transaction; open for one whose markers are pending, and for two cases of splits | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted` | A second copy; open transactions must abort |
+| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a complete transaction; the proof for pending markers is unchecked; three cases of splits remain by reading | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`, `forced_recovery_keeps_all_or_none_of_a_decided_transaction` | A second copy; open transactions must abort |
 | kafka-python reports a stopped fork early | Proven unfixable | [stopped-fork-ends](forks/stopped-fork-ends.md) | [`stopped_fork_interrupts_kafka_python`](../../tests/known_bugs/stopped_fork_interrupts_kafka_python.py) |  |
 | An erased node that restarts again confirms an old map | Fixed | [restarted-empty-node-confirms-old-map](reads/restarted-empty-node-confirms-old-map.md) | `test_restart_does_not_confirm_an_old_map` | None |
 
@@ -916,11 +992,11 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| After a zone's loss on saturated links, shards took no append for 88 s | Partly fixed: a failover still waits for a follower that has fallen behind | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover` | About 27 probes a second to each peer |
-| Wide fetches and other work without a budget exceed the memory limit | Partly fixed: for wide fetches | [wide-fetches-exceed-memory](resources/wide-fetches-exceed-memory.md), [memory-without-budget](resources/memory-without-budget.md) | [`test_wide_fetches.py`](../../tests/isolation/test_wide_fetches.py) | Above 131,072 fetched partitions for each 256 MiB, consumers take turns |
+| After a zone's loss on saturated links, shards took no append for 88 s | Partly fixed: not if one batch takes seconds, or a follower gets under a quarter of its shard's rate | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, `failover_waits_for_no_large_batch_on_a_slow_link` | About 27 probes a second to each peer, and up to 16% of the throughput in an overload |
+| Wide fetches and other work without a budget exceed the memory limit | Partly fixed: for wide fetches, wide offset requests and unread responses | [wide-fetches-exceed-memory](resources/wide-fetches-exceed-memory.md), [offset-requests-memory](resources/offset-requests-memory.md), [unread-responses-memory](resources/unread-responses-memory.md), [memory-without-budget](resources/memory-without-budget.md) | [`test_wide_fetches.py`](../../tests/isolation/test_wide_fetches.py), `test_wide_offset_fetches_stay_within_the_memory_limit`, `test_unread_responses_of_recent_records_have_a_bound`, [`production_connections_exceed_memory`](../../tests/known_bugs/production_connections_exceed_memory.py) | Above 131,072 fetched partitions for each 256 MiB, consumers take turns, as do wide offset requests. A consumer that does not read for 2 s can lose its connection |
 | A power loss in a late WAL write makes intact disks suspect | Open | [late-write-distrusts-disk](replication/late-write-distrusts-disk.md) | [`change_times.rs`](../../crates/simulator/tests/scenarios/change_times.rs) |  |
 | A `chown` after a crash makes an intact disk suspect | Open | [chown-distrusts-disk](replication/chown-distrusts-disk.md) | [`chown_distrusts_disk`](../../tests/known_bugs/chown_distrusts_disk.py) |  |
-| Forks' pins fill the disk, and production is refused | Partly fixed: not for rising ingest, a topic without an effective size limit, or a lost node's replicas; a tester rejected the proof | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `only_the_status_names_the_fork_that_fills_the_disk` | A new topic or a higher retention can be refused |
+| Forks' pins fill the disk, and production is refused | Partly fixed: not for a lost node's replicas, or for rising ingest without an effective size limit, whose second proof is unchecked | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
 | librdkafka's `abort_transaction` blocks until the transaction's timeout | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_delayed_requests.py`](../../tests/transactions/test_delayed_requests.py) |  |
 | Its `send_offsets_to_transaction` hangs | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
 | That call fails with `_DESTROY_BROKER` | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
@@ -929,8 +1005,8 @@ The audit, also model-written, read the manual, the tests and the code.
 | Without a controller voter, kafka-python and aiokafka stall | Open | [aiokafka-needs-controller](reads/aiokafka-needs-controller.md) | [`aiokafka_needs_controller_voter`](../../tests/known_bugs/aiokafka_needs_controller_voter.py) |  |
 | Written forks of 2,000 partitions exceed a small node's limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_forks_exceed_memory`](../../tests/known_bugs/wide_forks_exceed_memory.py) |  |
 | A corrupt checkpoint stops a one-node cluster | Partly fixed: not if the node stops before it has found the damage | [one-node-loses-checkpoint](replication/one-node-loses-checkpoint.md) | `only_node_writes_its_corrupt_checkpoints_again` | The encoding holds the replication thread |
-| A follower whose reserve is taken stays full | Open: its fix was undone | [pins-block-production](resources/pins-block-production.md) | `follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage` |  |
-| With two live nodes, a clock that was ahead pauses retention | Partly fixed: each change of leader restarts the wait | [fast-clock-pauses-retention](replication/fast-clock-pauses-retention.md) | `records_that_a_fast_clock_has_dated_expire_and_never_early` | One lookup for each log and pass |
+| A follower whose reserve is taken stays full | Partly fixed: not if other programs take the released space too | [pins-block-production](resources/pins-block-production.md) | `follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage`, `follower_whose_released_space_other_programs_take_evicts_after_an_outage` | A file of 2% of the disk limit, and at most 1 GiB |
+| With two live nodes, a clock that was ahead pauses retention | Partly fixed: each change of leader restarts the wait | [fast-clock-pauses-retention](replication/fast-clock-pauses-retention.md) | `records_that_a_fast_clock_has_dated_expire_and_never_early`, `record_that_a_fast_clock_has_dated_expires_while_leaders_change` | One lookup for each log and pass |
 | A promotion without limits never ends while new keys arrive | Partly fixed: the report has the limits to send | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | [`new_keys_restart_promotion_check`](../../tests/known_bugs/new_keys_restart_promotion_check.py) | Not measured |
 | A static member that has moved to another fork is fenced | Fixed | [moved-member-keeps-fork-scope](groups/moved-member-keeps-fork-scope.md) | `member_leaves_the_scope_with_which_it_shares_no_fork` | The member gives up its partitions once |
 | A large batch on a slow link delays other requests | Open: for the shard's other partitions. It is proven unfixable for one connection or partition | [large-batch-deposes-leaders](replication/large-batch-deposes-leaders.md) | [`large_batch_delays_other_shards`](../../tests/known_bugs/large_batch_delays_other_shards.py) |  |
@@ -939,12 +1015,12 @@ The audit, also model-written, read the manual, the tests and the code.
 | A trim by release 0.2 refuses the check `keys` | Open | [selective-fork-never-promoted](promotion/selective-fork-never-promoted.md) | [`old_trim_refuses_promotion`](../../tests/known_bugs/old_trim_refuses_promotion.py) |  |
 | sarama fails sends, or abandons a partition | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | [`sarama_producer_stalls`](../../tests/known_bugs/sarama_producer_stalls.py) |  |
 | kafka-python loses its assignment in an interrupted join | Open | [kafka-python-interrupted-join](groups/kafka-python-interrupted-join.md) | [`kafka_python_interrupts_join`](../../tests/known_bugs/kafka_python_interrupts_join.py) |  |
-| Admin clients are refused without a fault | Open: a tester found that its proof shows only a trade-off | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | [`admin_clients_take_turns`](../../tests/known_bugs/admin_clients_take_turns.py), [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
-| A librdkafka admin client times out waiting for the controller | Partly fixed: not for a silent controller, or an only bootstrap server | [admin-client-waits-for-removed-controller](producers/admin-client-waits-for-removed-controller.md), [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_librdkafka_admin_client_leaves_a_controller_that_has_stopped` | A client whose only bootstrap server is lost waits for it |
+| Admin clients are refused without a fault | Proven unfixable | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | [`admin_clients_take_turns`](../../tests/known_bugs/admin_clients_take_turns.py), [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
+| A librdkafka admin client times out waiting for the controller | Partly fixed: not for an only bootstrap server, or a silent controller, whose proof is unchecked | [admin-client-waits-for-removed-controller](producers/admin-client-waits-for-removed-controller.md), [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_librdkafka_admin_client_leaves_a_controller_that_has_stopped`, `test_librdkafka_connection_that_has_only_read_offsets_ends_with_its_controller`, [`admin_waits_for_silent_controller`](../../tests/known_bugs/admin_waits_for_silent_controller.py) | A client whose only bootstrap server is lost waits for it |
 | Clients wait for their request timeout at a silent machine | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
 | After a power loss of all nodes, librdkafka took 63 s | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
-| A stalled client holds production's memory for 2 s | Open | [overload-and-stalled-clients](resources/overload-and-stalled-clients.md) | None |  |
-| Beyond 4,096 transactional IDs in a shard, an idle producer is evicted | Open | [memory-without-budget](resources/memory-without-budget.md) | `agent_with_many_ids_evicts_only_its_own_idle_ones` |  |
+| A stalled client holds production's memory for 2 s | Open | [overload-and-stalled-clients](resources/overload-and-stalled-clients.md) | `test_request_that_stalls_in_its_second_half_delays_no_append` |  |
+| Beyond 4,096 transactional IDs in a shard, an idle producer is evicted | Open | [memory-without-budget](resources/memory-without-budget.md) | [`test_coordinator_limits.py`](../../tests/transactions/test_coordinator_limits.py) |  |
 
 ### Audit: other promises
 
@@ -970,4 +1046,4 @@ The audit, also model-written, read the manual, the tests and the code.
 | `committed_offset` was violated once, in an aborted run | Open | [unreproduced-observations](testing/unreproduced-observations.md) | None |  |
 | Ten records were read twice under a reused name | Open | [untraced-wrong-answers](testing/untraced-wrong-answers.md) | None |  |
 | The derived checker excused refusals, and skipped compacted topics | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | [`test_derived_checker.py`](../../tests/independent/test_derived_checker.py) | None |
-| Tests were relaxed or removed, or lack cases (ten reports) | Partly fixed: its entry lists nine gaps | [weakened-tests](testing/weakened-tests.md), [missing-combinations](testing/missing-combinations.md) | [`test_derived_checker.py`](../../tests/independent/test_derived_checker.py) | About 70 s of CI |
+| Tests were relaxed or removed, or lack cases (ten reports) | Partly fixed: its entry lists the open gaps | [weakened-tests](testing/weakened-tests.md), [missing-combinations](testing/missing-combinations.md) | [`test_derived_checker.py`](../../tests/independent/test_derived_checker.py), [`power_loss.py`](../../tests/disks/power_loss.py) | About 4 minutes of CI workers |
