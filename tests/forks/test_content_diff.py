@@ -1,5 +1,7 @@
 """The diff by content."""
 
+import time
+
 import forklog
 import pytest
 
@@ -110,6 +112,58 @@ def test_compares_a_transaction_that_the_fork_point_cuts(
     assert get_counts(api, f"{fork}-child") == [0, 0, 0, 0]
     api.append_values(fork, ["cut"])
     assert get_counts(api, fork) == [1, 0, 0, 0]
+
+
+@pytest.mark.parametrize("inherited_values", [[], ["shared"], ["shared", "cut 2"]])
+def test_compares_the_records_of_a_cut_transaction_below_a_history_limit(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str, inherited_values: list[str]
+) -> None:
+    old_timestamp = int(time.time() - 7200) * 1000
+    producer = start_producer(cluster, fork)
+    producer.begin_transaction()
+    producer.produce(topic, "cut 1", timestamp=old_timestamp)
+    assert producer.flush(TIMEOUT_S) == 0
+    api.append_records(topic, [{"value": "old", "timestamp_ms": old_timestamp}])
+    if "shared" in inherited_values:
+        api.append_values(topic, ["shared"])
+    if "cut 2" in inherited_values:
+        producer.produce(topic, "cut 2")
+        assert producer.flush(TIMEOUT_S) == 0
+    api.create_fork(fork, topic, history_ms=3_600_000)
+    assert api.read_values(fork) == inherited_values[:1]
+    producer.commit_transaction(TIMEOUT_S)
+    cut_values = ["cut 1", *inherited_values[1:]]
+    wait_until(lambda: "cut 1" in api.read_values(topic), "the transaction's marker")
+    assert get_counts(api, fork) == [0, 0, 0, len(cut_values)]
+    api.append_values(fork, cut_values)
+    assert get_counts(api, fork) == [len(cut_values), 0, 0, 0]
+
+
+@pytest.mark.parametrize("has_merges", [False, True])
+def test_deletion_of_a_cut_transaction_is_refused_unless_the_parent_pins_it(
+    cluster: Cluster,
+    api: HttpClient,
+    confluent: ConfluentClient,
+    topic: str,
+    fork: str,
+    has_merges: bool,
+) -> None:
+    parent = f"{fork}-parent" if has_merges else topic
+    if has_merges:
+        api.create_fork(parent, topic, mode="continuous")
+    api.append_values(parent, ["earlier"])
+    producer = start_producer(cluster, fork)
+    write_value(producer, topic, b"cut")
+    api.append_values(parent, ["shared"])
+    api.create_fork(fork, parent)
+    producer.commit_transaction(TIMEOUT_S)
+    wait_until(lambda: get_counts(api, fork) == [0, 0, 0, 1], "the transaction's marker")
+    confluent.delete_records(topic, 2)
+    if has_merges:
+        assert get_counts(api, fork) == [0, 0, 0, 1]
+    else:
+        response = api.send_request("GET", f"/v1/forks/{fork}/diff", compare="content")
+        assert b"the parent no longer has its offsets 1 to 1" in response.body, response.body
 
 
 def test_skips_the_open_own_transaction_of_a_continuous_fork(

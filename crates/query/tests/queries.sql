@@ -76,3 +76,6 @@ SELECT * FROM (SELECT upper(key), count(*) FROM a GROUP BY 1) JOIN (SELECT upper
 SELECT (SELECT count(*) FROM b WHERE offset < "count(*)") FROM (SELECT count(*) FROM a GROUP BY key)
 SELECT "key = 'k 1'" FROM (SELECT key = 'k1', key = 'k 1' FROM a)
 WITH x AS MATERIALIZED (SELECT * FROM a ORDER BY timestamp LIMIT 5), y AS NOT MATERIALIZED (SELECT key FROM b) SELECT count(*) FROM x JOIN y USING (key)
+SELECT "key != 'é'", "offset == 0x1", "key NOTNULL" FROM (SELECT DISTINCT key != 'é', offset == 0x1, key NOTNULL FROM a)
+SELECT "offset+1", "offset + 1", "offset /* c */ * 2" FROM (SELECT offset + 1, *, offset+1, offset /* c */ * 2 FROM a)
+SELECT """key"" IS DISTINCT FROM 'k1'", "1+1" FROM (SELECT ALL "key" IS DISTINCT FROM 'k1', offset AS o, (SELECT 2), 1+1 FROM a)

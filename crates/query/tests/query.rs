@@ -115,6 +115,13 @@ fn results_equal_those_of_whole_tables() {
 }
 
 #[test]
+#[should_panic(expected = "no such column")]
+fn subquery_can_use_the_name_of_its_own_unaliased_column() {
+    let inner = r#"SELECT count(*) FROM (SELECT count(*) FROM a) WHERE "count(*)" > 0"#;
+    run_query(&format!(r#"SELECT "count(*)" FROM ({inner})"#), 1).unwrap();
+}
+
+#[test]
 fn filters_and_limits_avoid_reading_other_records() {
     for (clause, expected_count) in [
         ("WHERE partition IN (0, 2)", 200),

@@ -6,9 +6,10 @@
 
 **Cause.** Both sides were compared from the fork point. The records of a transaction that was open there are below it: committed in the parent, and aborted in the fork.
 
-**Fix.** From the first offset of the cuts that the parent does not have, the diff reads both sides, and adds the parent's records that the fork lacks. The shared ones in between are not counted.
+**Fix.** From the first offset of the cuts that the parent does not have, the diff reads the parent with and without the fork's cuts, and adds the records that those hide. The shared ones in between are not counted.
+The cuts include the descriptor's excluded transactions, which lie below a history limit. The first fix read the fork itself, and so omitted records below its start.
 
-**Test.** `test_compares_a_transaction_that_the_fork_point_cuts`.
+**Test.** `test_compares_a_transaction_that_the_fork_point_cuts`, `test_compares_the_records_of_a_cut_transaction_below_a_history_limit` and `test_deletion_of_a_cut_transaction_is_refused_unless_the_parent_pins_it`.
 
 **Cost.** Such a diff reads those offsets too, and is refused if the parent has deleted or compacted them. A cut has its log's own offset. In a parent with merges that is only a lower bound,
-so the reads can begin at the parent's start, and a deletion of the transaction's first records is not noticed. Records below the start of a fork with a history limit are not compared.
+so the reads can begin at the parent's start. Such a parent is a fork, and never deletes a record. A fork with a history limit from release 0.4 has no excluded transactions, and is refused if its parent has had transactions.

@@ -4,9 +4,12 @@
 
 | Query | Cause | Fix |
 | --- | --- | --- |
-| `SELECT "count(*)" FROM (SELECT count(*) FROM t)` | SQLite names the column after the expression's text, which the planner rewrites | A subquery's expression gets a quoted name of the statement as its alias, if it prints as that name |
+| `SELECT "count(*)" FROM (SELECT count(*) FROM t)` | SQLite names the column after the expression's text, which the planner rewrites | A subquery's expression gets a quoted name of the statement as its alias, if its source text is that name |
 | `WITH x AS MATERIALIZED (...)` | The parser's dialect lacked the keyword | It has it |
 
-**Test.** The last seven lines of `crates/query/tests/queries.sql`.
+**Test.** The lines with such names or with `MATERIALIZED` in `crates/query/tests/queries.sql`.
 
-**Cost.** None. Such a name still gets "no such column" if the parser prints its expression with other tokens, such as `<>` for `!=`, or if the subquery itself has the name.
+**Cost.** A statement with a quoted name parses each subquery's columns twice.
+
+**What remains.** Such a name gets "no such column" if the subquery itself also has it in quotes: unlike a column's name, an alias is visible inside the subquery, and could change its result.
+The expected failure is `subquery_can_use_the_name_of_its_own_unaliased_column`.

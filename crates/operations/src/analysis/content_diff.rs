@@ -102,6 +102,11 @@ impl Sides<'_> {
                 parent_horizon,
                 ..
             } = divergence;
+            if divergence.may_lack_cuts {
+                return Err(RequestError::refused(format!(
+                    "the fork has a history limit, and no record of the transactions that were open at its point in partition {partition}, so the contents cannot be compared; create the fork again"
+                )));
+            }
             let edits = descriptor.find_own_edits(partition);
             let offset = edits.map_or(fork_offset, |edits| edits.first_offset);
             let parent = parent.unwrap_or(offset..offset);
@@ -135,12 +140,14 @@ impl Sides<'_> {
         mut offsets: Range<i64>,
     ) -> Result<()> {
         let (filter, reducer) = (&Filter::ALL, &Reducer::Digests);
+        // The fork itself can start above `offsets.start`.
+        let cut_parent = TargetReader { cuts: self.fork.cuts, ..self.parent };
         while !offsets.is_empty() {
             let page = self.parent.reduce_page(partition, offsets.clone(), filter, reducer).await?;
             let mut digests = page.output.to_vec();
             while offsets.start < page.next_offset {
                 let page_offsets = offsets.start..page.next_offset;
-                let kept = self.fork.reduce_page(partition, page_offsets, filter, reducer).await?;
+                let kept = cut_parent.reduce_page(partition, page_offsets, filter, reducer).await?;
                 digests = subtract_digests(&digests, &kept.output);
                 offsets.start = kept.next_offset;
             }

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use forklog_access::{LogAccess, NameResolver, Permission, Principal};
 use forklog_api::{
-    DiffRequest, DiffSide, ForkDiff, MAX_PAGE_BYTES, MAX_PAGE_RECORD_COUNT, PageLimits,
-    PartitionDiff, Record,
+    DiffRequest, DiffSide, FORK_HISTORY_MS, ForkDiff, MAX_PAGE_BYTES, MAX_PAGE_RECORD_COUNT,
+    PageLimits, PartitionDiff, Record,
 };
 use forklog_cluster::protocol::{Filter, PointRequest, Scan, TopicKey};
 use forklog_cluster::{Result, TrafficClass};
@@ -129,6 +129,8 @@ pub(crate) struct Divergence {
     /// No higher than the first record of a transaction that the fork point cuts, and that the
     /// parent can have committed since.
     pub cut_offset: Option<i64>,
+    /// Whether such a transaction can lie below the fork's start without being recorded.
+    pub may_lack_cuts: bool,
 }
 
 pub(crate) async fn find_divergence(
@@ -154,6 +156,8 @@ pub(crate) async fn find_divergence(
     let (prefixes, parent_contents) =
         futures::try_join!(query_fork(PointRequest::ResolvedForkPoint), query_parent)?;
     let fork_contents = query_fork(PointRequest::ResolvedEnd).await?;
+    let is_parent_fork = parent.is_some_and(Target::is_fork);
+    let has_history_limit = descriptor.configs.iter().any(|(name, _)| name == FORK_HISTORY_MS);
     let compare = |((partition, prefix), (_, contents)): ((u32, Prefix), (u32, Prefix))| {
         let own_offset_count = contents.count_own_records(descriptor.id, &prefix);
         let inherited_end = descriptor
@@ -163,14 +167,27 @@ pub(crate) async fn find_divergence(
         let parent_cuts = parent.map_or(&[][..], |parent| &parent.cuts);
         let has_parent_grown = parent.is_some_and(|parent| parent.end < inherited_end);
         let later_cuts = if has_parent_grown { &contents.cuts[..] } else { &[] };
-        let ended_cuts = prefix.cuts.iter().filter(|cut| !parent_cuts.contains(cut));
-        // A cut has its log's own offset, which can be far below that in a parent with merges.
-        let merged_start = parent.filter(|parent| parent.has_merged_records()).map(|p| p.start);
-        let lowest_offset = contents.start.max(merged_start.unwrap_or(0));
+        // A prefix loses its cuts if it resolves to no offset.
+        let stored = descriptor.prefixes.get(partition);
+        let omits_history = has_history_limit && !stored.is_continuous;
+        let excluded = descriptor.excluded_transactions.as_ref().filter(|_| omits_history);
+        let mut ended_cuts = excluded.map_or(Vec::new(), |list| list.list_partition(partition));
+        ended_cuts.extend(prefix.cuts.iter().chain(&stored.cuts));
+        ended_cuts.retain(|cut| !parent_cuts.contains(cut));
+        let lowest_offset = match parent {
+            // A cut has its log's own offset, which can be far below that in a parent with merges.
+            // A fork's start and horizon never move, so they have passed no record of the cut.
+            Some(parent) if is_parent_fork => parent.start.max(parent.base.horizon),
+            _ if omits_history => 0,
+            _ => contents.start,
+        };
         Divergence {
             partition,
-            cut_offset: ended_cuts.map(|cut| cut.first_offset.max(lowest_offset)).min(),
-            fork_cuts: [&contents.cuts, parent_cuts].concat(),
+            cut_offset: ended_cuts.iter().map(|cut| cut.first_offset.max(lowest_offset)).min(),
+            may_lack_cuts: omits_history
+                && excluded.is_none()
+                && parent.is_some_and(|p| p.activity.is_some() && p.start < prefix.start),
+            fork_cuts: [&contents.cuts, parent_cuts, &ended_cuts].concat(),
             parent_cuts: [parent_cuts, later_cuts].concat(),
             fork_offset: prefix.end,
             own_offset_count,

@@ -4,37 +4,60 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{Expr, Ident, Query, SelectItem, SetExpr, TableFactor, VisitorMut};
-use sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::ast::{Expr, Ident, Query, Select, SelectItem, SetExpr, TableFactor, VisitorMut};
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
+
+use super::dialect::ExactDialect;
 
 /// Gives such a column its name as an alias, if the statement has that name in quotes.
-pub(super) struct ColumnNamer {
-    /// By [`normalize_name`]. `None` stands for several spellings, which SQLite tells apart.
-    quoted_names: BTreeMap<String, Option<Ident>>,
+pub(super) struct ColumnNamer<'a> {
+    sql: &'a str,
+    tokens: &'a [TokenWithSpan],
+    /// By the name in lowercase, without its quotes.
+    quoted_names: BTreeMap<String, Ident>,
 }
 
-/// Ignores the case, and the whitespace outside string literals.
-fn normalize_name(text: &str) -> String {
-    let parts = text.split('\'').enumerate().map(|(index, part)| match index % 2 {
-        0 => part.split_whitespace().collect(),
-        _ => part.to_owned(),
-    });
-    Vec::from_iter(parts).join("'").to_ascii_lowercase()
-}
-
-impl ColumnNamer {
-    pub fn new(tokens: &[TokenWithSpan]) -> Self {
-        let mut quoted_names = BTreeMap::<String, Option<Ident>>::new();
+impl<'a> ColumnNamer<'a> {
+    pub fn new(sql: &'a str, tokens: &'a [TokenWithSpan]) -> Self {
+        let mut quoted_names = BTreeMap::new();
         for TokenWithSpan { token, span } in tokens {
             if let Token::Word(word) = token
-                && word.quote_style.is_some()
+                && let Some(quote) = word.quote_style
             {
-                let entry = quoted_names.entry(normalize_name(&word.value));
-                let name = entry.or_insert_with(|| Some(word.to_ident(*span)));
-                name.take_if(|name| !name.value.eq_ignore_ascii_case(&word.value));
+                let name = match quote {
+                    '[' => word.value.clone(),
+                    _ => word.value.replace(&format!("{quote}{quote}"), &quote.to_string()),
+                };
+                quoted_names.entry(name.to_ascii_lowercase()).or_insert(word.to_ident(*span));
             }
         }
-        Self { quoted_names }
+        Self { sql, tokens, quoted_names }
+    }
+
+    fn find_byte_offset(&self, Location { line, column }: Location) -> usize {
+        let lines = self.sql.split_inclusive('\n').take(line as usize - 1);
+        let line_offset = lines.map(str::len).sum();
+        let characters = self.sql[line_offset..].chars().take(column as usize - 1);
+        line_offset + characters.map(char::len_utf8).sum::<usize>()
+    }
+
+    /// Returns the text of each item of `select`, up to the next token, as SQLite takes it.
+    fn list_item_texts(&self, select: &Select) -> Option<Vec<&'a str>> {
+        let select_start = select.select_token.0.span.start;
+        let select_index = self.tokens.iter().position(|token| token.span.start == select_start)?;
+        let tokens = &self.tokens[select_index + 1..];
+        let mut parser = Parser::new(&ExactDialect).with_tokens_with_locations(tokens.to_vec());
+        parser.parse_all_or_distinct().ok()?;
+        let read_text = |_| {
+            let start = tokens.get(parser.index())?.span.start;
+            parser.parse_select_item().ok()?;
+            let end = tokens.get(parser.index())?.span.start;
+            parser.advance_token();
+            let text = self.sql.get(self.find_byte_offset(start)..self.find_byte_offset(end))?;
+            Some(text.trim_ascii_end())
+        };
+        select.projection.iter().map(read_text).collect()
     }
 
     fn name_columns(&self, query: &mut Query) {
@@ -52,10 +75,11 @@ impl ColumnNamer {
             let name = name.value.to_ascii_lowercase();
             ['"', '`', '['].iter().any(|quote| sql.contains(&format!("{quote}{name}")))
         };
-        for item in &mut select.projection {
+        let texts = self.list_item_texts(select).unwrap_or_default();
+        for (item, text) in select.projection.iter_mut().zip(texts) {
             if let SelectItem::UnnamedExpr(expr) = item
                 && !is_named_after_column(expr)
-                && let Some(Some(alias)) = self.quoted_names.get(&normalize_name(&expr.to_string()))
+                && let Some(alias) = self.quoted_names.get(&text.to_ascii_lowercase())
                 && !is_used_inside(alias)
             {
                 *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: alias.clone() };
@@ -73,7 +97,7 @@ fn is_named_after_column(expression: &Expr) -> bool {
     }
 }
 
-impl VisitorMut for ColumnNamer {
+impl VisitorMut for ColumnNamer<'_> {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {

@@ -330,9 +330,9 @@ pub(super) fn parse_query(connection: &Connection, sql: &str) -> Result<ParsedQu
     let has_natural_join = tokens
         .iter()
         .any(|t| matches!(&t.token, Token::Word(word) if word.keyword == Keyword::NATURAL));
-    let mut column_namer = ColumnNamer::new(&tokens);
+    let mut column_namer = ColumnNamer::new(sql, &tokens);
     let statements =
-        Parser::new(&ExactDialect).with_tokens_with_locations(tokens).parse_statements();
+        Parser::new(&ExactDialect).with_tokens_with_locations(tokens.clone()).parse_statements();
     let statements =
         statements.map_err(|error| QueryError::Invalid(format!("unsupported syntax: {error}")))?;
     let Ok([Statement::Query(mut query)]) = <[_; 1]>::try_from(statements) else {
