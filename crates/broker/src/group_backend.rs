@@ -142,6 +142,11 @@ impl GroupBackend for Backend {
         find_group_shard(&self.access.cluster.map.load(), key)
     }
 
+    fn lacks_member_history(&self) -> bool {
+        // Unique IDs and that history came with the same version.
+        !self.access.cluster.map.load().has_unique_id
+    }
+
     fn get_restored_uid(&self) -> Option<u64> {
         let map = self.access.cluster.map.load();
         map.is_restored().then_some(map.cluster_uid)

@@ -127,6 +127,11 @@ pub trait GroupBackend: Send + Sync + 'static {
 
     fn list_led_shards(&self) -> Vec<u32>;
 
+    /// Whether the cluster has run a protocol version that did not record which groups had members.
+    fn lacks_member_history(&self) -> bool {
+        false
+    }
+
     /// The cluster's UID, if it was restored from a backup.
     fn get_restored_uid(&self) -> Option<u64> {
         None

@@ -183,7 +183,7 @@ pub enum GroupCommand {
         marks_offsets: bool,
     } = 70,
     /// The groups whose members consume the topic start the next topic of `name` at its first
-    /// record. It and the next three need `Feature::RecreatedTopicOffsets`.
+    /// record. It and the next two need `Feature::RecreatedTopicOffsets`.
     RecordTopicDeletion {
         topic_id: u64,
         name: String,
@@ -199,12 +199,6 @@ pub enum GroupCommand {
         topic_id: u64,
         name: String,
     } = 82,
-    /// The group has fetched the first offset of the topics that follow the deleted ones with these
-    /// names and IDs.
-    RecordInitialOffsetFetch {
-        key: GroupKey,
-        deleted_topics: Vec<(String, u64)>,
-    } = 83,
 }
 
 impl GroupCommand {
@@ -218,7 +212,6 @@ impl GroupCommand {
             | Self::StoreConsumers { key, .. }
             | Self::CommitRetainedOffsets { key, .. }
             | Self::ClearTopicDeletions { key, .. }
-            | Self::RecordInitialOffsetFetch { key, .. }
             | Self::StoreConsumersWithSilences { key, .. } => Some(key),
             Self::ExpireGroups
             | Self::ClearMemberships { .. }

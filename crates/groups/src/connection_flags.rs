@@ -25,7 +25,6 @@ impl ConnectionFlag {
 /// The value of each is the hash of a group ID.
 const FORMER_MEMBER_KEY: u64 = 0;
 const FETCHED_GROUP_KEY: u64 = 1;
-const JOINED_GROUP_KEY: u64 = 2;
 
 fn compute_hash(name: &str) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(("", name))
@@ -59,11 +58,7 @@ impl ConnectionFlags {
     pub(crate) fn set_former_member(&self, group_id: &str, is_former_member: bool) {
         if is_former_member != self.is_former_member(group_id) {
             let value = if is_former_member { compute_hash(group_id) } else { 0 };
-            self.0.lock().extend([
-                (FORMER_MEMBER_KEY, value),
-                (FETCHED_GROUP_KEY, 0),
-                (JOINED_GROUP_KEY, 0),
-            ]);
+            self.0.lock().extend([(FORMER_MEMBER_KEY, value), (FETCHED_GROUP_KEY, 0)]);
         }
     }
 
@@ -75,16 +70,6 @@ impl ConnectionFlags {
     pub(crate) fn record_offset_fetch(&self, group_id: &str) {
         self.set_former_member(group_id, false);
         self.0.lock().insert(FETCHED_GROUP_KEY, compute_hash(group_id));
-    }
-
-    /// Whether the connection's last join was to this group, and no membership has ended on it since.
-    pub(crate) fn has_joined_group(&self, group_id: &str) -> bool {
-        self.0.lock().get(&JOINED_GROUP_KEY) == Some(&compute_hash(group_id))
-    }
-
-    pub(crate) fn record_join(&self, group_id: &str) {
-        self.set_former_member(group_id, false);
-        self.0.lock().insert(JOINED_GROUP_KEY, compute_hash(group_id));
     }
 
     pub fn set_flag(&self, flag: ConnectionFlag) {

@@ -10,7 +10,7 @@ use crate::consumer_protocol::PROTOCOL_TYPE;
 use crate::limits::MAX_DELETED_TOPICS_OF_AGENTS;
 use crate::member_history::MemberHistory;
 use crate::offset_table::OffsetTable;
-use crate::stored_group::{EntryId, Header, InitialOffsetUse};
+use crate::stored_group::{EntryId, Header};
 use crate::{
     CommittedOffset, ConsumerChanges, GroupCommand, GroupKey, Membership, PartitionId, Scope,
     Silences, StoredGroup,
@@ -99,9 +99,6 @@ impl GroupStore {
                 self.evict_agent_deletions();
             }
             GroupCommand::ClearTopicDeletions { key, names } => self.clear_deletions(&key, &names),
-            GroupCommand::RecordInitialOffsetFetch { key, deleted_topics } => {
-                self.record_initial_offset_fetch(&key, deleted_topics);
-            }
             GroupCommand::StoreConsumers { key, scope, changes, group_epoch } => {
                 self.epoch_floor.record_epoch(group_epoch);
                 self.store_consumers(&key, scope, changes, Silences::new(), now_ms);
@@ -307,21 +304,6 @@ impl GroupStore {
         }
     }
 
-    fn record_initial_offset_fetch(&mut self, key: &GroupKey, deleted_topics: Vec<(String, u64)>) {
-        self.mark_changed(key);
-        self.update_group(key, |group| {
-            for (name, topic_id) in deleted_topics {
-                if group.has_members()
-                    && let Some(deleted) = group.deleted_topics.get_mut(&name)
-                    && deleted.topic_id == topic_id
-                {
-                    deleted.offset_use = InitialOffsetUse::UntilMembersChange;
-                }
-            }
-        });
-        self.free_group_if_empty(key);
-    }
-
     fn clear_deletions(&mut self, key: &GroupKey, names: &[String]) {
         self.mark_changed(key);
         self.update_group(key, |group| {
@@ -336,10 +318,7 @@ impl GroupStore {
         let first_key = GroupKey { namespace: "\0".into(), group_id: String::new() };
         let mut deletions =
             Vec::from_iter(self.groups.range(first_key..).flat_map(|(key, group)| {
-                group
-                    .deleted_topics
-                    .iter()
-                    .map(move |(name, deleted)| (deleted.topic_id, key, name))
+                group.deleted_topics.iter().map(move |(name, id)| (*id, key, name))
             }));
         let excess_count = deletions.len().saturating_sub(MAX_DELETED_TOPICS_OF_AGENTS);
         if excess_count == 0 {
@@ -463,7 +442,7 @@ impl GroupStore {
 
     fn update_members(&mut self, key: &GroupKey, update: impl FnOnce(&mut StoredGroup)) {
         self.mark_changed(key);
-        self.update_group(key, |group| group.update_members(update));
+        self.update_group(key, update);
         self.free_group_if_empty(key);
     }
 

@@ -1,6 +1,6 @@
 //! One group's replicated state, and its checkpoint entries.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -48,27 +48,6 @@ pub(crate) struct Header {
     pub idle_since_ms: i64,
 }
 
-/// How long a group starts a recreated topic at its first record, in partitions without an offset.
-#[wire_format]
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum InitialOffsetUse {
-    /// It had committed offsets of the deleted topic, so it will commit some of the next.
-    #[default]
-    UntilCommit = 0,
-    /// It may never commit, and would then read the whole topic again at each restart.
-    Once = 1,
-    /// After [`Self::Once`], when its members have fetched that offset.
-    UntilMembersChange = 2,
-}
-
-#[wire_format]
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct DeletedTopic {
-    pub topic_id: u64,
-    #[tag(190)]
-    pub offset_use: InitialOffsetUse,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoredGroup {
     pub(crate) header: Header,
@@ -77,8 +56,8 @@ pub struct StoredGroup {
     /// No value is empty.
     pub(crate) silences: BTreeMap<Scope, Silences>,
     pub(crate) offsets: OffsetTable,
-    /// By name, the topics that were deleted while members consumed them.
-    pub(crate) deleted_topics: BTreeMap<String, DeletedTopic>,
+    /// By name, the IDs of the topics that were deleted while members consumed them.
+    pub(crate) deleted_topics: BTreeMap<String, u64>,
 }
 
 impl StoredGroup {
@@ -130,56 +109,18 @@ impl StoredGroup {
     }
 
     pub(crate) fn record_deletion(&mut self, topic_id: u64, name: &str) {
-        // A repetition can follow the removal of the topic's offsets.
-        let has_committed = self.offsets.iter_partitions(topic_id).next().is_some()
-            || self.get_initial_offset_use(name) == Some(InitialOffsetUse::UntilCommit);
-        let offset_use =
-            if has_committed { InitialOffsetUse::UntilCommit } else { InitialOffsetUse::Once };
-        self.deleted_topics.insert(name.to_owned(), DeletedTopic { topic_id, offset_use });
+        self.deleted_topics.insert(name.to_owned(), topic_id);
         if self.deleted_topics.len() > MAX_DELETED_TOPICS_PER_GROUP {
-            let oldest_id = self.deleted_topics.values().map(|deleted| deleted.topic_id).min();
-            self.deleted_topics.retain(|_, deleted| Some(deleted.topic_id) != oldest_id);
+            let oldest_id = self.deleted_topics.values().copied().min();
+            self.deleted_topics.retain(|_, id| Some(*id) != oldest_id);
         }
-    }
-
-    pub(crate) fn get_initial_offset_use(&self, name: &str) -> Option<InitialOffsetUse> {
-        Some(self.deleted_topics.get(name)?.offset_use)
-    }
-
-    /// Runs `update`, and forgets the deletions that [`InitialOffsetUse::UntilMembersChange`] ends.
-    pub(crate) fn update_members(&mut self, update: impl FnOnce(&mut Self)) {
-        let is_used =
-            |deleted: &DeletedTopic| deleted.offset_use == InitialOffsetUse::UntilMembersChange;
-        let member_ids = self.deleted_topics.values().any(is_used).then(|| self.list_member_ids());
-        update(self);
-        if member_ids.is_some_and(|ids| ids != self.list_member_ids()) {
-            self.deleted_topics.retain(|_, deleted| !is_used(deleted));
-        }
-    }
-
-    fn list_member_ids(&self) -> BTreeSet<String> {
-        let classic_records = self.memberships.values().flat_map(|scope| &scope.members);
-        let classic_ids = classic_records.map(|record| &record.member_id);
-        classic_ids.chain(self.consumers.keys().map(|(_, id)| id)).cloned().collect()
     }
 
     /// The offset in each partition of `log` without a committed one, if `log` has replaced a topic
     /// that the group was consuming. Its reset policy could skip records there.
     pub(crate) fn find_initial_offset(&self, name: &str, log: ResolvedLog) -> Option<i64> {
-        let deleted_id = self.deleted_topics.get(name)?.topic_id;
+        let deleted_id = *self.deleted_topics.get(name)?;
         (!log.topic.is_fork && deleted_id < log.topic.id).then_some(log.first_offset)
-    }
-
-    /// The name and ID of each topic with [`InitialOffsetUse::Once`] that one of `logs` has replaced.
-    pub(crate) fn list_unused_deletions<'a>(
-        &self,
-        logs: impl Iterator<Item = (&'a str, ResolvedLog)>,
-    ) -> Vec<(String, u64)> {
-        let logs = logs.filter(|&(name, log)| {
-            self.get_initial_offset_use(name) == Some(InitialOffsetUse::Once)
-                && self.find_initial_offset(name, log).is_some()
-        });
-        logs.map(|(name, _)| (name.to_owned(), self.deleted_topics[name].topic_id)).collect()
     }
 
     fn encode_entry(&self, entry_id: &EntryId) -> Option<Bytes> {

@@ -117,8 +117,9 @@ fn results_equal_those_of_whole_tables() {
 #[test]
 #[should_panic(expected = "no such column")]
 fn subquery_can_use_the_name_of_its_own_unaliased_column() {
-    let inner = r#"SELECT count(*) FROM (SELECT count(*) FROM a) WHERE "count(*)" > 0"#;
-    run_query(&format!(r#"SELECT "count(*)" FROM ({inner})"#), 1).unwrap();
+    let inner =
+        r#"SELECT offset != 1 FROM (SELECT offset, offset != 1 FROM a) WHERE "offset != 1""#;
+    run_query(&format!(r#"SELECT "offset != 1" FROM ({inner})"#), 1).unwrap();
 }
 
 #[test]

@@ -6,8 +6,6 @@
 
 **Cause.** Any OffsetFetch counted as [a member's first read](latest-group-rereads-recreated-topic.md) while the group had members, also dead ones.
 
-**Fix.** It counts only on a connection that has joined the group, or has sent a heartbeat of the consumer protocol.
+**Fix.** At first it counted only on a connection that had joined the group. Now no OffsetFetch ends the first offset.
 
 **Test.** `offset_fetch_of_a_monitor_does_not_end_the_first_offset`.
-
-**Cost.** A classic member that fetches its offsets on another connection than it has joined on ends the rule only by its LeaveGroup, so its group can read the topic once more.

@@ -8,3 +8,6 @@
 | It printed all records of a topic and of its successor, and exited with 1. Release 0.4 exits with 0. | Every `OffsetOutOfRange` counted as a skip | Without `--until-end`, a partition's first one after the name has another ID is only a warning | `test_group_fails_after_a_recreation_only_if_it_misses_records_of_the_new_topic` |
 
 **Cost.** One description for each such error. Without the controller, the error counts as a skip.
+
+**A race in that fix** failed its test once on a busy host. The command reads the name's ID after an assignment, so a recreation in between made the old positions count as the new topic's.
+After such a refresh, a partition's first error is now only a warning if the new topic has deleted none of that partition's records.

@@ -11,5 +11,5 @@
 
 **Cost.** A statement with a quoted name parses each subquery's columns twice.
 
-**What remains.** Such a name gets "no such column" if the subquery itself also has it in quotes: unlike a column's name, an alias is visible inside the subquery, and could change its result.
+**What remains.** Such a name can get "no such column" if the subquery itself also has it in quotes: unlike a column's name, an alias is visible inside the subquery, and could change its result.
 The expected failure is `subquery_can_use_the_name_of_its_own_unaliased_column`.

@@ -22,10 +22,13 @@ Now the mark counts only in a group that may have had members. A first attempt t
 So each shard has a Bloom filter of the groups that have had classic members (`groups/src/member_history.rs`). A false positive, or a restore, gives the refusal.
 Clearing the mark at aiokafka's OffsetFetch was rejected: an operator who checks the reset with aiokafka would remove the protection.
 
+**After an upgrade** the filter lacked the members that had left under release 0.4, so one of them undid a reset (`former_member_after_faults --upgrade`, by a model-written tester). Every group now counts in a cluster that
+formed below protocol 7, as in a restored one: `member_that_left_before_an_upgrade_does_not_undo_a_reset`. The cost is that the refusal of a consumer with its own assignment stays possible in all its groups.
+
 **What remains** needs that lost connection, and a group that has had members. The offset has no mark if it was deleted, if the backup lacks it, if aiokafka has reset it, or if a member has committed since the reset.
 And a marked offset still refuses a consumer with its own assignment.
 
-**Proof offered.** Member M sends LeaveGroup, and its connection closes. An operator deletes or resets the offset. On a new connection, aiokafka then commits 100 without a generation, from M's host and with its client ID.
+**Proof,** which a model-written tester has checked. Member M sends LeaveGroup, and its connection closes. An operator deletes or resets the offset. On a new connection, aiokafka then commits 100 without a generation, from M's host and with its client ID.
 
 1. It is M. It left at `max_poll_interval_ms`, and closed the idle connection. The commit undoes the operator's change, and the group skips records.
 2. M has exited. A new process calls `assign`, `seek` and `commit`, as a reset tool or a consumer with its own assignment does. There was no fault.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use forklog_api::execute_admin;
 use forklog_client::{
     Client, GroupConfig, GroupConsumer, OffsetQuery, ResponseError, StartOffset, TopicMetadata,
     TopicPartition,
@@ -15,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::printer::RecordPrinter;
-use super::{ConsumeArguments, create_progress_error, fetch_log_id, is_end_of_stopped_fork};
+use super::{ConsumeArguments, create_progress_error, is_end_of_stopped_fork};
 use crate::output::OutputClosed;
 use crate::partitions::{METADATA_INTERVAL, OffsetResolver};
 
@@ -88,6 +89,8 @@ async fn print_group_records(
     let (mut progress_time, mut assignment_count) = (Instant::now(), 0);
     // The ID of the log in which each partition was last reset. The others are in `topic`.
     let mut reset_log_ids = BTreeMap::new();
+    // An assignment can precede the recreation that its refresh of `topic` shows.
+    let mut may_have_old_positions = false;
     while !printer.is_complete() {
         let records = tokio::select! {
             records = consumer.receive() => Some(records),
@@ -131,13 +134,24 @@ async fn print_group_records(
             ),
             Some(Err(error)) if error.error.get_code() == Some(ResponseError::OffsetOutOfRange) => {
                 // With `--until-end`, the dropped log's records are a part of the expected output.
-                let current_id = match end_ranges {
-                    None => fetch_log_id(client, &topic.name).await,
+                let current = match end_ranges {
+                    None => execute_admin!(client, DescribeTopic { name: topic.name.clone() }).ok(),
                     Some(_) => None,
                 };
-                let is_recreated = current_id.is_some_and(|id| {
-                    let reset_id = reset_log_ids.insert(error.partition.clone(), id);
-                    reset_id.unwrap_or(topic.topic_id.as_u64_pair().1) != id
+                let is_recreated = current.is_some_and(|current| {
+                    let id = current.topic_id;
+                    let index = error.partition.as_ref().map(|key| key.partition as u32);
+                    let has_all_records = current.partitions.iter().any(|offsets| {
+                        Some(offsets.partition) == index
+                            && offsets.start_offset == current.first_offset
+                    });
+                    match reset_log_ids.insert(error.partition.clone(), id) {
+                        Some(reset_id) => reset_id != id,
+                        None => {
+                            topic.topic_id.as_u64_pair().1 != id
+                                || (may_have_old_positions && has_all_records)
+                        }
+                    }
                 });
                 if is_recreated {
                     tracing::warn!("{error}; continuing at the new log's start");
@@ -163,7 +177,7 @@ async fn print_group_records(
             && current.topic_id != topic.topic_id
         {
             tracing::warn!("{} was dropped and created again", topic.name);
-            topic = current;
+            (topic, may_have_old_positions) = (current, true);
             reset_log_ids.clear();
         }
     }

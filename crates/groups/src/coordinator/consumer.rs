@@ -112,7 +112,7 @@ impl<B: GroupBackend> Coordinator<B> {
         drop(permit);
         OptionFuture::from(write.map(wait_for_reply)).await.transpose()?;
 
-        context.connection_flags.record_join(&key.group_id);
+        context.connection_flags.set_former_member(&key.group_id, false);
         let HeartbeatOutcome { record, is_waiting } = outcome;
         let interval = match is_waiting {
             true => settings.heartbeat_interval.min(WAITING_HEARTBEAT_INTERVAL),

@@ -196,7 +196,7 @@ impl<B: GroupBackend> Coordinator<B> {
         request: LeaveGroupRequest,
     ) -> LeaveGroupResponse {
         let location = self.locate_joinable_group(context, &request.group_id).await;
-        let result = location.clone().and_then(|(key, shard)| {
+        let result = location.and_then(|(key, shard)| {
             if request.members.len() > MAX_MEMBERS_PER_SCOPE {
                 return Err(ResponseError::InvalidRequest);
             }
@@ -234,10 +234,6 @@ impl<B: GroupBackend> Coordinator<B> {
                 Ok(responses.collect())
             })
         });
-        if let (Ok((key, shard)), Ok(_)) = (location, &result) {
-            // After a failure, the group reads those topics once more.
-            let _ = self.clear_recreated_topics(context, key, &shard).await;
-        }
         LeaveGroupResponse::default()
             .with_error_code(get_error_code(&result))
             .with_members(result.unwrap_or_default())
@@ -342,7 +338,7 @@ impl<B: GroupBackend> Coordinator<B> {
         drop(topics);
         drop((subscription, permit));
         let response = wait_for_reply(reply).await?;
-        context.connection_flags.record_join(&key.group_id);
+        context.connection_flags.set_former_member(&key.group_id, false);
         Ok(response)
     }
 

@@ -7,7 +7,6 @@ mod description;
 mod membership;
 mod offset_fetch_response;
 mod offsets;
-mod recreated_topics;
 mod reset_offsets;
 mod staged_offsets;
 mod subscription;

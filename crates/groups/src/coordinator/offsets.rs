@@ -277,18 +277,8 @@ impl<B: GroupBackend> Coordinator<B> {
         let grants = Vec::from_iter(grants);
         let logs = logs.into_iter().map(|log| log.filter(|log| log.is_readable));
         let topics = requested.clone().into_iter().zip(logs.clone());
-        let GroupSnapshot { group, unstable_partitions } = shard.read_group(key.clone()).await?;
+        let GroupSnapshot { group, unstable_partitions } = shard.read_group(key).await?;
         let group = group.as_deref();
-        let named_logs = names.iter().zip(logs.clone());
-        let named_logs = named_logs.filter_map(|((name, _), log)| Some((name.as_str(), log?)));
-        // A monitor's request does not show that a member has read a recreated topic.
-        let is_member = context.connection_flags.has_joined_group(group_id);
-        let deleted_topics = (group.filter(|group| is_member && group.has_members()))
-            .map_or(Vec::new(), |group| group.list_unused_deletions(named_logs));
-        if !deleted_topics.is_empty() {
-            let command = GroupCommand::RecordInitialOffsetFetch { key, deleted_topics };
-            shard.commit_command(command).await?;
-        }
         let indexes_by_id = logs
             .zip(requested.values())
             .filter_map(|(log, indexes)| Some((log?.topic.id, indexes)));

@@ -28,9 +28,9 @@ pub(super) async fn check_reset_offsets<B: GroupBackend>(
     if !is_aiokafka_commit(context) || context.connection_flags.has_fetched_offsets(&key.group_id) {
         return Ok(());
     }
-    let key = key.clone();
+    let (key, lacks_history) = (key.clone(), shard.dependencies.backend.lacks_member_history());
     let read_group = move |store: &GroupStore| {
-        store.get_group(&key).filter(|_| store.may_have_had_members(&key)).cloned()
+        store.get_group(&key).filter(|_| lacks_history || store.may_have_had_members(&key)).cloned()
     };
     let Some(group) = shard.read_store(read_group).await? else { return Ok(()) };
     for (topic, resolution) in request.topics.iter().zip(resolutions) {

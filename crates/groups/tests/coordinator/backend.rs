@@ -38,6 +38,7 @@ pub struct BackendState {
     pub forbidden_topic: Option<&'static str>,
     /// Whether patterns match forks, as an agent's do.
     pub lists_forks: bool,
+    pub lacks_member_history: bool,
     pub is_controller_down: bool,
     /// Fails reads and commands while this node still believes that it leads.
     pub is_quorum_lost: bool,
@@ -137,6 +138,10 @@ impl Runtime for FakeBackend {
 #[async_trait]
 impl GroupBackend for FakeBackend {
     type Principal = ();
+
+    fn lacks_member_history(&self) -> bool {
+        self.state.lock().lacks_member_history
+    }
 
     fn get_shard_id(&self, _key: &GroupKey) -> Option<u32> {
         Some(0)

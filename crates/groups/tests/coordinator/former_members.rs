@@ -182,7 +182,17 @@ async fn former_member_with_its_own_assignment_commits_after_a_failover() {
 async fn aiokafka_replaces_a_reset_on_a_new_connection_if_the_group_never_had_members() {
     let operator = Client::start_production();
     reset_offset(&operator).await;
+    assert_eq!(reconnect_aiokafka(&operator).fetch_offset("orders").await, Ok(0));
     assert_eq!(commit_as_aiokafka(&reconnect_aiokafka(&operator), "orders", 1).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_left_before_an_upgrade_does_not_undo_a_reset() {
+    let operator = Client::start_production();
+    operator.backend.state.lock().lacks_member_history = true;
+    reset_offset(&operator).await;
+    let result = commit_as_aiokafka(&reconnect_aiokafka(&operator), "orders", 100).await;
+    assert_eq!(result, Err(UnknownMemberId));
 }
 
 /// Returns a member that has committed the offset 1, and then left.
@@ -204,7 +214,7 @@ async fn former_member_on_a_new_connection_replaces_no_reset_of_a_deleted_group(
     assert_eq!(result, Err(UnknownMemberId));
 }
 
-/// See `docs/known-issues.md`.
+/// See `docs/reference/limits.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "left: Ok(())")]
 async fn former_member_on_a_new_connection_does_not_undo_a_deletion() {

@@ -88,7 +88,7 @@ async fn members_of_an_agent_leave_the_unresolved_scope_once_their_name_exists()
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_group_that_commits_gets_the_first_offset_again_after_its_members_change() {
+async fn first_offset_outlives_a_join_and_the_end_of_a_session() {
     for has_committed in [false, true] {
         let client = Client::start_production();
         let mut member = Consumer::new(&client, "member", &["orders"]);
@@ -104,19 +104,24 @@ async fn only_a_group_that_commits_gets_the_first_offset_again_after_its_members
         }
         let mut other = Consumer::new(&client, "other", &["orders"]);
         assert_eq!(reconcile_consumers(&mut [&mut member, &mut other]).await, [2, 2]);
-        let expected = if has_committed { get_first_offset(SUCCESSOR_ID) } else { -1 };
-        assert_eq!(client.fetch_offset("orders").await, Ok(expected));
+        assert_eq!(client.fetch_offset("orders").await, Ok(get_first_offset(SUCCESSOR_ID)));
+        sleep_ms(600_000).await;
+        assert_eq!(client.fetch_offset("orders").await, Ok(get_first_offset(SUCCESSOR_ID)));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn first_offset_of_a_group_without_commits_ends_with_a_member_of_the_new_topic() {
-    let mut member = Client::start_production();
-    rebalance_clients(&mut [&mut member]).await;
-    drop_orders(&member);
-    member.backend.create_topic("orders", SUCCESSOR_ID, false);
-    member.leave_group().await.unwrap();
-    assert_eq!(member.fetch_offset("orders").await, Ok(-1));
+async fn first_offset_outlives_a_leave_and_a_removal_by_instance_id() {
+    for removed_instance_id in [None, Some("instance"), Some("unknown")] {
+        let mut member = Client::start_production().with_instance_id("instance");
+        rebalance_clients(&mut [&mut member]).await;
+        drop_orders(&member);
+        member.backend.create_topic("orders", SUCCESSOR_ID, false);
+        let sender = removed_instance_id
+            .map_or(member.clone(), |id| member.create_peer(&[]).with_instance_id(id));
+        assert_eq!(sender.leave_group().await.is_ok(), removed_instance_id != Some("unknown"));
+        assert_eq!(member.fetch_offset("orders").await, Ok(get_first_offset(SUCCESSOR_ID)));
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -133,7 +138,7 @@ async fn offset_fetch_of_a_monitor_does_not_end_the_first_offset() {
     assert_eq!(successor.fetch_offset("orders").await, first_offset);
 }
 
-/// See `docs/known-issues.md`.
+/// See `docs/reference/limits.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "right: Ok(-1)")]
 async fn first_offset_of_a_group_without_commits_ends_when_its_member_crashes() {
