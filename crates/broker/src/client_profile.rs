@@ -173,11 +173,11 @@ impl ClientProfile {
         self.may_be_kafkajs() || self.has_api_versions_0
     }
 
-    /// Whether the end of a connection after its last response leaves the client's other records
-    /// intact. kafka-python discards that response and repeats its batches, and kafkajs renumbers retries.
+    /// Whether the client always repeats an unanswered batch, at once and with no duplicate, when the
+    /// connection ends after a response. aiokafka does. librdkafka and Java fail it with `retries=0`,
+    /// kafka-python discards that response, and kafkajs renumbers retries.
     pub fn tolerates_produce_shutdown(&self) -> bool {
-        matches!(self.library, ClientLibrary::Librdkafka | ClientLibrary::Java)
-            || (self.has_api_versions_0 && !self.is_kafka_python)
+        self.library == ClientLibrary::Other && self.has_api_versions_0 && !self.is_kafka_python
     }
 
     /// Whether the client sends the parts of a batch that MESSAGE_TOO_LARGE has refused.
