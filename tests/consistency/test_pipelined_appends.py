@@ -2,8 +2,10 @@
 
 from collections.abc import Iterator
 from functools import partial
+from typing import Any
 
 import pytest
+from kafka.protocol.admin import AlterConfigsRequest
 from kafka.protocol.metadata import ApiVersionsRequest
 
 from support.cluster import Cluster, run_cluster
@@ -99,7 +101,9 @@ def test_recreation_does_not_end_the_connection_of_a_producer_without_idempotenc
 
 
 @expect_late_request
-@pytest.mark.parametrize("software_name", ["librdkafka", "apache-kafka-java", "kgo", "sarama"])
+@pytest.mark.parametrize(
+    "software_name", ["librdkafka", "apache-kafka-java", "kafka-python", "kgo", "sarama"]
+)
 def test_pipelined_batch_without_a_producer_id_does_not_reach_the_newer_log(
     cluster: Cluster, api: HttpClient, raw: RawClient, name: str, software_name: str
 ) -> None:
@@ -134,3 +138,32 @@ def test_pipelined_commit_of_java_does_not_undo_a_reset(
     cluster.run_command("group", "reset-offsets", name, f"--topic={topic}", "--to=start")
     connection.call(build_metadata(topic))
     assert is_retriable(connection.commit_offset(name, topic, 1).error_code)
+
+
+@expect_late_request
+def test_pipelined_config_change_does_not_undo_a_later_one(raw: RawClient, topic: str) -> None:
+    resource_type = AlterConfigsRequest.AlterConfigsResource
+    resource = resource_type(resource_type=2, resource_name=topic, configs=[])
+
+    def change_configs(connection: Connection) -> Any:
+        return connection.call(AlterConfigsRequest(version=1, resources=[resource])).responses[0]
+
+    late_connection = raw.connect_node()
+    late_connection.call(build_metadata(topic))
+    retry_request(lambda: change_configs(raw.connect_node()))
+    late_connection.call(build_metadata(topic))
+    assert is_retriable(change_configs(late_connection).error_code)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/limits.md")
+def test_pipelined_batch_without_acks_does_not_reach_the_newer_log(
+    cluster: Cluster, api: HttpClient, raw: RawClient, name: str
+) -> None:
+    cluster.create_topic(name, 1, OPTIONAL_IDEMPOTENCE)
+    connection = raw.connect_leader(name)
+    recreate_topic(cluster, connection, name)
+    late_request = build_produce(name, build_batch([b"late"]), acks=0)
+    # The response to the second request, or the end of the connection, follows the first's outcome.
+    connection.send_requests(late_request, build_produce(name, build_batch([b"next"])))
+    connection.receive_frame()
+    assert "late" not in api.read_values(name)

@@ -1,7 +1,7 @@
 # Stricter rules for late requests refuse admin clients without a fault
 
 **Found by** the audit of 0.4.0, which showed that three limits are bugs: `late_deletion_erases_commit`, `test_request_after_a_response_counts_as_recent`, and
-`admin_clients_take_turns` with `active_admin_refused_after_reuse`. **They are open, apart from the two parts under "What was kept", and a proof is offered below.**
+`admin_clients_take_turns` with `active_admin_refused_after_reuse`. **Two parts are fixed ("What was kept"). For clients that repeat nothing they are limits, and the [rest](#verdict) is open.**
 
 **Cause.** A Kafka request has no send time, and most admin clients do not repeat a refused one.
 
@@ -61,7 +61,7 @@ So the choice is between a loss that needs a delay beyond the sender's timeout, 
 **Review.** A model-written tester found no input that separates the histories, and noted that the third property is not needed, since the network can delay a FIN too.
 It objected that refusing in both histories loses nothing, so that this is a trade-off and no proof, and that the nodes did not yet refuse wherever the client repeats.
 
-## Proof offered: refusing and closing both break plain use
+## Proof: refusing and closing both break plain use
 
 The project requires two things: no late request undoes a later change, and a stock client's calls succeed in a run without faults. The table shows that a server breaks the second if it keeps the first.
 Neither failure is confined to a rare history:
@@ -90,7 +90,22 @@ One consumer that commits every second would cause all this, in a run with no co
 and a proxy acknowledges for a client that has gone. The `timeout_ms` of a request is no bound either: librdkafka's `request_timeout` is independent of it, and group requests have none.
 
 **What follows.** For a client that does not repeat, each kind of request keeps one of the two failures. The nodes refuse changes of topics, where a late request deletes records and conflicts are rare.
-They run a group's deletion or reset, where the refusal would fail the ordinary use. Clients that repeat get both: Java and `forklog-client` for groups, and [most producers](pipelined-append-reaches-newer-log.md).
+They run a group's deletion or reset, where the refusal would fail the ordinary use. Clients that repeat get both: Java and `forklog-client` for a group's deletion or reset, and [most idempotent producers](pipelined-append-reaches-newer-log.md).
 kafkajs repeats config changes, but sends nothing that identifies it. franz-go and current sarama name their software, and were not measured.
 
 **Cost.** Java's deletion or reset takes one more attempt after a commit that follows its connection's last response.
+
+## Verdict
+
+A second model-written tester, who wrote neither the code nor the proof, found that **it holds for clients that never repeat a request**. librdkafka, kafka-python and kafkajs repeated
+DeleteGroups after none of 130 error codes, nor after a close. Those cases, and appends with `acks=0`, are now [limits](../../../docs/reference/limits.md#an-admin-client-that-repeats-nothing-is-refused-or-runs-late).
+
+The proof does not cover a client that is identifiable and repeats. These cases stay in the known issues. Their expected failures are in `tests/consistency/test_pipelined_appends.py`, apart from the last:
+
+| Case | Why it is open |
+| --- | --- |
+| Java's pipelined commits | The tester proposed to date them by their connection, refuse and close. That was not built. The same rule for appends [was undone](pipelined-append-reaches-newer-log.md), and this close would also hit the member's heartbeats and asynchronous commits, which Java does not repeat. |
+| Idempotent batches of sarama 1.22 with its default client ID; appends of Go clients with a software name and without idempotence | Not built. The latter need the close, and their retries can be turned off too. |
+| Appends of kafka-python without idempotence | A close some time after the last response, with no request served meanwhile, was not tried. |
+| Pipelined config changes | kafkajs repeats them, and Go clients were not measured. |
+| A group's deletion by a Go client (`late_deletion_erases_commit`) | Whether franz-go and sarama repeat it was not measured. |
