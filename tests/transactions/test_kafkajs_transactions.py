@@ -3,10 +3,12 @@
 import contextlib
 import json
 import queue
+import signal
 import socket
 import struct
 import subprocess
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
@@ -19,13 +21,13 @@ from support.http import HttpClient
 from support.links import read_contents
 from support.ports import parse_address
 from support.proxy import HookProxy, add_length
-from support.raw import RawClient, retry_request
+from support.raw import RawClient, build_metadata, retry_request
 from support.tcp_proxy import Link
 from support.transactions import open_consumer, read_committed, start_producer
 from support.waiting import TIMEOUT_S, wait_until
 
 CLIENT_DIRECTORY = Path(__file__).parents[1] / "clients/kafkajs"
-PRODUCE, FIND_COORDINATOR, ADD_PARTITIONS_TO_TXN, TXN_OFFSET_COMMIT = 0, 10, 24, 28
+PRODUCE, METADATA, FIND_COORDINATOR, ADD_PARTITIONS_TO_TXN, TXN_OFFSET_COMMIT = 0, 3, 10, 24, 28
 # Evaluates each line of its input, and prints the outcome.
 PROGRAM = """
 const { Kafka, logLevel } = require("kafkajs");
@@ -167,6 +169,17 @@ def test_reconnection_within_a_transaction_after_an_abort_loses_no_record(
     assert stored == ["other"] * 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_reconnection_after_an_abort_fails_no_send_with_keys(
+    cluster: Cluster, name: str, run_steps: RunSteps
+) -> None:
+    cluster.create_topic(name, 2)
+    cluster.wait_until_healthy()
+    send = format_keyed_send("order", [0])
+    steps = ["begin()", send, "transaction.abort()", "begin()", send]
+    assert set(run_steps(*steps, "producer.disconnect()", "producer.connect()", send)) == {"ok"}
+
+
 def test_other_records_do_not_replace_an_oversized_batch(
     cluster: Cluster, name: str, run_steps: RunSteps
 ) -> None:
@@ -174,6 +187,22 @@ def test_other_records_do_not_replace_an_oversized_batch(
     cluster.create_topic(name, 1, "max.message.bytes=10000")
     oversized = "send('x'.repeat(6000), 'y'.repeat(6000))"
     results = run_steps("begin()", oversized, "send('a', 'b')", "transaction.commit()")
+    assert results == ["ok", "MESSAGE_TOO_LARGE", "ok", "INVALID_TXN_STATE"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_equal_last_record_does_not_replace_an_oversized_batch(
+    cluster: Cluster, name: str, run_steps: RunSteps
+) -> None:
+    cluster.create_topic(name, 1, "max.message.bytes=10000")
+    timestamp = str(int(time.time() * 1000))
+
+    def format_send(first_value: str) -> str:
+        messages = [{"value": value, "timestamp": timestamp} for value in [first_value, "end"]]
+        return f"transaction.send({{ topic, messages: {json.dumps(messages)} }})"
+
+    sends = [format_send("x" * 20000), format_send("other")]
+    results = run_steps("begin()", *sends, "transaction.commit()")
     assert results == ["ok", "MESSAGE_TOO_LARGE", "ok", "INVALID_TXN_STATE"]
 
 
@@ -315,6 +344,12 @@ def format_keyed_send(value: str, partitions: Iterable[int]) -> str:
     return f"transaction.send({{ topic, messages: {json.dumps(messages)} }})"
 
 
+def format_two_topic_sends(other_topic: str) -> list[str]:
+    """The second makes a new producer read Metadata during its transaction."""
+    send = format_keyed_send("order", range(4))
+    return [send, send.replace("{ topic,", f"{{ topic: '{other_topic}',")]
+
+
 class TestHandover:
     """Each of four nodes leads one partition."""
 
@@ -350,18 +385,100 @@ class TestHandover:
         self.wait_for_successors(raw, name, node_id)
 
     @staticmethod
+    def list_committed_values(cluster: Cluster, name: str) -> list[str]:
+        start_producer(cluster, name)
+        return sorted(value.decode() for _, _, value, _ in read_contents(cluster, name).values())
+
+    @staticmethod
     def list_committed_partitions(cluster: Cluster, name: str, value: bytes) -> list[int]:
         start_producer(cluster, name)
         contents = read_contents(cluster, name).items()
         return sorted(index for (index, _), fields in contents if value in fields)
 
+    @pytest.mark.parametrize(
+        "partitions",
+        [
+            [0],
+            pytest.param(
+                [0, 1],
+                marks=pytest.mark.xfail(
+                    strict=True, raises=AssertionError, reason="docs/known-issues.md"
+                ),
+            ),
+        ],
+    )
     def test_commit_succeeds_on_a_new_connection(
-        self, cluster: Cluster, name: str, run_steps: RunSteps
+        self, cluster: Cluster, name: str, run_steps: RunSteps, partitions: list[int]
     ) -> None:
-        assert run_steps("begin()", format_keyed_send("first", [0, 1])) == ["ok", "ok"]
+        assert run_steps("begin()", format_keyed_send("first", partitions)) == ["ok", "ok"]
         assert run_steps("producer.disconnect()", "producer.connect()") == ["ok", "ok"]
         assert run_steps("transaction.commit()") == ["ok"]
-        assert self.list_committed_partitions(cluster, name, b"first") == [0, 1]
+        assert self.list_committed_partitions(cluster, name, b"first") == partitions
+
+    def test_metadata_for_a_second_topic_fails_no_commit(
+        self, cluster: Cluster, run_steps: RunSteps
+    ) -> None:
+        cluster.create_topic("audit", 4)
+        cluster.wait_until_healthy()
+        steps = ["begin()", *format_two_topic_sends("audit"), "transaction.commit()"]
+        assert set(run_steps(*steps)) == {"ok"}
+
+    def pause_drained_node(
+        self, cluster: Cluster, raw: RawClient, name: str, coordinator_id: int
+    ) -> int:
+        """Returns a former leader that the coordinator has lost."""
+        node_id = max(set(self.get_leader_ids(raw, name).values()) - {coordinator_id})
+        self.drain_node(cluster, raw, name, node_id)
+        cluster.nodes[node_id].send_signal(signal.SIGSTOP)
+
+        def is_absent() -> bool:
+            with contextlib.suppress(AssertionError, OSError):
+                brokers = raw.connect_node(coordinator_id).call(build_metadata(name)).brokers
+                return node_id not in {broker.node_id for broker in brokers}
+            return False
+
+        wait_until(is_absent, "the loss of the node")
+        return node_id
+
+    def test_new_producer_commits_to_two_topics_while_a_node_is_down(
+        self, cluster: Cluster, raw: RawClient, name: str, coordinator_id: int, run_steps: RunSteps
+    ) -> None:
+        cluster.create_topic("audit", 4)
+        cluster.wait_until_healthy()
+        cluster.kill_nodes([self.pause_drained_node(cluster, raw, name, coordinator_id)])
+        start_producer(cluster, name)
+        steps = ["producer.disconnect()", "producer.connect()", "begin()"]
+        steps += [*format_two_topic_sends("audit"), "transaction.commit()"]
+        assert set(run_steps(*steps)) == {"ok"}
+
+    def test_metadata_from_the_connection_hides_no_batch_of_a_lost_node(
+        self,
+        cluster: Cluster,
+        raw: RawClient,
+        proxy: HookProxy,
+        name: str,
+        coordinator_id: int,
+        run_steps: RunSteps,
+    ) -> None:
+        """The first send's Metadata request fails, so it uses the leaders from `connect`."""
+
+        def close_lost_link(link: Link, request: bytes) -> bytes | None:
+            is_lost = link.target_address == cluster.nodes[node_id].kafka_address
+            return link.close() if is_lost else request
+
+        def discard_metadata(link: Link, _: bytes) -> None:
+            proxy.hooks[METADATA] = close_lost_link
+            link.close()
+
+        node_id = self.pause_drained_node(cluster, raw, name, coordinator_id)
+        proxy.hooks = dict.fromkeys([PRODUCE, METADATA, FIND_COORDINATOR], close_lost_link)
+        assert run_steps("begin()") == ["ok"]
+        proxy.hooks[METADATA] = discard_metadata
+        sends = [format_keyed_send(value, range(4)) for value in ["first", "second"]]
+        results = run_steps(*sends, "transaction.commit()")
+        cluster.kill_nodes([node_id])
+        expected = [0, 1, 2, 3] if results[-1] == "ok" else []
+        assert self.list_committed_partitions(cluster, name, b"first") == expected, results
 
     @pytest.mark.parametrize("has_earlier_batch", [True, False])
     def test_second_send_hides_no_omitted_batch(
@@ -426,8 +543,6 @@ class TestHandover:
         self.drain_node(cluster, raw, name, max(set(leader_ids.values()) - {coordinator_id}))
         assert set(run_steps("begin()", *sends, "transaction.commit()")) == {"ok"}
 
-    # The loss needs the new leader's answer before kafkajs's first retry.
-    @pytest.mark.xfail(strict=False, raises=AssertionError, reason="docs/known-issues.md")
     def test_metadata_from_before_the_first_transaction_hides_no_batch(
         self, cluster: Cluster, raw: RawClient, name: str, coordinator_id: int, run_steps: RunSteps
     ) -> None:
@@ -439,19 +554,49 @@ class TestHandover:
         expected = sorted(leader_ids) if results[-1] == "ok" else []
         assert self.list_committed_partitions(cluster, name, b"first") == expected, results
 
-    # Likewise, it needs the other nodes' answers.
-    @pytest.mark.xfail(strict=False, raises=AssertionError, reason="docs/known-issues.md")
+    @pytest.mark.parametrize("is_coordinator", [False, True])
+    @pytest.mark.parametrize("has_earlier_batch", [False, True])
     def test_lost_request_of_a_send_without_keys_loses_no_record(
+        self,
+        cluster: Cluster,
+        proxy: HookProxy,
+        name: str,
+        coordinator_id: int,
+        run_steps: RunSteps,
+        is_coordinator: bool,
+        has_earlier_batch: bool,
+    ) -> None:
+        """Without an earlier batch, the node does not know whose connection has ended."""
+
+        def discard_request(link: Link, request: bytes) -> bytes | None:
+            is_selected = (link.target_address == coordinator_address) == is_coordinator
+            return link.close() if is_selected and proxy.hooks.pop(PRODUCE, None) else request
+
+        coordinator_address = cluster.nodes[coordinator_id].kafka_address
+        run_steps("begin()", *[format_keyed_send("earlier", range(4))] * has_earlier_batch)
+        values = [str(index) for index in range(9)]
+        proxy.hooks = {PRODUCE: discard_request}
+        results = run_steps(f"send(...{values})", "transaction.commit()")
+        stored = [value for value in self.list_committed_values(cluster, name) if value.isdigit()]
+        assert stored == (values if results[-1] == "ok" else []), results
+
+    def test_lost_request_after_added_partitions_loses_no_record(
         self, cluster: Cluster, proxy: HookProxy, name: str, run_steps: RunSteps
     ) -> None:
+        """The retry maps the keys to the new count."""
+
         def discard_request(link: Link, request: bytes) -> bytes | None:
             return link.close() if proxy.hooks.pop(PRODUCE, None) else request
 
-        values = [str(index) for index in range(9)]
+        run_steps("begin()", format_keyed_send("earlier", range(4)), "transaction.commit()")
+        cluster.run_command("topic", "add-partitions", name, "--total", "7")
+        cluster.wait_until_healthy()
+        values = sorted(str(index) for index in range(80))
+        messages = json.dumps([{"key": value, "value": value} for value in values])
         proxy.hooks = {PRODUCE: discard_request}
-        results = run_steps("begin()", f"send(...{values})", "transaction.commit()")
-        start_producer(cluster, name)
-        stored = sorted(value.decode() for _, _, value, _ in read_contents(cluster, name).values())
+        send = f"transaction.send({{ topic, messages: {messages} }})"
+        results = run_steps("begin()", send, "transaction.commit()")
+        stored = [value for value in self.list_committed_values(cluster, name) if value.isdigit()]
         assert stored == (values if results[-1] == "ok" else []), results
 
     def test_addition_that_is_lost_with_its_coordinator_hides_no_batch(

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import threading
 from collections.abc import Coroutine, Iterator
+from pathlib import Path
 from typing import Any
 
 import aiokafka
@@ -11,14 +12,14 @@ import confluent_kafka
 import kafka
 import pytest
 
-from support.cluster import Cluster
+from support.cluster import Cluster, run_cluster
 from support.proxy import HookProxy
 from support.tcp_proxy import Link
 from support.transactions import read_committed, start_producer, write_value
 from support.waiting import TIMEOUT_S
 
 CLIENT_ERRORS = (kafka.errors.KafkaError, aiokafka.errors.KafkaError)
-PRODUCE = 0
+PRODUCE, END_TXN = 0, 26
 LARGE_VALUE = b"x" * 20_000
 
 
@@ -160,6 +161,39 @@ def test_unrecognized_kafka_python_reconnects_after_an_abort(
             proxy.hooks = {PRODUCE: discard_request}
             commit_records(producer, [(topic, b"second")])
     assert read_committed(cluster, topic) == [b"first", b"second"]
+
+
+@pytest.mark.xfail(strict=True, raises=kafka.errors.KafkaError, reason="docs/known-issues.md")
+def test_unrecognized_kafka_python_commits_after_a_restart(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, ["initial_shard_count=1"], node_count=1) as cluster:
+        cluster.create_topic("orders", 1)
+        producer = KafkaPythonProducer(cluster, "orders", api_version=(2, 3), client_id="billing")
+        with contextlib.closing(producer):
+            producer.run_call("begin_transaction")
+            producer.run_call("send", "orders", b"first")
+            producer.run_call("flush")
+            cluster.stop_nodes([1])
+            cluster.restart_nodes([1])
+            cluster.wait_until_healthy()
+            commit_records(producer, [("orders", b"second")])
+        assert read_committed(cluster, "orders") == [b"first", b"second"]
+
+
+def test_unrecognized_kafka_python_commits_after_a_reconnection_to_its_coordinator(
+    cluster: Cluster, name: str, topic: str
+) -> None:
+    def discard_request(link: Link, _: bytes) -> None:
+        proxy.hooks = {}
+        link.close()
+
+    cluster.create_topic(f"{name}-audit", 1)
+    with contextlib.closing(HookProxy(cluster)) as proxy:
+        producer = KafkaPythonProducer(proxy, name, api_version=(2, 3), client_id="billing")
+        with contextlib.closing(producer):
+            producer.run_call("begin_transaction")
+            proxy.hooks = {END_TXN: discard_request}
+            commit_records(producer, [(topic, b"order"), (f"{name}-audit", b"entry")])
+    assert read_committed(cluster, topic) == [b"order"]
 
 
 def test_unrecognized_kafka_python_reports_no_commit_after_a_sequence_error(

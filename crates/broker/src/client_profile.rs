@@ -14,6 +14,7 @@ const KAFKA_PYTHON_PRODUCER_PREFIX: &str = "kafka-python-producer-";
 const SARAMA_CLIENT_ID: &str = "sarama";
 const MAX_KAFKAJS_END_TXN_VERSION: i16 = 1;
 const MAX_KAFKAJS_PRODUCE_VERSION: i16 = 7;
+const MAX_KAFKAJS_METADATA_VERSION: i16 = 6;
 const MAX_AIOKAFKA_END_TXN_VERSION: i16 = 2;
 /// `forklog-client` sends at least these three versions, and aiokafka older ones.
 const MIN_FORKLOG_METADATA_VERSION: i16 = 12;
@@ -160,8 +161,16 @@ impl ClientProfile {
             && !(self.has_software_name || self.has_api_versions_0 || self.is_kafka_python)
     }
 
-    pub fn may_be_kafkajs_producer(&self) -> bool {
-        self.may_be_kafkajs() && !self.has_fetched
+    pub fn may_be_kafkajs_producer(&self, metadata_version: i16) -> bool {
+        self.may_be_kafkajs()
+            && !self.has_fetched
+            && metadata_version <= MAX_KAFKAJS_METADATA_VERSION
+    }
+
+    /// kafkajs connects to a leader before it adds that one's partitions, and other clients afterwards.
+    /// Those that send this version also send a later Metadata version than kafkajs.
+    pub fn may_connect_before_additions(produce_version: i16) -> bool {
+        produce_version == MAX_KAFKAJS_PRODUCE_VERSION
     }
 
     pub fn may_be_aiokafka_producer(&self, metadata_version: i16) -> bool {

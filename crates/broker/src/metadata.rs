@@ -218,6 +218,7 @@ pub(crate) async fn describe_metadata(
     response_permit: &mut Option<MemoryPermit>,
 ) -> io::Result<OutputBuffer> {
     let requested = request.topics.filter(|topics| version > 0 || !topics.is_empty());
+    let named_count = requested.as_ref().map(Vec::len);
     let (mut sources, mut topics) = resolve_on_leased_map(client, version, requested).await?;
     let mut partition_count = 0;
     sources.retain(|(index, source)| {
@@ -240,7 +241,7 @@ pub(crate) async fn describe_metadata(
         topic.error_code == 0
     });
     let routes = client.create_routes();
-    record_metadata(client, version, || {
+    record_metadata(client, version, named_count, || {
         topics.iter().any(hides_leaders)
             || sources.iter().any(|(_, source)| source.lacks_leader(&routes))
     });

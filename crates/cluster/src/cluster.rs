@@ -24,6 +24,7 @@ use crate::map_freshness::FreshnessState;
 use crate::metadata_history::MetadataHistory;
 use crate::node_files::{is_stored_map_unconfirmed, load_cluster_uid, load_map};
 use crate::peers::Peers;
+use crate::producer_history::ProducerHistory;
 use crate::view::NodeReport;
 
 /// The services that run on this node. It answers the requests that the node sends to itself.
@@ -50,6 +51,7 @@ pub struct Cluster {
     /// A time since boot.
     pub(crate) start_time: Duration,
     pub(crate) metadata_history: MetadataHistory,
+    pub(crate) producer_history: ProducerHistory,
     pub(crate) freshness: FreshnessState,
     /// See [`Self::get_last_split_time`].
     pub(crate) last_split_time: parking_lot::Mutex<Option<Instant>>,
@@ -110,6 +112,7 @@ impl Cluster {
             gossip: Gossip::new(&environment),
             slow_store_reads: SlowStoreReads::default(),
             metadata_history: MetadataHistory::new(),
+            producer_history: ProducerHistory::new(),
             group_aborts: Default::default(),
             config_admin: config.admin_password_hash.clone().map(create_config_admin),
             gained_leaderships: Counter::default(),

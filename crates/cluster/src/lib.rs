@@ -24,7 +24,9 @@ mod peer_verification;
 mod peers;
 mod probes;
 mod process_time;
+mod producer_history;
 pub mod protocol;
+mod remote_events;
 mod reports;
 mod round_queue;
 mod routes;
@@ -66,6 +68,7 @@ pub use self::node_files::{
 pub use self::peer_verification::{PeerVerification, describe_duplicate};
 pub use self::peers::get_pool;
 pub use self::process_time::{PeerClockReadings, ProcessTime};
+pub use self::producer_history::{ProducerEvent, ProducerKey};
 pub use self::reports::create_node_report;
 pub use self::routes::{BrokerEntry, ClientRoutes};
 pub use self::status::{describe_cluster, query_replica_health};

@@ -12,10 +12,12 @@ use tokio::time::Instant;
 
 use crate::cluster::Cluster;
 use crate::protocol::GetMetadataAge;
+use crate::remote_events::is_event_since;
 use crate::routes::ClientRoutes;
 use crate::traffic_class::TrafficClass;
 
 const SLOTS_PER_CLASS: usize = 4096;
+const CLIENT_SLOT_COUNT: usize = 2 * SLOTS_PER_CLASS;
 
 /// Identifies a client on all its connections. Clients that share a slot see each other's responses,
 /// but no agent shares one with production.
@@ -26,9 +28,17 @@ pub struct MetadataSlot {
 }
 
 impl MetadataSlot {
+    /// The limit of [`Self::limit_topics`] that any count satisfies.
+    pub const MAX_TOPIC_LIMIT: usize = 3;
+
     pub fn new(is_agent: bool, principal_key: u64, client_id: &str) -> Self {
         let digest = u64::from_le_bytes(compute_digest(&(principal_key, client_id))) as usize;
         Self { index: (usize::from(is_agent) * SLOTS_PER_CLASS + digest % SLOTS_PER_CLASS) as u16 }
+    }
+
+    /// The client's slot for the requests that name 1 to `limit` topics.
+    pub fn limit_topics(self, limit: usize) -> Self {
+        Self { index: self.index + (limit.min(Self::MAX_TOPIC_LIMIT) * CLIENT_SLOT_COUNT) as u16 }
     }
 }
 
@@ -38,7 +48,8 @@ pub(crate) struct MetadataHistory(Box<[AtomicU64]>);
 
 impl MetadataHistory {
     pub fn new() -> Self {
-        Self((0..2 * SLOTS_PER_CLASS).map(|_| AtomicU64::new(0)).collect())
+        let slot_count = (MetadataSlot::MAX_TOPIC_LIMIT + 1) * CLIENT_SLOT_COUNT;
+        Self((0..slot_count).map(|_| AtomicU64::new(0)).collect())
     }
 
     fn get_entry(&self, slot: MetadataSlot) -> &AtomicU64 {
@@ -60,6 +71,14 @@ impl Cluster {
         Duration::from_micros(self.get_uptime_us().saturating_sub(response_time_us))
     }
 
+    /// When the latest of the nodes that `routes` lacks was lost.
+    pub fn find_last_loss_time(&self, routes: &ClientRoutes) -> Option<Instant> {
+        match routes.are_to_replay_nodes() {
+            true => self.get_last_replay_move(),
+            false => routes.view.absent_nodes.values().map(|node| node.detection_time).max(),
+        }
+    }
+
     /// Whether a node of `routes` has recorded a response in `slot` since `start`, or cannot tell.
     /// It needs [`forklog_core::Feature::TransactionGuards`].
     pub async fn may_have_sent_metadata(
@@ -69,21 +88,16 @@ impl Cluster {
         slot: MetadataSlot,
         start: Instant,
     ) -> bool {
-        let last_loss_time = match routes.are_to_replay_nodes() {
-            true => self.get_last_replay_move(),
-            false => routes.view.absent_nodes.values().map(|node| node.detection_time).max(),
-        };
         // A minority of the nodes answers Metadata only while it leads a shard.
         let may_have_minority = !routes.view.absent_nodes.is_empty()
             && (0..routes.map.topology.active_shard_count)
                 .any(|shard_id| routes.find_shard_leader(shard_id).1.is_none());
-        if last_loss_time >= Some(start) || may_have_minority {
+        if self.find_last_loss_time(routes) >= Some(start) || may_have_minority {
             return true;
         }
         let calls = routes.list_brokers().into_iter().map(|broker| async move {
-            let age = self.call(broker.node_id, class, GetMetadataAge { slot }).await;
-            // The age was read before this instant, so a slow call only makes it look more recent.
-            age.is_ok_and(|age| age > start.elapsed())
+            let get_age = || self.call(broker.node_id, class, GetMetadataAge { slot });
+            matches!(is_event_since(start, get_age).await, Ok(Some(false)))
         });
         join_all(Vec::from_iter(calls)).await.contains(&false)
     }

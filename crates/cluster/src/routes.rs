@@ -7,6 +7,7 @@ use std::time::Duration;
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::NodeState;
 use forklog_core::replay::ReplayRouter;
+use forklog_core::shard::LogParticipant;
 use forklog_core::{LogId, NodeId, Placement, ShardId};
 use forklog_replication::LeaderTable;
 
@@ -115,6 +116,18 @@ impl ClientRoutes {
                 let shard_id = self.map.shard_table.get_shard_id(placement, log_id.partition);
                 self.find_storage_node(shard_id)
             }
+        }
+    }
+
+    /// `shard_id` is the current shard of `log`.
+    pub fn find_participant_leader(
+        &self,
+        log: &LogParticipant,
+        shard_id: ShardId,
+    ) -> Option<NodeId> {
+        match &self.replay_router {
+            Some(router) => router.find_leader(log.root_id, log.log_id),
+            None => self.find_storage_node(shard_id),
         }
     }
 

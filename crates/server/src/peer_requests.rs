@@ -106,6 +106,9 @@ impl RpcHandler for Services {
             Request::GetMetadataAge(request) => {
                 respond_now(request, |request| Ok(cluster.get_metadata_age(request.slot)))
             }
+            Request::GetProducerEventAge(request) => respond_now(request, |request| {
+                Ok(cluster.get_producer_event_age(request.key, request.event))
+            }),
             Request::GetMap(request) => respond_now(request, |GetMap| Ok(cluster.map.load_full())),
             Request::GetMapState(request) => respond_now(request, |_| Ok(cluster.get_map_state())),
             Request::GetGrantorState(request) => {

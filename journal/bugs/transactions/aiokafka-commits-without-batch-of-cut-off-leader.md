@@ -13,11 +13,12 @@ The commit of a transaction that is older than the timeout asks all nodes. A nod
 since they can be a minority that still serves. [kafkajs's commits](kafkajs-second-send-hides-omitted-batch.md) use the same table.
 
 A first batch can also expire while its addition waits, before its transaction starts. After an abort its gap is accepted. The age of such a transaction now counts from the end of the previous one.
+At first that age alone refused it, so a whole transaction failed if it began 40 s after an abort for `MESSAGE_TOO_LARGE` (a model-written tester's `aiokafka_refused_after_idle_abort`). Now the nodes are asked there too.
 
 **Failed attempt.** A node without a majority closed the connection instead of naming no leader. The script's client then got no Metadata from the two nodes that had the controller.
 
-**Tests.** `test_old_transaction_commits_unless_its_client_was_told_of_no_leader`, `test_old_transaction_survives_a_handover_but_no_restart` and
-`test_aiokafka_does_not_commit_without_a_first_batch_that_precedes_its_transaction` in `tests/transactions/test_leaderless_partitions.py`. The forks' case has no test.
+**Tests.** `test_old_transaction_commits_unless_its_client_was_told_of_no_leader`, `test_old_transaction_survives_a_handover_but_no_restart`,
+`test_old_transaction_fails_while_absent_nodes_can_be_a_serving_minority` and `test_aiokafka_commits_long_after_an_abort_with_a_gap` in `tests/transactions/test_leaderless_partitions.py`. The forks' case has no test.
 
 **Cost.** 64 KiB on each node, and one call to each node for such a commit. Not measured. A handover no longer fails a transaction, and the age limit is 40 s by default instead of 20 s.
 But any node's failure fails an older one, and so does a partition without a leader in any of the producer's topics.

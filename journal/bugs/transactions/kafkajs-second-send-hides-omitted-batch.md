@@ -9,7 +9,7 @@
 **First fix, replaced.** A log compared the term and the node of a batch with those of the producer's previous one. That missed a first batch, an archived producer, a move away and back, and node IDs that differ by 255.
 It also failed a whole transaction after any election.
 
-**Fix.** An omission needs two events: a leader moves after the client has read Metadata, and the client reads Metadata again during the transaction. The commit is refused only if both can have happened.
+**Fix.** This omission needs two events: a leader moves after the client has read Metadata, and the client reads Metadata again during the transaction. The commit is refused if both can have happened.
 
 - InitProducerId stores a version of each shard's leader, which includes splits and the set of replay nodes. Beyond 128 shards, several share one.
 - Each node [records its Metadata responses](aiokafka-commits-without-batch-of-cut-off-leader.md), and the commit asks all nodes once a version differs.
@@ -17,13 +17,14 @@ It also failed a whole transaction after any election.
 **A further loss,** found by reading kafkajs while this was fixed. The coordinator also leads a partition of a send, and dies between two of its additions. The retry omits that partition, which never became a participant.
 So if the commit's connection has not carried all additions, or one has failed, any shard's new version refuses it.
 
+**The argument for this fix was wrong in two premises,** as a model-written tester showed. An omission needs no move, since a retry is partitioned again. And the client's Metadata can be older than InitProducerId
+without any earlier send, since `connect` reads that of all topics. [A later fix](kafkajs-retry-loses-records.md) covers both.
+
 **What remains.**
 
 | Case | Why |
 | --- | --- |
-| The producer has read the topic's Metadata before InitProducerId, for a send outside a transaction, and the leader moves between the two | No request shows the age of the client's Metadata. |
 | By reasoning: the first addition of a send is lost, and the others reach the coordinator on a new connection before the retry | That connection has then carried all known additions. |
-| A send has records without keys for several nodes, and one request fails without any move | kafkajs [partitions the retry again](kafkajs-loses-records-after-abort.md), and repeats only that node's share. Refusing after any Metadata would fail each producer whose first transaction sends to two topics in turn. To try: kafkajs connects before it adds a partition, so a batch on a connection that is younger than that addition follows a retry. |
 | A whole transaction is refused after a retry at a new leader | See below. |
 | A whole transaction is refused after its coordinator has moved | The new coordinator has no instant of its start, and cannot exclude a lost addition. Release 0.4 refuses a first EndTxn there too. |
 
@@ -34,7 +35,7 @@ After a leader's crash, the nodes receive the same requests in these histories. 
 
 So one of them must be refused although it is whole. A live former leader could forward the batch instead, which was not built.
 
-**Tests.** `TestHandover` in `tests/transactions/test_kafkajs_transactions.py`. All remaining cases but the second are expected failures there.
+**Tests.** `TestHandover` in `tests/transactions/test_kafkajs_transactions.py`. All remaining cases but the first are expected failures there.
 
 **Cost.** Up to 512 bytes for each transactional ID of kafkajs. After a move, each commit of several partitions calls all nodes, until the producer is replaced. Not measured.
 A move fails at most one transaction of a producer, which can be a much later one.

@@ -3,6 +3,7 @@
 
 mod admit;
 mod forwarding;
+mod interruptions;
 mod new_epoch;
 mod outcome;
 mod propose;

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::admit::Admission;
 use super::forwarding::ForwardingOrder;
+use super::interruptions::InterruptionRecorder;
 use super::outcome::{PartitionAppend, ProduceOutcome};
 use super::propose::{Proposal, ShardEntries};
 use super::refused_transaction::{TransactionalSender, defer_unrecorded_gap};
@@ -34,6 +35,7 @@ pub(crate) struct ProduceSession {
     retries: RetryTracker,
     window: WindowTracker,
     added_logs: AddedLogs,
+    interruptions: InterruptionRecorder,
     /// `None` after a response that leaves the outcome of a batch unknown.
     session_id: Option<SessionId>,
 }
@@ -54,6 +56,7 @@ impl ProduceSession {
         request: ProduceRequest,
         start_time: Instant,
     ) -> io::Result<impl Future<Output = ProduceOutcome> + Send + use<>> {
+        self.interruptions.record_request(client, &request, header.request_api_version);
         let map_version = client.access.cluster.map.load().version;
         let topics = self.resolver.resolve_topics(client, &request).await;
         check_producer_cluster(client, &request)?;
@@ -163,6 +166,9 @@ impl ProduceSession {
             defer_unrecorded_gap(&mut append);
             if append.result.as_ref().is_err_and(|error| error.is(ResponseError::RequestTimedOut)) {
                 self.session_id = None;
+            }
+            if append.result.as_ref().is_err_and(|error| error.is_retriable()) {
+                self.interruptions.record_failure();
             }
             builder.add_partition(append);
         }

@@ -11,7 +11,7 @@ pub(crate) use self::coordinator::{
     add_participants, authorize_key, create_log_participant, record_refusal,
 };
 pub(crate) use self::description::{describe_producers, describe_transactions, list_transactions};
-pub(crate) use self::omitted_batches::{hides_leaders, record_metadata};
+pub(crate) use self::omitted_batches::{create_producer_key, hides_leaders, record_metadata};
 pub(crate) use self::producer::{
     TransactionSession, add_group, add_partitions, end_transaction, initialize_producer,
 };

@@ -1,24 +1,25 @@
 //! Refuses a commit of kafkajs or aiokafka that can lack a batch which no node has seen.
 //!
-//! Each drops a batch only after a Metadata response during the transaction. kafkajs omits it from a
-//! retry if that response names a new leader, which has answered another part of the send. aiokafka
-//! fails it if that response names no leader, and the batch is older than its timeout.
+//! Each drops a batch only after a Metadata response during the transaction. kafkajs partitions and
+//! routes a failed send again, and omits the share of each node that has answered a part of it. aiokafka
+//! fails a batch if that response names no leader, and the batch is older than its timeout.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_cluster::protocol::{DescribeTransactionBatches, GetCoordinatorState};
 use forklog_cluster::{
-    ClientRoutes, Cluster, Freshness, MetadataSlot, RequestError, Result, TrafficClass,
-    find_participant_shard,
+    ClientRoutes, Cluster, Freshness, MetadataSlot, ProducerKey, RequestError, Result,
+    TrafficClass, find_participant_shard,
 };
 use forklog_core::shard::{
-    BatchSummary, LatestTransaction, Participant, ProducerEpoch, TransactionId, TransactionKey,
+    BatchSummary, LatestTransaction, LogParticipant, Participant, ProducerEpoch, TransactionId,
+    TransactionKey,
 };
 use forklog_core::{Feature, ShardId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::metadata_response::MetadataResponseTopic;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::Instant;
 
 use super::coordinator::{find_shard, get_class};
@@ -26,6 +27,21 @@ use crate::client::Client;
 
 /// Bounds a transactional ID's state. Further shards share the versions of the first ones.
 const MAX_LEADER_VERSION_COUNT: usize = 128;
+/// kafkajs's default `metadataMaxAge`, for which it can route batches to a lost node.
+const MAX_METADATA_AGE: Duration = Duration::from_secs(300);
+
+pub(crate) fn create_producer_key(client: &Client, producer: ProducerEpoch) -> ProducerKey {
+    ProducerKey::new(client.principal.is_agent(), client.principal.key, producer)
+}
+
+/// Returns the earliest instant of each key.
+fn collect_earliest<K: Ord>(items: impl Iterator<Item = (K, Instant)>) -> BTreeMap<K, Instant> {
+    let mut earliest = BTreeMap::new();
+    for (key, time) in items {
+        earliest.entry(key).and_modify(|first| *first = time.min(*first)).or_insert(time);
+    }
+    earliest
+}
 
 fn get_metadata_slot(client: &Client) -> MetadataSlot {
     MetadataSlot::new(client.principal.is_agent(), client.principal.key, &client.client_id)
@@ -53,11 +69,22 @@ pub(crate) fn hides_leaders(topic: &MetadataResponseTopic) -> bool {
 }
 
 /// Call it before a Metadata response is sent. `lacks_leader` tells whether it lacks one.
-pub(crate) fn record_metadata(client: &Client, version: i16, lacks_leader: impl FnOnce() -> bool) {
-    if client.profile.may_be_kafkajs_producer()
-        || (client.profile.may_be_aiokafka_producer(version) && lacks_leader())
-    {
-        client.access.cluster.record_metadata_response(get_metadata_slot(client));
+/// `named_count` is `None` if the request is for all topics.
+pub(crate) fn record_metadata(
+    client: &Client,
+    version: i16,
+    named_count: Option<usize>,
+    lacks_leader: impl FnOnce() -> bool,
+) {
+    let (cluster, max_limit) = (&client.access.cluster, MetadataSlot::MAX_TOPIC_LIMIT);
+    if client.profile.may_be_kafkajs_producer(version) {
+        let slot = get_metadata_slot(client);
+        cluster.record_metadata_response(slot);
+        for limit in named_count.iter().flat_map(|&count| count.clamp(1, max_limit)..=max_limit) {
+            cluster.record_metadata_response(slot.limit_topics(limit));
+        }
+    } else if client.profile.may_be_aiokafka_producer(version) && lacks_leader() {
+        cluster.record_metadata_response(get_metadata_slot(client));
     }
 }
 
@@ -66,7 +93,17 @@ struct Additions {
     id: TransactionId,
     /// Of its first response.
     start_time: Instant,
-    participants: BTreeSet<Participant>,
+    /// With the instant of the first response that has added each.
+    participants: BTreeMap<Participant, Instant>,
+}
+
+impl Additions {
+    fn iter_logs(&self) -> impl Iterator<Item = (&LogParticipant, Instant)> {
+        self.participants.iter().filter_map(|(participant, &time)| match participant {
+            Participant::Log(log) => Some((log, time)),
+            Participant::Group(_) => None,
+        })
+    }
 }
 
 /// The additions of a connection to a coordinator, whose client can be kafkajs or aiokafka.
@@ -82,20 +119,22 @@ pub(super) struct AdditionHistory {
 impl AdditionHistory {
     pub fn record_addition(&mut self, id: TransactionId, participants: Vec<Participant>) {
         self.latest.take_if(|latest| latest.id != id);
-        let create_empty =
-            || Additions { id, start_time: Instant::now(), participants: BTreeSet::new() };
-        self.latest.get_or_insert_with(create_empty).participants.extend(participants);
+        let now = Instant::now();
+        let create_empty = || Additions { id, start_time: now, participants: BTreeMap::new() };
+        let latest = self.latest.get_or_insert_with(create_empty);
+        for participant in participants {
+            latest.participants.entry(participant).or_insert(now);
+        }
     }
 
     pub fn record_end(&mut self, producer: ProducerEpoch) {
         *self = Self { last_end: Some((producer, Instant::now())), ..Self::default() };
     }
 
-    /// Returns an instant before the first batch of `open` was sent, if the connection has carried
-    /// all its additions.
-    fn find_start_time(&self, open: &LatestTransaction) -> Option<Instant> {
+    /// Returns `None` unless the connection has carried all additions of `open`.
+    fn find_additions(&self, open: &LatestTransaction) -> Option<&Additions> {
         let latest = self.latest.as_ref().filter(|latest| latest.id == open.transaction.id)?;
-        (latest.participants.len() == open.participants.len()).then_some(latest.start_time)
+        (latest.participants.len() == open.participants.len()).then_some(latest)
     }
 }
 
@@ -151,21 +190,56 @@ impl<'a> CommitCheck<'a> {
         Ok(summaries.map(|summaries| Self { client, class, open, history, summaries }))
     }
 
-    async fn may_have_read_metadata(&self, start_time: Option<Instant>) -> bool {
-        let Some(start_time) = start_time else { return true };
-        let (routes, slot) = (self.client.create_routes(), get_metadata_slot(self.client));
-        let cluster = &self.client.access.cluster;
+    async fn may_have_read_metadata(&self, slot: MetadataSlot, start_time: Instant) -> bool {
+        let (routes, cluster) = (self.client.create_routes(), &self.client.access.cluster);
         cluster.may_have_sent_metadata(&routes, self.class, slot, start_time).await
     }
 
-    /// For kafkajs, whose Metadata is not older than `initial_versions`.
-    async fn may_lack_rerouted_batch(&self, initial_versions: &[u32]) -> Result<bool> {
+    fn estimate_age(&self) -> Duration {
+        let now_ms = self.client.access.cluster.gossip.get_view().clock.get_append_time_ms();
+        Duration::from_millis((now_ms - self.open.transaction.start_time_ms).max(0).cast_unsigned())
+    }
+
+    /// Whether a live node has seen a failure of the producer, or a reconnection.
+    async fn may_have_interruption(&self, routes: &ClientRoutes, additions: &Additions) -> bool {
+        let addition_times = collect_earliest(additions.iter_logs().filter_map(|(log, time)| {
+            let shard_id = find_participant_shard(&routes.map, &Participant::Log(*log))?;
+            Some((routes.find_participant_leader(log, shard_id)?, time))
+        }));
+        let key = create_producer_key(self.client, self.open.transaction.get_producer());
+        let (cluster, start_time) = (&self.client.access.cluster, additions.start_time);
+        cluster
+            .may_have_interrupted_producer((routes, self.class), key, start_time, &addition_times)
+            .await
+    }
+
+    /// Whether a node that cannot be asked can have failed a send. The Metadata request for a further
+    /// topic does not count, or no new producer could commit to two topics.
+    async fn may_have_used_lost_node(&self, routes: &ClientRoutes, additions: &Additions) -> bool {
+        let loss_time = self.client.access.cluster.find_last_loss_time(routes);
+        if loss_time.is_none_or(|time| time + MAX_METADATA_AGE < additions.start_time) {
+            return false;
+        }
+        let topics = additions.iter_logs().map(|(log, time)| (log.log_id.owner_id, time));
+        let mut times = Vec::from_iter(collect_earliest(topics).into_values());
+        times.sort_unstable();
+        let max_limit = MetadataSlot::MAX_TOPIC_LIMIT;
+        let last = times.pop().map(|time| (max_limit, time));
+        let slot = get_metadata_slot(self.client);
+        let checks = (1..max_limit).zip(times).chain(last);
+        let calls =
+            checks.map(|(limit, time)| self.may_have_read_metadata(slot.limit_topics(limit), time));
+        join_all(Vec::from_iter(calls)).await.contains(&true)
+    }
+
+    /// For kafkajs. `initial_versions` are those of the leaders at its InitProducerId.
+    async fn may_have_repeated_send(&self, initial_versions: &[u32]) -> Result<bool> {
         let cluster = &self.client.access.cluster;
-        let start_time =
-            self.history.find_start_time(self.open).filter(|_| !self.history.has_failure);
+        let additions =
+            self.history.find_additions(self.open).filter(|_| !self.history.has_failure);
         let is_log = |participant: &&Participant| matches!(participant, Participant::Log(_));
         let log_count = self.open.participants.iter().filter(is_log).count();
-        if log_count == 0 || (log_count == 1 && start_time.is_some()) {
+        if log_count == 0 || (log_count == 1 && additions.is_some()) {
             return Ok(false);
         }
         if cluster.config.is_replay_node() {
@@ -173,15 +247,33 @@ impl<'a> CommitCheck<'a> {
         }
         let routes = self.client.create_routes();
         let versions = list_leader_versions(&routes);
-        let has_new_leader = |&(shard_id, summary): &(ShardId, BatchSummary)| {
+        let has_move = self.summaries.iter().any(|&(shard_id, summary)| {
             let index = get_version_index(shard_id);
             summary.term > routes.find_shard_leader(shard_id).0
                 || versions.get(index) != initial_versions.get(index)
+        });
+        // A send to a single node has one request, so its retry omits nothing.
+        let can_split_send = log_count > 1 && routes.list_brokers().len() > 1;
+        let slot = get_metadata_slot(self.client);
+        let Some(additions) = additions else {
+            // The partition of a lost addition is no participant, and can be in any shard.
+            if has_move
+                || versions != initial_versions
+                || (can_split_send && self.history.has_failure)
+            {
+                return Ok(true);
+            }
+            // Without a move, a storage node has taken the start time from its own clock.
+            let start_time = Instant::now().checked_sub(self.estimate_age());
+            return Ok(match start_time.filter(|_| !routes.are_to_replay_nodes()) {
+                Some(time) => can_split_send && self.may_have_read_metadata(slot, time).await,
+                None => can_split_send,
+            });
         };
-        // The partition of a lost addition is no participant, and can be in any shard.
-        let has_move = self.summaries.iter().any(has_new_leader)
-            || (start_time.is_none() && versions != initial_versions);
-        Ok(has_move && self.may_have_read_metadata(start_time).await)
+        Ok(self.may_have_read_metadata(slot, additions.start_time).await
+            && (has_move
+                || self.may_have_used_lost_node(&routes, additions).await
+                || (can_split_send && self.may_have_interruption(&routes, additions).await)))
     }
 
     /// For aiokafka, which creates a partition's second batch only once its addition has succeeded.
@@ -192,24 +284,27 @@ impl<'a> CommitCheck<'a> {
             return false;
         };
         let transaction = &self.open.transaction;
-        // A first batch can be older than its transaction, but not than the previous one's end.
-        let is_recent_end = |(producer, end_time): (ProducerEpoch, Instant)| {
-            producer == transaction.get_producer() && end_time.elapsed() < timeout
-        };
+        let slot = get_metadata_slot(self.client);
         if summaries().any(|summary| summary.has_gap) {
-            return !self.history.last_end.is_some_and(is_recent_end);
+            // A first batch can be older than its transaction, but not than the previous one's end.
+            let last_end = self.history.last_end;
+            let Some((_, end_time)) = last_end.filter(|end| end.0 == transaction.get_producer())
+            else {
+                return true;
+            };
+            return end_time.elapsed() >= timeout
+                && self.may_have_read_metadata(slot, end_time).await;
         }
-        let age = self.history.find_start_time(self.open).map_or_else(
-            || {
-                let now_ms =
-                    self.client.access.cluster.gossip.get_view().clock.get_append_time_ms();
-                // Half of the timeout allows for the difference between the clocks of two nodes.
-                let age_ms = (now_ms - transaction.start_time_ms).max(0).cast_unsigned();
-                Duration::from_millis(age_ms) + timeout / 2
-            },
-            |start_time| start_time.elapsed(),
+        let age = self.history.find_additions(self.open).map_or_else(
+            // Half of the timeout allows for the difference between the clocks of two nodes.
+            || self.estimate_age() + timeout / 2,
+            |additions| additions.start_time.elapsed(),
         );
-        age >= timeout && self.may_have_read_metadata(Instant::now().checked_sub(age)).await
+        match Instant::now().checked_sub(age) {
+            _ if age < timeout => false,
+            Some(start_time) => self.may_have_read_metadata(slot, start_time).await,
+            None => true,
+        }
     }
 }
 
@@ -228,7 +323,7 @@ pub(super) async fn check_batches(
         return Ok(());
     };
     let may_lack_batch = match CommitCheck::read_summaries(client, &open, history).await? {
-        Some(check) if may_omit_batches => check.may_lack_rerouted_batch(&versions).await?,
+        Some(check) if may_omit_batches => check.may_have_repeated_send(&versions).await?,
         Some(check) => check.may_lack_expired_batch().await,
         None => true,
     };
@@ -238,7 +333,7 @@ pub(super) async fn check_batches(
     if may_lack_batch && find_open_transaction(cluster, key, producer).await?.is_some_and(is_same) {
         return Err(RequestError::new(
             ResponseError::InvalidTxnState,
-            "a partition of the transaction lacks a batch, or the client can have dropped one after a change of leader",
+            "a partition of the transaction lacks a batch, or the client can have dropped one after a failed request",
         ));
     }
     Ok(())

@@ -80,6 +80,8 @@ define_requests! {
         GetProcessTime -> crate::ProcessTime = 61;
         /// It needs [`forklog_core::Feature::TransactionGuards`].
         GetMetadataAge { slot: crate::MetadataSlot } -> Duration = 187;
+        /// It needs [`forklog_core::Feature::TransactionGuards`].
+        GetProducerEventAge { key: crate::ProducerKey, event: crate::ProducerEvent } -> Duration = 188;
         /// It needs [`forklog_core::Feature::NodeHealth`].
         GetNodeHealth -> super::NodeHealth = 100;
         /// It needs [`forklog_core::Feature::AnnouncedSplits`].

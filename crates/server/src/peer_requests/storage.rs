@@ -113,6 +113,7 @@ impl Services {
             | Request::RecordCatalogIndex(_)
             | Request::GetProcessTime(_)
             | Request::GetMetadataAge(_)
+            | Request::GetProducerEventAge(_)
             | Request::GetNodeHealth(_)
             | Request::GetThroughput(_)
             | Request::GetTraffic(_)
