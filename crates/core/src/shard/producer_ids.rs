@@ -190,6 +190,14 @@ mod tests {
         }
     }
 
+    /// An expected failure: see `docs/known-issues.md`.
+    #[test]
+    #[should_panic(expected = "a producer must wait")]
+    fn burst_of_producers_waits_for_no_later_second() {
+        let ids = allocate_until_refused(&mut 0, 0, false);
+        assert!(ids.len() >= 2000, "a producer must wait after {} IDs", ids.len());
+    }
+
     #[test]
     fn clock_that_was_set_back_stops_no_producer() {
         let (mut next_sequence, time_ms) = (0, TIME_MS - 3_600_000);
