@@ -250,11 +250,23 @@ def test_delayed_offsets_of_an_abort_do_not_join_the_next_transaction(
     assert [item.offset == 1 for item in committed] == [False, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.parametrize(
+    "ignores_failure",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="docs/known-issues.md"
+            ),
+        ),
+    ],
+)
 def test_delayed_batch_does_not_commit_after_a_retry_in_another_partition(
-    cluster: Cluster, proxy: HookProxy, name: str, run_steps: RunSteps
+    cluster: Cluster, proxy: HookProxy, name: str, run_steps: RunSteps, ignores_failure: bool
 ) -> None:
-    cluster.create_topic(name, 2)
+    """With `ignores_failure` there is no other partition, and all attempts of the send are lost."""
+    cluster.create_topic(name, 1 if ignores_failure else 2)
     cluster.wait_until_healthy()
     held: dict[bytes, tuple[str, bytes]] = {}
 
@@ -266,7 +278,8 @@ def test_delayed_batch_does_not_commit_after_a_retry_in_another_partition(
         link.close()
 
     def replace_request(link: Link, request: bytes) -> None:
-        proxy.hooks, (address, delayed_request) = {}, held[get_partition_field(request)]
+        proxy.hooks = {PRODUCE: hold_request} if ignores_failure else {}
+        address, delayed_request = held[get_partition_field(request)]
         with socket.create_connection(parse_address(address), TIMEOUT_S) as connection:
             connection.sendall(add_length(delayed_request))
             connection.recv(4096)
@@ -447,7 +460,13 @@ class TestHandover:
         cluster.wait_until_healthy()
         cluster.kill_nodes([self.pause_drained_node(cluster, raw, name, coordinator_id)])
         start_producer(cluster, name)
-        steps = ["producer.disconnect()", "producer.connect()", "begin()"]
+        config = json.dumps(
+            {"brokers": [cluster.nodes[coordinator_id].kafka_address], "logLevel": 0}
+        )
+        steps = [
+            f"(globalThis.next = new Kafka({config}).producer({{ transactionalId: topic }})).connect()"
+        ]
+        steps += ["next.transaction().then((begun) => (transaction = begun))"]
         steps += [*format_two_topic_sends("audit"), "transaction.commit()"]
         assert set(run_steps(*steps)) == {"ok"}
 

@@ -16,7 +16,8 @@ later than kafkajs's first retry, which also made the test fail at random.
 
 **What remains.** A delayed batch of the aborted transaction can commit if kafkajs adds its partition, and a second fault keeps each of its own batches from that log, and it commits anyway. That takes records without a key or partition, or an application that ignores a failed `send`.
 
-`test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` shows it, and is expected to fail. It passes on release 0.4, which has the loss above instead.
+`test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` shows both. The first is now refused after [a sign of the retry](kafkajs-retry-loses-records.md), which a timeout does not leave. The second is expected to fail.
+Release 0.4 passes the first, and has the loss above instead.
 No fix for both was found. A log receives the same request, with the same epoch and sequence, on a connection without an earlier request, in two histories:
 
 1. It is the transaction's own batch. Any retriable error makes kafkajs partition the send again, and any final one fails each transaction after an abort.
@@ -39,4 +40,4 @@ A review by someone other than its author tried to break this argument, against 
 **Tests.** `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` and `test_delayed_batch_that_arrives_first_commits_only_if_it_equals_the_own_one` in `tests/transactions/test_kafkajs_transactions.py`.
 
 **Cost.** After an abort, kafkajs must abort a transaction in which it uses a new connection and then loses it, [unless its batch was stored](kafkajs-stops-after-lost-response.md).
-It must also abort one in which it reconnects or a leader moves, and then sends to a topic with several partitions. Not measured.
+It must also abort one in which it reconnects or a leader moves, and then sends to a topic with several partitions (`test_reconnection_after_an_abort_fails_no_send_with_keys`). Not measured.

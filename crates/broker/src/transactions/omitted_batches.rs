@@ -252,28 +252,27 @@ impl<'a> CommitCheck<'a> {
             summary.term > routes.find_shard_leader(shard_id).0
                 || versions.get(index) != initial_versions.get(index)
         });
-        // A send to a single node has one request, so its retry omits nothing.
-        let can_split_send = log_count > 1 && routes.list_brokers().len() > 1;
+        let has_several_logs = log_count > 1;
         let slot = get_metadata_slot(self.client);
         let Some(additions) = additions else {
             // The partition of a lost addition is no participant, and can be in any shard.
             if has_move
                 || versions != initial_versions
-                || (can_split_send && self.history.has_failure)
+                || (has_several_logs && self.history.has_failure)
             {
                 return Ok(true);
             }
             // Without a move, a storage node has taken the start time from its own clock.
             let start_time = Instant::now().checked_sub(self.estimate_age());
             return Ok(match start_time.filter(|_| !routes.are_to_replay_nodes()) {
-                Some(time) => can_split_send && self.may_have_read_metadata(slot, time).await,
-                None => can_split_send,
+                Some(time) => has_several_logs && self.may_have_read_metadata(slot, time).await,
+                None => has_several_logs,
             });
         };
         Ok(self.may_have_read_metadata(slot, additions.start_time).await
             && (has_move
                 || self.may_have_used_lost_node(&routes, additions).await
-                || (can_split_send && self.may_have_interruption(&routes, additions).await)))
+                || self.may_have_interruption(&routes, additions).await))
     }
 
     /// For aiokafka, which creates a partition's second batch only once its addition has succeeded.
