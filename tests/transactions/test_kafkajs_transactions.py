@@ -463,9 +463,8 @@ class TestHandover:
         config = json.dumps(
             {"brokers": [cluster.nodes[coordinator_id].kafka_address], "logLevel": 0}
         )
-        steps = [
-            f"(globalThis.next = new Kafka({config}).producer({{ transactionalId: topic }})).connect()"
-        ]
+        producer = f"new Kafka({config}).producer({{ transactionalId: topic }})"
+        steps = [f"(globalThis.next = {producer}).connect()"]
         steps += ["next.transaction().then((begun) => (transaction = begun))"]
         steps += [*format_two_topic_sends("audit"), "transaction.commit()"]
         assert set(run_steps(*steps)) == {"ok"}
