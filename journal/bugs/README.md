@@ -589,6 +589,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [kafkajs committed without a partition whose leader had moved](transactions/kafkajs-commits-without-moved-partition.md)
 - [A second send of kafkajs hid an omitted batch](transactions/kafkajs-second-send-hides-omitted-batch.md)
 - [aiokafka committed without an expired batch if the cut-off leader kept its term](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md)
+- [A retry of kafkajs lost records of a committed transaction](transactions/kafkajs-retry-loses-records.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -600,7 +601,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 36 | 7 | 2 | 1 |
-| [Later finds](#later-finds) | 180 | 132 | 21 | 27 | 0 |
+| [Later finds](#later-finds) | 190 | 138 | 22 | 30 | 0 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -702,7 +703,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
 | `saturated_link_blocks_elections` | Partly fixed: not if one batch takes seconds, or a follower gets under a quarter of its shard's rate | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, `failover_waits_for_no_large_batch_on_a_slow_link` | About 27 probes a second to each peer, and up to 16% of the throughput in an overload |
 | `wide_shard_exhausts_memory` | Partly fixed: summaries still grow until retention, at a quarter of the rate | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `any_number_of_logs_with_many_chunks_makes_no_checkpoint_due`, `a_small_chunk_takes_at_most_16_bytes`, [`wide_topic_exceeds_memory`](../../tests/known_bugs/wide_topic_exceeds_memory.py) | A lookup decodes up to 128 summaries |
-| `pins_block_production` | Partly fixed: not for a lost node's replicas, or for rising ingest without an effective size limit, whose second proof is unchecked | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
+| `pins_block_production` | Partly fixed: not for a lost node's replicas, or beside nodes with room; proven unfixable for rising ingest that no placement can hold | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
 | `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction`, `test_addition_is_late_after_its_coordinator_has_moved_away_and_back` | One more peer call through a replay node |
 | `kafkajs_cannot_commit_after_reconnection` | Partly fixed: not after the coordinator has moved | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_commit_succeeds_on_a_new_connection` | Not measured |
 | `copy_on_fork_fences_production` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
@@ -741,10 +742,8 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `member_removal_ends_recreated_start` | Open | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | None |  |
-| `uncommitted_group_skips_recreated_topic` | Open | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | None |  |
+| `latest_group_rereads_recreated_topic` | Open: a regression since 0.4, whose fix skipped records and was undone. It is proven unfixable after a crash or a join; the proof for a leave is unchecked | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_of_a_group_without_commits_ends_when_its_member_crashes` |  |
 | `python_0_4_diff_fails` | Open | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | None |  |
-| `reuse_stalls_unchanged_topic` | Open | [pipelined-append-reaches-newer-log](late-requests/pipelined-append-reaches-newer-log.md) | None |  |
 | `continuous_branch_skips_added_output` | Open | [branch-skips-input-of-added-topic](links/branch-skips-input-of-added-topic.md) | None |  |
 | `late_first_commit_skips_after_cutover` | Open | [failover-skips-copied-records](links/failover-skips-copied-records.md) | None |  |
 | `relinked_topics_block_forks` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
@@ -753,38 +752,44 @@ The audit, also model-written, read the manual, the tests and the code.
 | `cut_over_source_hides_transactions` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
 | `chained_links_split_transaction` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
 | `second_process_stops_samples` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
+| `retention_read_reports_unavailable` | Open | [status-hides-unreadable-records](object-store/status-hides-unreadable-records.md) | None |  |
+| A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | [`producer_ids.rs`](../../crates/core/src/shard/producer_ids.rs) |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
 | `repeated_promotion_leaves_split_transaction` | Open | [completion-exceeds-record-limits](promotion/completion-exceeds-record-limits.md) | None |  |
 | `pass_invents_promotion_conflict` | Open | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | None |  |
 | In a general overload, healthy nodes count as slow, and their leaders step down | Open | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | None |  |
 | `slow_follower_and_burst` | Open | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | None |  |
-| `former_member_after_faults` | Open | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | None |  |
+| One slow rack throttles the healthy racks | Open | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | None |  |
+| `pins_block_production_beside_free_nodes` | Open | [pins-block-production](resources/pins-block-production.md) | None |  |
+| `slow_link_never_gets_records` | Open | [unread-responses-memory](resources/unread-responses-memory.md) | None |  |
+| `slow_readers_exceed_memory` | Open | [unread-responses-memory](resources/unread-responses-memory.md) | None |  |
 | `commit_relabels_truncated_offset` | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | None |  |
+| `consumer_without_record_skips` | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | None |  |
 | `old_node_acknowledges_forwarded_append` | Open | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | None |  |
-| `aiokafka_refused_after_idle_abort` | Open | [aiokafka-commits-without-batch-of-cut-off-leader](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md) | None |  |
+| `lost_transaction_start_commits` | Open | [open-transaction-commits-after-recovery](restores/open-transaction-commits-after-recovery.md) | None |  |
 | kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Open: the only known fix ends the producer at each abort | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
-| kafkajs commits without records of an unkeyed send after a lost request | Open | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_lost_request_of_a_send_without_keys_loses_no_record` |  |
-| `kafkajs_keyed_retry_after_added_partitions` | Open | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | None |  |
-| `kafkajs_metadata_from_connect_hides_batch` | Open | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | None |  |
-| `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | None |  |
+| After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
+| `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
+| A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`, `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` | 16 bytes for each descriptor |
-| `latest_group_rereads_recreated_topic` | Partly fixed: a regression since 0.4; one repeated read after a crash or a join is proven unfixable | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `only_a_group_that_commits_gets_the_first_offset_again_after_its_members_change` | A confirmed read for each LeaveGroup |
 | A stalled listener refused a connection that followed a name's reuse | Partly fixed: not after a stall of 1 s | [stalled-listener-refuses-new-connection](late-requests/stalled-listener-refuses-new-connection.md) | `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause` | One system call for each connection after a stall |
 | `cutover_hides_records_of_old_retention` | Partly fixed: the copy still deletes, and the cut-over misses that with `retention.bytes` or old timestamps | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention` | Such a cut-over needs `--accept-deleted-records` |
 | `link_needs_source_controller` | Partly fixed: a regression since 0.4; not for holes of compaction, a 0.4 source, or a process that has never read the configs | [link-needs-source-controller](links/link-needs-source-controller.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | None |
 | `linked_fork_lacks_keys_after_policy_change` | Partly fixed: not through a cluster of release 0.4, or for holes copied before protocol version 7 | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused` | A description of the topic for each fetch with holes |
 | `narrow_fork_refused_after_trim` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_invents_conflict_with_history` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
-| `content_diff_ignores_cut_transaction` | Partly fixed: by reading, not for records below a fork's history limit, or that a continuous or edited parent has deleted | [content-diff-ignores-cut-transaction](reads/content-diff-ignores-cut-transaction.md) | `test_compares_a_transaction_that_the_fork_point_cuts` | The diff reads the transaction's offsets, and is refused if they are deleted |
-| Queries refused `AS MATERIALIZED`, and the name of a subquery's expression | Partly fixed: not for an expression that prints with other tokens, or a name that the subquery has too | [query-refuses-valid-sqlite](reads/query-refuses-valid-sqlite.md) | [`queries.sql`](../../crates/query/tests/queries.sql) | None |
+| Queries refused `AS MATERIALIZED`, and the name of a subquery's expression | Partly fixed: not for a name that the subquery also has in quotes | [query-refuses-valid-sqlite](reads/query-refuses-valid-sqlite.md) | [`queries.sql`](../../crates/query/tests/queries.sql), `subquery_can_use_the_name_of_its_own_unaliased_column` | A subquery's columns can be parsed twice |
 | A replay node reported erased cache entries as corrupt | Partly fixed: by reading, not after a crash inside an erasure, or for a read that overlaps one | [erased-entries-look-corrupt](replay-nodes/erased-entries-look-corrupt.md) | `erased_entries_are_not_recovered_after_a_restart` | One write of each affected table |
 | After a second slow link, a handover takes 19 s | Partly fixed: not if the same node was demoted in the last 30 s | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `only_slow_link_displaces_a_recovered_node_at_once_unless_it_has_just_had_its_turn` | Not measured |
 | `aiokafka_assignment_never_commits_after_reset` | Partly fixed: a regression since 0.4; not in a group that may have had members, which is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_aiokafka_with_its_own_assignment_replaces_a_reset_on_a_new_connection`, `aiokafka_with_its_own_assignment_replaces_a_reset_after_the_members_have_exited` | 8 KiB in each shard |
 | `former_member_undoes_reset_after_restart` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | A confirmed read for such a commit, and 13 bytes for a mark |
 | A consumer with its own assignment skips records after a restore | Partly fixed: not for clients without leader epochs, forks, a second restore of one backup, or a topic that the backup lacks | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery` | After a restore or a recovery, one small entry for each election |
 | `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit |
-| `kafkajs_second_send_hides_omitted_batch` | Partly fixed: not if the client has Metadata from before InitProducerId | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_second_send_hides_no_omitted_batch` | A whole transaction is refused after its coordinator's move, or a retry at a new leader |
+| kafkajs committed without records of an unkeyed send after a lost request | Partly fixed: by reasoning, not after a request's timeout | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_of_a_send_without_keys_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
+| `kafkajs_keyed_retry_after_added_partitions` | Partly fixed: by reasoning, not after a request's timeout | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_after_added_partitions_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
+| `kafkajs_metadata_from_connect_hides_batch` | Partly fixed: by reasoning, not if the former leader leaves no trace of the retry | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_metadata_from_the_connection_hides_no_batch_of_a_lost_node`, `test_metadata_from_before_the_first_transaction_hides_no_batch` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
+| `kafkajs_second_send_hides_omitted_batch` | Partly fixed: by reasoning, not if a leader's move precedes InitProducerId and leaves no trace | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_second_send_hides_no_omitted_batch` | A whole transaction is refused after its coordinator's move, or a retry at a new leader |
 | kafkajs committed without an addition that was lost with its coordinator | Partly fixed: a narrower race remains by reasoning | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_addition_that_is_lost_with_its_coordinator_hides_no_batch` | A move of the coordinator fails the transaction |
 | An election failed a whole kafkajs transaction | Partly fixed: not if the client reads Metadata in it, or its coordinator moves; the proof for a crashed leader is unchecked | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_handover_after_the_last_send_fails_no_commit`, `test_retry_at_a_new_leader_fails_no_commit` | After a move, each commit of several partitions calls all nodes |
 | `split_batch_fails_commit_with_api_version` | Partly fixed: with its own `client_id`, not for a fork or a batch above 16 MiB | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch`, `test_other_records_do_not_replace_an_oversized_batch` | None |
@@ -801,17 +806,20 @@ The audit, also model-written, read the manual, the tests and the code.
 | An agent's members kept each other in the unresolved scope | Fixed | [agent-members-stay-unresolved](groups/agent-members-stay-unresolved.md) | `members_of_an_agent_leave_the_unresolved_scope_once_their_name_exists` | None |
 | `former_member_cannot_commit_after_election` | Fixed | [former-member-cannot-commit-after-election](groups/former-member-cannot-commit-after-election.md) | `former_member_with_its_own_assignment_commits_after_a_failover` | The rule for former members applies only to aiokafka |
 | kafkajs read a partition of a recreated topic twice | Fixed | [kafkajs-rereads-after-its-own-rejoin](groups/kafkajs-rereads-after-its-own-rejoin.md) | `sole_member_commits_with_the_generation_before_its_rejoins`, `test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets` | The coordinator accepts some commits that Kafka refuses |
-| `offset_monitor_ends_recreated_start` | Fixed | [monitor-ends-first-offset](groups/monitor-ends-first-offset.md) | `offset_fetch_of_a_monitor_does_not_end_the_first_offset` | A member that fetches its offsets on another connection can read the topic once more |
+| `member_removal_ends_recreated_start` | Fixed | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_outlives_a_leave_and_a_removal_by_instance_id` | A group that never commits reads the topic again |
+| `uncommitted_group_skips_recreated_topic` | Fixed | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_outlives_a_join_and_the_end_of_a_session` | A group that never commits reads the topic again |
+| `offset_monitor_ends_recreated_start` | Fixed | [monitor-ends-first-offset](groups/monitor-ends-first-offset.md) | `offset_fetch_of_a_monitor_does_not_end_the_first_offset` | None |
 | `replaced_member_fences_successor` | Fixed | [replaced-member-fences-successor](groups/replaced-member-fences-successor.md) | `replaced_static_member_is_fenced_after_a_failover` | A static member's ID is 41 bytes longer |
 | `consume_json_prints_text_as_base64` | Fixed | [cli-prints-text-as-base64](interfaces/cli-prints-text-as-base64.md) | `test_json_has_all_text_as_strings` | None |
 | `consume_commits_unprinted_records` | Fixed | [consume-commits-unprinted-records](interfaces/consume-commits-unprinted-records.md) | `test_signal_commits_no_unprinted_record` | None |
 | `consume_ignores_pending_offsets`, `consume_accepts_offset_above_end`, `consume_misses_added_partition`, `relative_time_uses_client_clock` | Fixed | [consume-starts-at-wrong-offsets](interfaces/consume-starts-at-wrong-offsets.md) | [`test_consume_positions.py`](../../tests/operations/test_consume_positions.py) | A status request for a relative time |
 | `reset_to_end_splits_transaction` | Fixed | [end-splits-transaction](interfaces/end-splits-transaction.md) | `test_reset_to_the_end_keeps_the_whole_transaction` | None |
 | `group_consume_hides_deleted_backlog` | Fixed | [group-consume-misjudges-skips](interfaces/group-consume-misjudges-skips.md) | `test_group_reports_once_that_all_its_unread_records_are_deleted` | None |
-| `consume --group` exited with 1 after a recreation | Fixed | [group-consume-misjudges-skips](interfaces/group-consume-misjudges-skips.md) | `test_group_fails_after_a_recreation_only_if_it_misses_records_of_the_new_topic` | One description for each such error |
+| `consume --group` exited with 1 after a recreation | Fixed, as was a race in that fix, which has no deterministic test | [group-consume-misjudges-skips](interfaces/group-consume-misjudges-skips.md) | `test_group_fails_after_a_recreation_only_if_it_misses_records_of_the_new_topic` | One description for each such error |
 | `group_consume_ignores_timeout_in_transaction` | Fixed | [group-until-end-waits-for-transaction](interfaces/group-until-end-waits-for-transaction.md) | `test_until_end_times_out_while_a_transaction_has_offsets` | A transaction that outlasts `--timeout` fails the command |
 | `idempotency_key_accepts_other_body` | Fixed | [idempotency-key-accepts-other-body](interfaces/idempotency-key-accepts-other-body.md) | `test_key_cannot_serve_one_partition_and_several`, `test_refused_one_of_two_overlapping_bodies_appends_nothing` | One more round of commits for an append that spans shards |
 | `keyed_retry_refused_after_growth` | Fixed | [retry-refused-before-lookup](interfaces/retry-refused-before-lookup.md) | [`test_append_retries.py`](../../tests/http_api/test_append_retries.py) | A topic's first partitioner counts as a change |
+| `reuse_stalls_unchanged_topic` | Fixed: the rule was undone for librdkafka and Java | [pipelined-append-reaches-newer-log](late-requests/pipelined-append-reaches-newer-log.md) | `test_recreation_does_not_end_the_connection_of_a_producer_without_idempotence` | Without idempotence, their delayed appends can reach a newer log again |
 | `failover_uses_offset_of_dropped_group` | Fixed | [absent-offsets](links/absent-offsets.md) | `test_failover_uses_no_offset_from_before_a_group_restarted`, `test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped` | A failover needs `--keep-offsets` for such a group |
 | `added_topic_lacks_output_of_copied_offset` | Fixed | [added-topic-lacks-output](links/added-topic-lacks-output.md) | `test_failover_refuses_offsets_whose_outputs_an_added_topic_can_lack` | Such a failover needs `--keep-offsets` |
 | `branch_skips_input_of_added_topic` | Fixed | [branch-skips-input-of-added-topic](links/branch-skips-input-of-added-topic.md) | `test_branch_skips_no_input_whose_output_an_added_topic_lacks` | Such a branch is refused |
@@ -870,6 +878,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `pool_worker_dies_with_its_forked_child` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | None: the handler is gone | None |
 | `daemonic_callback_append_recurses` | Fixed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_the_records_of_callbacks` | None |
 | `bounded_stream_misses_compacted_key` | Fixed | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | One more empty read |
+| `content_diff_ignores_cut_transaction` | Fixed | [content-diff-ignores-cut-transaction](reads/content-diff-ignores-cut-transaction.md) | `test_compares_a_transaction_that_the_fork_point_cuts`, `test_compares_the_records_of_a_cut_transaction_below_a_history_limit` | The diff reads the transaction's offsets. It is refused if they are deleted, and for some forks of release 0.4 |
 | `diff_after_promotion_invents_records` | Fixed | [diff-after-promotion-invents-records](reads/diff-after-promotion-invents-records.md) | `test_continuous_fork_equals_its_busy_parent_after_a_promotion` | 8 bytes in each prefix |
 | `query_join_of_subqueries_times_out` | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `joins_on_moved_expressions_have_an_index` | A join can copy its rows |
 | Subqueries with `NATURAL` or `json_type` exceeded the memory limit | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `natural_join_of_named_aggregates_is_split`, `subquery_with_json_type_keeps_no_valid_document` | None |
@@ -890,6 +899,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `split_stops_continuous_forks` | Fixed | [split-stops-continuous-forks](resources/split-stops-continuous-forks.md) | `copies_of_a_split_stop_no_continuous_fork` | New forks are still refused during the copies |
 | A compaction's pending base stopped continuous forks | Fixed | [split-stops-continuous-forks](resources/split-stops-continuous-forks.md) | `a_pending_base_stops_no_continuous_fork` | Not measured |
 | `wide_pollers_slow_consumers` | Fixed | [wide-pollers-slow-consumers](resources/wide-pollers-slow-consumers.md) | `test_consumer_with_records_takes_no_turns_with_idle_fetches` | Sessions can take 30% of the memory limit instead of 25% |
+| `former_member_after_faults --upgrade` | Fixed | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `member_that_left_before_an_upgrade_does_not_undo_a_reset` | In an upgraded cluster, every group counts as one that has had members |
 | `former_member_cannot_commit` | Fixed | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `member_that_has_left_commits_after_a_change_of_other_offsets` | None |
 | `drill_of_older_backup_exits` | Fixed | [drill-takes-sibling-for-successor](restores/drill-takes-sibling-for-successor.md) | `test_drill_of_a_backup_from_before_a_restore_runs_beside_its_original` | A node with only outdated addresses can miss a later restore |
 | `frozen_parent_blocks_recovery`, `status_hides_frozen_parent` | Fixed | [frozen-parent-blocks-recovery](restores/frozen-parent-blocks-recovery.md) | `status_and_recovery_handle_a_frozen_parent_whose_child_has_lost_its_majority` | One request in the status for each such split |
@@ -907,8 +917,9 @@ The audit, also model-written, read the manual, the tests and the code.
 | The simulator's check of leases ignored the bound on a silent node | Fixed | [checker-ignores-silence-bound](testing/checker-ignores-silence-bound.md) | None: seeds 1300665 and 1300756 | None |
 | The simulator's workload left a topic behind | Fixed | [workload-leaves-a-topic](testing/workload-leaves-a-topic.md) | None: seed 714192 | None |
 | A service's transaction listings exceeded the memory limit | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `test_concurrent_listings_stay_within_the_memory_limit` | They run one at a time |
+| `aiokafka_refused_after_idle_abort` | Fixed | [aiokafka-commits-without-batch-of-cut-off-leader](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md) | `test_aiokafka_commits_long_after_an_abort_with_a_gap` | One call to each node for such a commit |
 | `aiokafka_commits_without_batch_of_cut_off_leader` | Fixed | [aiokafka-commits-without-batch-of-cut-off-leader](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md) | `test_old_transaction_commits_unless_its_client_was_told_of_no_leader` | Any node's failure fails a transaction that is older than `request_timeout_ms` |
-| `aiokafka_commits_without_expired_batch` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_does_not_commit_without_an_expired_batch`, `test_aiokafka_does_not_commit_without_a_first_batch_that_precedes_its_transaction` | Reads before each commit |
+| `aiokafka_commits_without_expired_batch` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_does_not_commit_without_an_expired_batch`, `test_old_transaction_commits_unless_its_client_was_told_of_no_leader` | Reads before each commit |
 | `aiokafka_consumer_stalls_beside_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `aiokafka_sends_to_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `corrupt_batch_is_missing_from_commit` | Fixed | [commit-lacks-corrupt-batch](transactions/commit-lacks-corrupt-batch.md) | `test_batch_that_is_damaged_in_transit_is_repeated` | A batch that is always corrupt is retried |
@@ -943,8 +954,8 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | --- | --- | --- | --- |
 | kafkajs stores a retry twice if sends overlap or span partitions | Proven unfixable | [kafkajs-resequenced-retry](producers/kafkajs-resequenced-retry.md) | [`kafkajs_stores_retry_twice`](../../tests/known_bugs/kafkajs_stores_retry_twice.py) |  |
 | So does one awaited record without a key or partition | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [`kafkajs_unkeyed_retry_stored_twice`](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
-| A delayed deletion of a group erases a later commit | Partly fixed: for Java; proven unfixable for clients that do not repeat the request | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_deletion_by_java_is_refused_once_after_a_later_commit`, [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py) | One more attempt of Java's deletion |
-| A delayed pipelined request counts as recent | Partly fixed: for the appends of idempotent producers other than kafkajs and sarama 1.22, and all of librdkafka, Java and aiokafka that ask for a response | [pipelined-append-reaches-newer-log](late-requests/pipelined-append-reaches-newer-log.md), [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_only_the_retry_of_a_refused_batch_reaches_the_newer_log`, `test_batch_without_a_producer_id_needs_a_connection_newer_than_the_log`, `test_request_after_a_response_counts_as_recent` | One retriable error on each older connection after a reuse; without idempotence, that connection ends |
+| A delayed deletion of a group erases a later commit | Partly fixed: for Java; proven unfixable for librdkafka, kafka-python and kafkajs; open for Go clients | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_deletion_by_java_is_refused_once_after_a_later_commit`, [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py) | One more attempt of Java's deletion |
+| A delayed pipelined request counts as recent | Partly fixed: for the appends of aiokafka, and of idempotent producers other than kafkajs and sarama 1.22; proven unfixable with `acks=0` | [pipelined-append-reaches-newer-log](late-requests/pipelined-append-reaches-newer-log.md), [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_only_the_retry_of_a_refused_batch_reaches_the_newer_log`, [`test_pipelined_appends.py`](../../tests/consistency/test_pipelined_appends.py) | One retriable error on each older connection after a reuse; without idempotence, aiokafka's connection ends |
 | A node votes on a rolled-back block snapshot | Proven unfixable | [disk-rollback](restores/disk-rollback.md) | [`disk_rollback_loses_records`](../../tests/known_bugs/disk_rollback_loses_records.py) |  |
 | A snapshot from before the cluster grew leads alone | Proven unfixable | [restored-first-node-leads-alone](restores/restored-first-node-leads-alone.md) | [`restored_first_node_leads_alone`](../../tests/known_bugs/restored_first_node_leads_alone.py) |  |
 | Snapshots of all nodes repeat IDs, and suspend the original's uploads | Proven unfixable | [restore-reuses-log-ids](restores/restore-reuses-log-ids.md) | [`volume_restore_reuses_ids`](../../tests/known_bugs/volume_restore_reuses_ids.py), [`snapshot_suspends_original`](../../tests/known_bugs/snapshot_suspends_original.py) |  |
@@ -965,7 +976,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | A bounded read misses a key that a pass has replaced | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | `test_readers_fail_after_compaction_has_passed_their_end` | The read fails if a pass goes beyond its end |
 | A delayed batch is stored after its successor | Fixed | [delayed-batch-follows-successor](producers/delayed-batch-follows-successor.md) | `skipped_sequence_is_accepted_only_in_the_session_that_skipped_it` | 4 bytes for each batch; the delayed batch is refused |
 | A delayed promotion takes later records | Fixed | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | `test_delayed_promotion_takes_no_later_record` | An idle connection can need a second request |
-| A list of groups omits those of a coordinator that moves | Open: a tester refuted its proof, since one fixed node could list all groups | [incomplete-group-list](groups/incomplete-group-list.md) | [`group_list_retries_one_node`](../../tests/known_bugs/group_list_retries_one_node.py) |  |
+| A list of groups omits those of a coordinator that moves | Open: a tester refuted its proof, and an attempt to let one node list all groups failed | [incomplete-group-list](groups/incomplete-group-list.md) | [`group_list_retries_one_node`](../../tests/known_bugs/group_list_retries_one_node.py) |  |
 | One late timestamp ends a fork by time early | Proven unfixable | [fork-by-time-outlier](forks/fork-by-time-outlier.md) | [`fork_by_time_truncated_by_outlier`](../../tests/known_bugs/fork_by_time_truncated_by_outlier.py) |  |
 | A pause that no clock shows outlasts leases | Proven unfixable | [hidden-pause](reads/hidden-pause.md) | [`frozen_node_serves_stale_reads`](../../tests/known_bugs/frozen_node_serves_stale_reads.py) |  |
 | With two live nodes, a drifting clock shifts relative times | Fixed | [two-clocks-shift-relative-times](reads/two-clocks-shift-relative-times.md) | `two_clocks_that_drift_apart_give_no_time_until_they_agree` | Beyond 2 s of drift, HTTP appends without timestamps fail |
@@ -996,7 +1007,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Wide fetches and other work without a budget exceed the memory limit | Partly fixed: for wide fetches, wide offset requests and unread responses | [wide-fetches-exceed-memory](resources/wide-fetches-exceed-memory.md), [offset-requests-memory](resources/offset-requests-memory.md), [unread-responses-memory](resources/unread-responses-memory.md), [memory-without-budget](resources/memory-without-budget.md) | [`test_wide_fetches.py`](../../tests/isolation/test_wide_fetches.py), `test_wide_offset_fetches_stay_within_the_memory_limit`, `test_unread_responses_of_recent_records_have_a_bound`, [`production_connections_exceed_memory`](../../tests/known_bugs/production_connections_exceed_memory.py) | Above 131,072 fetched partitions for each 256 MiB, consumers take turns, as do wide offset requests. A consumer that does not read for 2 s can lose its connection |
 | A power loss in a late WAL write makes intact disks suspect | Open | [late-write-distrusts-disk](replication/late-write-distrusts-disk.md) | [`change_times.rs`](../../crates/simulator/tests/scenarios/change_times.rs) |  |
 | A `chown` after a crash makes an intact disk suspect | Open | [chown-distrusts-disk](replication/chown-distrusts-disk.md) | [`chown_distrusts_disk`](../../tests/known_bugs/chown_distrusts_disk.py) |  |
-| Forks' pins fill the disk, and production is refused | Partly fixed: not for a lost node's replicas, or for rising ingest without an effective size limit, whose second proof is unchecked | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
+| Forks' pins fill the disk, and production is refused | Partly fixed: not for a lost node's replicas, or beside nodes with room; proven unfixable for rising ingest that no placement can hold | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
 | librdkafka's `abort_transaction` blocks until the transaction's timeout | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_delayed_requests.py`](../../tests/transactions/test_delayed_requests.py) |  |
 | Its `send_offsets_to_transaction` hangs | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
 | That call fails with `_DESTROY_BROKER` | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
