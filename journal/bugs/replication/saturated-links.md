@@ -25,7 +25,7 @@ takes up to 4 MB more. Pausing followers in raft-rs: one response releases a who
 **Failed.** One probe after each refill of the window. The link then stood idle until the echo, and a model with a round trip of 300 ms used 35% of it.
 A connection with 64 MiB queued at first dropped a frame together with its probe. A review found that the window then stayed closed until heartbeats had added up to the next probe, so probes are now always sent.
 
-**Not fixed.** A failover on saturated links [still missed 5 s](follower-lags-on-saturated-links.md), which has its own entry.
+**Not fixed.** A failover on saturated links [can still miss 5 s](follower-lags-on-saturated-links.md), which has its own entry.
 A shard whose producers offer more than the link carries still queues their appends, up to its share of the write cache, and they can time out.
 At 0.8 Mbit/s the smallest window alone takes 0.6 s, and a simulated failover took 7.6 s. For up to 2 s, until a node has reported its links, the status can still blame the disks.
 If a fast link slows down abruptly, what is already in the window must drain first. The run on 60 machines was not repeated.

@@ -335,7 +335,7 @@ impl<M: StateMachine> Replicas<M> {
         self.context.is_leadership_disabled = self.is_shutting_down || self.context.is_disk_stalled;
         self.context.heartbeat_phase = (self.context.heartbeat_phase + 1) % TICKS_PER_HEARTBEAT;
         self.context.catch_up_limits.tick(now);
-        self.update_pacing_inputs();
+        self.tick_links();
         let copy_rate_limit = self.context.catch_up_limits.get_copy_rate_limit().unwrap_or(0);
         self.host.0.statistics.copy_rate_limit.store(copy_rate_limit, Ordering::Relaxed);
         for replica in self.replicas.values_mut() {
@@ -358,18 +358,16 @@ impl<M: StateMachine> Replicas<M> {
         self.publish_status();
     }
 
-    fn update_pacing_inputs(&mut self) {
+    fn tick_links(&mut self) {
         let ReplicaOptions { node_id, election_timeout, .. } = self.replica_options;
-        let tick_interval = election_timeout / TICKS_PER_ELECTION_TIMEOUT;
-        self.context.mean_bytes_per_tick = self.context.catch_up_limits.applied_bytes_per_second
-            as f64
-            * tick_interval.as_secs_f64()
-            / self.replicas.len().max(1) as f64;
         let Context { saturated_links, outbox, now, .. } = &mut self.context;
         let own_links = outbox.iter_saturated_peers(*now).map(|peer| (node_id, peer));
         saturated_links.record_links(own_links, *now);
         saturated_links.tick(node_id, election_timeout, *now);
-        outbox.tick(saturated_links.is_overloaded, *now);
+        // In an overload, a round trip would include the queue of the other lanes.
+        if !saturated_links.is_overloaded {
+            outbox.expire_min_round_trips(*now);
+        }
     }
 
     /// Returns an incarnation to exceed, if the event shows that this disk has forgotten something.

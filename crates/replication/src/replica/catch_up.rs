@@ -79,7 +79,7 @@ pub(crate) struct CatchUpLimits {
     /// The bytes that all replicas have applied since `rate_time`.
     pub(super) applied_bytes: u64,
     rate_time: Option<Instant>,
-    pub applied_bytes_per_second: u64,
+    applied_bytes_per_second: u64,
 }
 
 impl CatchUpLimits {

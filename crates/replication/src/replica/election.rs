@@ -85,7 +85,6 @@ impl<M: StateMachine> Replica<M> {
         if self.leadership.is_some() {
             self.update_in_sync_followers(context);
             self.update_windows(context);
-            self.pace_followers(context);
             self.advance_configuration(context);
             self.hand_over_if_required(context);
             self.propose_checkpoint_if_older(context, MAX_CHECKPOINT_AGE);

@@ -58,11 +58,9 @@ impl<M: StateMachine> Replica<M> {
         let is_in_sync =
             |node_id| followers.get(&node_id).is_none_or(|f| f.in_sync_since.is_some());
         for (&node_id, follower) in followers {
-            // In an overload, a voter that yielded to production would never catch up.
             let is_delayed = configuration.is_voter(node_id)
-                && (follower.is_responsive && context.saturated_links.is_overloaded
-                    || follower.caught_up_time.is_some()
-                        && context.outbox.is_delayed(node_id, self.group_id));
+                && follower.caught_up_time.is_some()
+                && context.outbox.is_delayed(node_id, self.group_id);
             let Some(progress) = self.raft.raft.mut_prs().get_mut(node_id.into()) else { continue };
             if is_in_sync(node_id) || is_delayed {
                 progress.ins.set_cap(MAX_INFLIGHT_MESSAGES);

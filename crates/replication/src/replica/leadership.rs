@@ -13,7 +13,6 @@ use forklog_env::Environment;
 use tokio::time::Instant;
 
 use super::log::LogPosition;
-use super::pacing::{Pacing, RateMeter};
 use super::proposals::SubmittedProposals;
 use crate::{HeldLease, LeaseDuration, NodeId, StateMachine};
 
@@ -38,7 +37,6 @@ pub(super) struct Follower {
     pub caught_up_time: Option<Instant>,
     /// It is healthy, and has lately answered or received data.
     pub is_responsive: bool,
-    pub rate: RateMeter,
     pub recovery_nonce: Option<u64>,
     /// An entry that was appended after the first query of that recovery arrived.
     pub recovery_barrier: Option<LogPosition>,
@@ -97,7 +95,6 @@ pub(super) struct Leadership<M: StateMachine> {
     pub checkpoint_proposal_index: u64,
     /// Recent commit indexes with their times, to tell a lagging follower from a busy one.
     pub commit_samples: VecDeque<(Instant, u64)>,
-    pub pacing: Pacing,
 }
 
 impl<M: StateMachine> Leadership<M> {
@@ -129,7 +126,6 @@ impl<M: StateMachine> Leadership<M> {
             reads: VecDeque::new(),
             checkpoint_proposal_index: 0,
             commit_samples: VecDeque::new(),
-            pacing: Pacing::default(),
         }
     }
 

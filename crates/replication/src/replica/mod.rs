@@ -16,13 +16,13 @@ mod leadership;
 pub(crate) mod log;
 mod membership;
 mod messages;
-mod pacing;
 mod peer_silences;
 mod persistence;
 mod proposals;
 pub(crate) mod recovery;
 mod recovery_exchange;
 mod round_trips;
+mod saturated_links;
 #[cfg(test)]
 mod tests;
 
@@ -88,9 +88,7 @@ pub(crate) struct Context {
     pub cut_links: impairments::CutLinks,
     /// The controller has found this node's network slower than the others'.
     pub has_slow_network: bool,
-    pub saturated_links: pacing::SaturatedLinks,
-    /// What a replica of this host applies, on average.
-    pub mean_bytes_per_tick: f64,
+    pub saturated_links: saturated_links::SaturatedLinks,
     pub round_trips: round_trips::RoundTrips,
     /// A replica has sent a Raft message, or been outside recovery, since the start. Until then
     /// nothing depends on this disk, so peers keep their memory of the node's previous one.
@@ -127,7 +125,6 @@ impl Context {
             cut_links: Default::default(),
             has_slow_network: false,
             saturated_links: Default::default(),
-            mean_bytes_per_tick: 0.0,
             round_trips: Default::default(),
             has_participated: false,
             checkpoint_bytes: u64::MAX,

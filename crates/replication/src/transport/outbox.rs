@@ -137,7 +137,7 @@ pub(crate) struct Outbox {
     /// Each has a link while its address is known.
     peers: BTreeSet<NodeId>,
     links: BTreeMap<NodeId, OutboundLink>,
-    /// Those whose windows have opened, or whose groups had a limit, since the last flush.
+    /// Those whose windows have opened since the last flush.
     echoed_peers: BTreeSet<NodeId>,
 }
 
@@ -287,18 +287,9 @@ impl Outbox {
         self.get_window(peer).is_some_and(|w| w.is_full(0) || w.has_queued_appends(group_id))
     }
 
-    /// Call it before the replicas' ticks, which renew the limits that are still required. In an
-    /// overload, a round trip would include the queue of the other lanes.
-    pub fn tick(&mut self, is_overloaded: bool, now: Instant) {
-        for (&peer, link) in &mut self.links {
-            let Some(window) = &mut link.window else { continue };
-            if window.remove_limits() {
-                self.echoed_peers.insert(peer);
-            }
-            if !is_overloaded {
-                window.expire_min_round_trip(now);
-            }
-        }
+    pub fn expire_min_round_trips(&mut self, now: Instant) {
+        let windows = self.links.values_mut().filter_map(|link| link.window.as_mut());
+        windows.for_each(|window| window.expire_min_round_trip(now));
     }
 
     pub fn iter_saturated_peers(&self, now: Instant) -> impl Iterator<Item = NodeId> {

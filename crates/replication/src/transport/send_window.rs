@@ -24,7 +24,7 @@ const DELAY_DIVISOR: u32 = 4;
 const MAX_SILENT_TIMEOUTS: u32 = 16;
 /// Election timeouts after which a saturated lane measures its shortest round trip again.
 const ROUND_TRIP_LIFETIME_TIMEOUTS: u32 = 32;
-/// What a paced follower can lack. A longer queue would stop the other groups.
+/// Appends of one group that can have priority at a time. A longer queue would stop the other groups.
 const MAX_PRIORITY_APPEND_COUNT: usize = 3;
 
 struct QueuedAppend {
@@ -58,10 +58,8 @@ pub(crate) struct SendWindow {
     window_bytes: u64,
     /// No queue is empty.
     queues: BTreeMap<GroupId, VecDeque<QueuedAppend>>,
-    /// An append whose entries all follow its group's index stays queued.
-    max_indexes: BTreeMap<GroupId, u64>,
     last_finish_tag: u64,
-    /// Since when appends have waited for the window without a break.
+    /// Since when appends have been queued without a break.
     backlog_start_time: Option<Instant>,
 }
 
@@ -80,7 +78,6 @@ impl SendWindow {
             credits: VecDeque::new(),
             window_bytes: MIN_WINDOW_BYTES,
             queues: BTreeMap::new(),
-            max_indexes: BTreeMap::new(),
             last_finish_tag: 0,
             backlog_start_time: None,
         }
@@ -95,22 +92,6 @@ impl SendWindow {
         self.queues.contains_key(&group_id)
     }
 
-    fn is_within_limit(&self, group_id: GroupId, append: &Message) -> bool {
-        self.max_indexes.get(&group_id).is_none_or(|&max_index| append.index < max_index)
-    }
-
-    /// Yields the finish tag and the group of each append that waits only for the window.
-    fn iter_ready_appends(&self) -> impl Iterator<Item = (u64, GroupId)> {
-        let first_appends = self.queues.iter().map(|(&group_id, queue)| (group_id, &queue[0]));
-        first_appends
-            .filter(|(group_id, append)| self.is_within_limit(*group_id, &append.message))
-            .map(|(group_id, append)| (append.finish_tag, group_id))
-    }
-
-    fn has_backlog(&self) -> bool {
-        self.iter_ready_appends().next().is_some()
-    }
-
     /// A new leader's empty entry does not wait, and no append overtakes another of its group.
     pub fn must_queue(
         &self,
@@ -121,9 +102,7 @@ impl SendWindow {
     ) -> bool {
         self.has_queued_appends(group_id)
             || lane == Lane::Main
-                && (self.has_backlog()
-                    || self.is_full(unsent_bytes)
-                    || !self.is_within_limit(group_id, append))
+                && (!self.queues.is_empty() || self.is_full(unsent_bytes))
                 && count_entry_bytes(append) > 0
     }
 
@@ -150,8 +129,7 @@ impl SendWindow {
         if !self.has_room_in_frame(unsent_bytes) {
             return None;
         }
-        let (_, group_id) = self.iter_ready_appends().min()?;
-        let queue = self.queues.get_mut(&group_id)?;
+        let (&group_id, queue) = self.queues.iter_mut().min_by_key(|(_, q)| q[0].finish_tag)?;
         let QueuedAppend { finish_tag, message, lane } = queue.pop_front()?;
         if queue.is_empty() {
             self.queues.remove(&group_id);
@@ -172,22 +150,6 @@ impl SendWindow {
         }
     }
 
-    pub fn limit_group(&mut self, group_id: GroupId, max_index: u64) {
-        self.max_indexes.insert(group_id, max_index);
-    }
-
-    /// Returns whether a group had a limit.
-    pub fn remove_limits(&mut self) -> bool {
-        // A group gets no credit for the time at its limit, with which it would exclude the others.
-        for group_id in self.max_indexes.keys() {
-            if let Some(queue) = self.queues.get_mut(group_id) {
-                let credit = self.last_finish_tag.saturating_sub(queue[0].finish_tag);
-                queue.iter_mut().for_each(|append| append.finish_tag += credit);
-            }
-        }
-        !std::mem::take(&mut self.max_indexes).is_empty()
-    }
-
     /// After a change to a longer route, the window would be too small for good. The lane drains
     /// first, since a round trip would include its own queue.
     pub fn expire_min_round_trip(&mut self, now: Instant) {
@@ -206,7 +168,7 @@ impl SendWindow {
             self.window_bytes -= byte_count;
         }
         self.backlog_start_time =
-            self.has_backlog().then(|| self.backlog_start_time.unwrap_or(now));
+            (!self.queues.is_empty()).then(|| self.backlog_start_time.unwrap_or(now));
         let probed_bytes = self.probes.back().map_or(self.received_bytes, |probe| probe.0);
         let is_first = self.min_round_trip.is_none() && self.probes.is_empty();
         let is_drain_end = self.drain_end_bytes.is_some_and(|end_bytes| probed_bytes < end_bytes);
@@ -347,19 +309,16 @@ mod tests {
     }
 
     #[test]
-    fn group_at_its_limit_delays_no_other_and_is_no_backlog() {
+    fn prioritized_group_overtakes_others_and_then_gets_an_equal_share() {
         let mut window = SendWindow::new(ELECTION_TIMEOUT);
-        window.limit_group(1, 1);
-        assert!(window.must_queue(1, &create_append(1, 10), Lane::Main, 0));
-        (0..3).for_each(|index| window.push_append(1, create_append(index, 10), Lane::Main));
-        let pop_indexes = |window: &mut SendWindow| {
-            Vec::from_iter(std::iter::from_fn(|| Some(window.pop_append(0)?.1.index)))
+        let pop_group_ids = |window: &mut SendWindow, count| {
+            Vec::from_iter(std::iter::from_fn(|| Some(window.pop_append(0)?.0)).take(count))
         };
-        assert_eq!(pop_indexes(&mut window), [0]);
-        assert!(!window.has_backlog());
-        assert!(!window.must_queue(2, &create_append(0, 10), Lane::Main, 0));
-        assert!(window.remove_limits());
-        assert_eq!(pop_indexes(&mut window), [1, 2]);
+        (0..200).for_each(|index| window.push_append(1, create_append(index, 10), Lane::Main));
+        pop_group_ids(&mut window, 100);
+        (0..10).for_each(|index| window.push_append(2, create_append(index, 10), Lane::Main));
+        window.prioritize_group(2);
+        assert_eq!(pop_group_ids(&mut window, 11), [2, 2, 2, 1, 1, 1, 1, 2, 1, 2, 1]);
     }
 
     #[test]
