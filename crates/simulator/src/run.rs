@@ -18,6 +18,9 @@ use crate::{
     enable_tracing,
 };
 
+const UNCONFIRMED_MAP_MESSAGE: &str =
+    "too few storage nodes have confirmed this node's cluster map";
+
 #[derive(Clone, Debug, Default)]
 pub struct RunOptions {
     /// Replaces the faults that the seed enables.
@@ -62,15 +65,14 @@ fn generate_workload_options(random: &mut impl Rng) -> WorkloadOptions {
 }
 
 /// Leases wait for a node that is cut off only for `rebuild_timeout_ms`, so if a fault can last longer,
-/// the requests that it refuses for lack of peers renew nothing.
+/// the requests that it refuses for lack of a confirmed cluster map renew nothing.
 fn ignore_uses_of_dead_nodes(history: &mut History, rebuild_timeout_ms: u64) {
     if Duration::from_millis(rebuild_timeout_ms) > RECOVERY_TIMEOUT {
         return;
     }
     for operation in &mut history.operations {
         let failure = operation.outcome.get_failure();
-        if failure.is_some_and(|failure| failure.message.starts_with("too few storage nodes have"))
-        {
+        if failure.is_some_and(|failure| failure.message.contains(UNCONFIRMED_MAP_MESSAGE)) {
             operation.context.is_continuous_use = false;
         }
     }

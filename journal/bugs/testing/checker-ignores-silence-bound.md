@@ -10,6 +10,12 @@ Other requests to an isolated node outlast the client's timeout, and so never co
 
 **Fix,** in the simulator. That refusal counts as no use if `rebuild_timeout_ms` is shorter than a run's faults can be. With the default of 5 minutes, as in a third of the seeds, it still counts, and so does every other refusal.
 
-**Test.** Both seeds pass with only this change. They select other schedules on later commits, so they are not in the suite.
+**Review.** A model-written tester, who had not written the change, confirmed that the check was wrong. The guarantees of release 0.4 already say that leases wait for silent nodes for at most `rebuild_timeout_ms`,
+and that the failed requests of a node that reconnects after that do not count. The tester also found that the first version matched only a prefix of the message, and so ignored the refusal about a node's users too. It now matches the text about the cluster map.
+
+**Rejected,** by reasoning: ignoring only the refusals that come more than `rebuild_timeout_ms` after the node's first one. The timeout counts from the start of the node's silence, and in total since the last renewal.
+The silence begins before the restart that causes the first refusal, and the history does not record when. That check would still report correct expiries.
+
+**Test.** Both seeds passed with only the first version of this change. They select other schedules on later commits, so they are not in the suite.
 
 **Cost.** None for users. With a short timeout, the simulator does not check that refusal's effect within the timeout.
