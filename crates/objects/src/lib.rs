@@ -26,6 +26,6 @@ pub use self::fallback::FallbackChunk;
 pub use self::ownership::Ownership;
 pub use self::peer_chunk::{PeerChunk, PeerReader};
 pub use self::read_ahead::{ChunkLocator, get_extent};
-pub use self::read_failures::ReadFailures;
+pub use self::read_failures::{ReadFailures, ReadPurpose};
 pub use self::reader::ObjectReader;
 pub use self::service::{MISSING_URL_MESSAGE, ObjectService};

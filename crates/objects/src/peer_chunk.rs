@@ -26,7 +26,7 @@ use tokio::time::timeout;
 use crate::chunk::{check_index, get_chunk_key};
 use crate::hedging::{Hedger, Origin};
 use crate::read_ahead::ChunkLocator;
-use crate::read_failures::ReadFailures;
+use crate::read_failures::{ReadFailures, ReadPurpose};
 use crate::reader::ObjectReader;
 
 /// Use it only on the pool of one traffic class.
@@ -88,7 +88,7 @@ impl PeerReader {
         let read = |origin| async move {
             let Origin::Node(node_id) = origin else {
                 let (reader, locator) = store_reader.ok_or(SegmentError::Missing)?;
-                return reader.read_manifest(locator, address).await;
+                return reader.read_manifest(locator, address, ReadPurpose::Request).await;
             };
             let request = ListUploadedChunks { shard_id, log_id, offset: chunk.base_offset };
             let chunks = self.call_node(node_id, request).await?;
@@ -106,19 +106,30 @@ impl PeerReader {
         address: ChunkAddress,
         object: Option<Box<dyn ChunkSource>>,
     ) -> PeerChunk {
-        PeerChunk { reader: self.clone(), address, object, is_object_unknown: false.into() }
+        PeerChunk {
+            reader: self.clone(),
+            address,
+            purpose: ReadPurpose::Request,
+            object,
+            is_object_unknown: false.into(),
+        }
     }
 }
 
 pub struct PeerChunk {
     reader: Arc<PeerReader>,
     pub address: ChunkAddress,
+    purpose: ReadPurpose,
     object: Option<Box<dyn ChunkSource>>,
     /// `object` has found that the chunk is not uploaded.
     is_object_unknown: AtomicBool,
 }
 
 impl PeerChunk {
+    pub fn with_purpose(self, purpose: ReadPurpose) -> Self {
+        Self { purpose, ..self }
+    }
+
     pub async fn call_leader<R: PeerRequest<Service = ShardCacheRequest>>(
         &self,
         request: R,
@@ -153,7 +164,7 @@ impl PeerChunk {
         let origins = self.reader.list_origins(shard_id, chunk.seal_index, object.is_some());
         let result = self.reader.hedger.read_any(origins, read).await;
         if object.is_some() {
-            self.reader.failures.record_result(log_id, offsets, &result);
+            self.reader.failures.record_result(self.purpose, log_id, offsets, &result);
         }
         result
     }

@@ -37,6 +37,14 @@ impl fmt::Debug for RedactedError {
 
 impl std::error::Error for RedactedError {}
 
+#[derive(Clone, Copy)]
+pub enum ReadPurpose {
+    /// A client waits for the result.
+    Request,
+    /// Retention, repacking or a listing. Its failure refuses no traffic, and is not recorded.
+    Maintenance,
+}
+
 struct Failure {
     first_time: Instant,
     last_time: Instant,
@@ -51,6 +59,7 @@ impl ReadFailures {
     /// A success clears the earlier failures in `offsets`.
     pub(crate) fn record_result<T>(
         &self,
+        purpose: ReadPurpose,
         log_id: LogId,
         offsets: Range<i64>,
         result: &Result<T, SegmentError>,
@@ -60,6 +69,7 @@ impl ReadFailures {
                 let keys = (log_id, offsets.start)..(log_id, offsets.end);
                 return self.0.lock().extract_if(keys, |_, _| true).for_each(drop);
             }
+            Err(_) if matches!(purpose, ReadPurpose::Maintenance) => return,
             Err(SegmentError::Missing | SegmentError::Overloaded) => return,
             Err(SegmentError::Io(error)) => {
                 let redacted = error.get_ref().and_then(|inner| inner.downcast_ref());

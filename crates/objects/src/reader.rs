@@ -15,7 +15,7 @@ use crate::client::StoreClient;
 use crate::peer_chunk::PeerReader;
 use crate::range_buffer::{MAX_RANGE_LENGTH, ObjectKey, RangeBuffer};
 use crate::read_ahead::ChunkLocator;
-use crate::read_failures::RedactedError;
+use crate::read_failures::{ReadPurpose, RedactedError};
 use crate::streams::Streams;
 
 const MAX_BUFFER_BYTES: u64 = 1 << 30;
@@ -102,6 +102,7 @@ impl ObjectReader {
         &self,
         locator: &dyn ChunkLocator,
         address: ChunkAddress,
+        purpose: ReadPurpose,
     ) -> Result<Arc<[Chunk]>, SegmentError> {
         let ChunkAddress { shard_id, log_id, chunk } = address;
         let range = chunk.object.ok_or(SegmentError::Missing)?;
@@ -116,6 +117,7 @@ impl ObjectReader {
         let read_and_record = async {
             let result = self.read_verified(locator, address, key, read).await;
             self.peers.failures.record_result(
+                purpose,
                 log_id,
                 chunk.base_offset..chunk.base_offset + 1,
                 &result,

@@ -13,7 +13,7 @@ use forklog_core::shard::Chunk;
 use forklog_logs::{
     FetchContext, FollowerToken, LogReader, ReadableOffsets, ShardQuery, SlotRead, SlotResult,
 };
-use forklog_objects::{FallbackChunk, ObjectChunk};
+use forklog_objects::{FallbackChunk, ObjectChunk, ReadPurpose};
 use forklog_storage::{ChunkReader, ChunkSource, ReadClass, SegmentError};
 
 use crate::fetch::SlotReader;
@@ -23,6 +23,27 @@ use crate::segment_identity::CommittedChunk;
 use crate::service::ShardService;
 
 const MAX_LOGS_PER_READ: usize = 256;
+
+impl ShardService {
+    pub(crate) fn open_chunk_for(
+        &self,
+        purpose: ReadPurpose,
+        class: ReadClass,
+        address: ChunkAddress,
+    ) -> (&ChunkReader, Box<dyn ChunkSource + '_>) {
+        let local = self.segments.open_chunk(class, address.get_chunk_id());
+        let object = self.tiering.as_ref().and_then(|tiering| {
+            let reader = tiering.objects.get_reader(class);
+            let object = ObjectChunk::open(reader.clone(), tiering.clone(), class, address)?;
+            Some(reader.peers.open_chunk(address, Some(Box::new(object))).with_purpose(purpose))
+        });
+        let source: Box<dyn ChunkSource> = match object {
+            Some(object) => Box::new(FallbackChunk::new(address.chunk, local, object)),
+            None => Box::new(CommittedChunk { chunk: address.chunk, source: local }),
+        };
+        (self.segments.get_chunk_reader(class), source)
+    }
+}
 
 #[async_trait]
 impl LogReader for ShardService {
@@ -132,7 +153,11 @@ impl LogReader for ShardService {
 
     async fn read_manifest(&self, class: ReadClass, address: ChunkAddress) -> Result<Arc<[Chunk]>> {
         let tiering = self.get_tiering()?;
-        Ok(tiering.objects.get_reader(class).read_manifest(tiering, address).await?)
+        Ok(tiering
+            .objects
+            .get_reader(class)
+            .read_manifest(tiering, address, ReadPurpose::Request)
+            .await?)
     }
 
     fn open_chunk(
@@ -140,17 +165,7 @@ impl LogReader for ShardService {
         class: ReadClass,
         address: ChunkAddress,
     ) -> (&ChunkReader, Box<dyn ChunkSource + '_>) {
-        let local = self.segments.open_chunk(class, address.get_chunk_id());
-        let object = self.tiering.as_ref().and_then(|tiering| {
-            let reader = tiering.objects.get_reader(class);
-            let object = ObjectChunk::open(reader.clone(), tiering.clone(), class, address)?;
-            Some(reader.peers.open_chunk(address, Some(Box::new(object))))
-        });
-        let source: Box<dyn ChunkSource> = match object {
-            Some(object) => Box::new(FallbackChunk::new(address.chunk, local, object)),
-            None => Box::new(CommittedChunk { chunk: address.chunk, source: local }),
-        };
-        (self.segments.get_chunk_reader(class), source)
+        self.open_chunk_for(ReadPurpose::Request, class, address)
     }
 
     fn report_chunk_error(&self, address: ChunkAddress, error: SegmentError) -> RequestError {

@@ -12,7 +12,8 @@ use forklog_core::fork::is_base_id;
 use forklog_core::shard::{Chunk, Shard, ShardCommand};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_env::Pool;
-use forklog_logs::{LogReader, NewStarts};
+use forklog_logs::NewStarts;
+use forklog_objects::ReadPurpose;
 use forklog_replication::Priority;
 use forklog_storage::{AppendMark, ChunkId, ReadClass, SegmentId};
 use futures::FutureExt;
@@ -95,7 +96,9 @@ type BoundaryTimes = BTreeMap<LogId, (u64, i64)>;
 fn poll_manifest(service: &ShardService, address: ChunkAddress) -> Option<Arc<[Chunk]>> {
     let tiering = service.tiering.clone()?;
     let reader = tiering.objects.get_reader(ReadClass::CatchUp).clone();
-    let mut read = Box::pin(async move { reader.read_manifest(&*tiering, address).await.ok() });
+    let mut read = Box::pin(async move {
+        reader.read_manifest(&*tiering, address, ReadPurpose::Maintenance).await.ok()
+    });
     (&mut read).now_or_never().unwrap_or_else(|| {
         service.cluster.environment.spawn(Pool::Background, read.map(drop));
         None
@@ -114,7 +117,8 @@ fn poll_append_marks(
 ) -> Option<Vec<AppendMark>> {
     let (key, task_service) = ((address.log_id, address.chunk.base_offset), service.clone());
     let read_marks = async move {
-        let (reader, source) = task_service.open_chunk(ReadClass::CatchUp, address);
+        let (reader, source) =
+            task_service.open_chunk_for(ReadPurpose::Maintenance, ReadClass::CatchUp, address);
         Some(reader.read_index(&*source).await.ok()?.marks.clone())
     };
     let start_read = || service.cluster.environment.spawn_with_handle(Pool::Background, read_marks);

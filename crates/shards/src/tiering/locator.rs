@@ -5,7 +5,7 @@ use forklog_cluster::Result;
 use forklog_cluster::protocol::ChunkAddress;
 use forklog_core::shard::{Chunk, Shard};
 use forklog_core::{LogId, ShardId};
-use forklog_objects::ChunkLocator;
+use forklog_objects::{ChunkLocator, ReadPurpose};
 use forklog_storage::ReadClass;
 
 use super::state::Tiering;
@@ -31,7 +31,8 @@ impl Tiering {
         match self.query_shard(shard_id, list).await?[..] {
             [chunk] if chunk.is_manifest() => {
                 let address = ChunkAddress { shard_id, log_id, chunk };
-                let chunks = self.objects.get_reader(class).read_manifest(self, address).await?;
+                let reader = self.objects.get_reader(class);
+                let chunks = reader.read_manifest(self, address, ReadPurpose::Maintenance).await?;
                 Ok(chunks.iter().copied().filter(|chunk| chunk.end_offset > offset).collect())
             }
             ref chunks => Ok(chunks.to_vec()),

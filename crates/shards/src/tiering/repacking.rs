@@ -11,8 +11,7 @@ use forklog_core::shard::{
     Chunk, ObjectCommand, ObjectId, ObjectRange, ObjectState, PinnedRanges, Shard,
 };
 use forklog_core::{Feature, LogId, ShardId, TopicId};
-use forklog_logs::LogReader;
-use forklog_objects::{ObjectBuilder, get_extent};
+use forklog_objects::{ObjectBuilder, ReadPurpose, get_extent};
 use forklog_storage::{ReadClass, SegmentError};
 
 use super::planning::{MIN_UNPACKED_BYTES, split_chunks};
@@ -34,7 +33,8 @@ async fn copy_chunks(
     let mut builder = ObjectBuilder::new(&service.cluster);
     for &(log_id, chunk) in chunks {
         let address = ChunkAddress { shard_id, log_id, chunk };
-        let (_, source) = service.open_chunk(ReadClass::CatchUp, address);
+        let (_, source) =
+            service.open_chunk_for(ReadPurpose::Maintenance, ReadClass::CatchUp, address);
         let (index, mut blocks) = (source.read_index().await?, Vec::new());
         while blocks.len() < index.blocks.len() {
             blocks.extend(source.read_blocks(&index, blocks.len()..index.blocks.len()).await?);
