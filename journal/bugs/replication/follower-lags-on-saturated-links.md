@@ -43,6 +43,7 @@ A model-written tester then showed, with `slow_follower_and_burst`, that a singl
 | Three racks of two nodes take 10 MB/s. One rack's inbound links drop to 16 Mbit/s | As little as 1.6 MB/s, and a latency of 14 to 23 s | 10 MB/s, and at most 0.07 s | The links to two slow nodes have no peer in common, so they count as an overload |
 
 The quarter was no floor, since the peak decayed to the paced rate. That is worse than a slow failover, so the pacing was deleted.
+In one run each after that, the latency was back at 0.05 s within 15 s of the burst or the pause. With the slow rack it stayed below 0.05 s, at 10 MB/s.
 By the code, it could also starve a shard: when a limit ended, all finish tags of its queue rose by the distance of the first one from the lane's virtual time. After `prioritize_group` that distance was about all bytes that the lane had ever queued,
 so the fourth append waited until other shards had sent as much again. That code went with the pacing.
 
