@@ -148,22 +148,38 @@ impl Coordinator<'_> {
         let all_partitions = partitions.map(|partition| (partition, None)).collect();
         let results = self.query_completion(all_partitions, completion).await?;
         let (request, all_limits) = (self.request, list_record_limits(&results));
-        let is_requested = |&(partition, own_end): &(u32, Option<i64>)| {
-            let Some((result, own_end)) = results.get(&partition).zip(own_end) else {
-                return false;
-            };
-            let count =
-                result.report.count_promoted_records() + own_end - result.get_promoted_end();
-            match (&request.record_limits, request.expected_record_count) {
-                (Some(limits), _) => limits.get(&partition).is_some_and(|n| *n >= count as u64),
-                (None, Some(expected)) => all_limits.values().sum::<u64>() == expected as u64,
-                (None, None) => !result.has_later_records,
-            }
+        // The limit with which a request selects the rest of a partition.
+        let get_limit = |&(partition, own_end): &(u32, Option<i64>)| {
+            let (result, own_end) = results.get(&partition).zip(own_end)?;
+            let rest_count = own_end - result.get_promoted_end();
+            Some((partition, (result.report.count_promoted_records() + rest_count) as u64))
         };
-        if selection.iter().all(is_requested) {
+        let is_requested = |(partition, limit): (u32, u64)| match (
+            &request.record_limits,
+            request.expected_record_count,
+        ) {
+            (Some(limits), _) => limits.get(&partition).is_some_and(|n| *n >= limit),
+            (None, Some(expected)) => {
+                expected == promotion.get_final_count()
+                    || all_limits.values().sum::<u64>() == expected as u64
+            }
+            (None, None) => !results[&partition].has_later_records,
+        };
+        if selection.iter().all(|item| get_limit(item).is_some_and(is_requested)) {
             return Ok(());
         }
-        self.required_limits = Some(all_limits);
+        // These add only the rest to what the request selects.
+        let mut limits = match (&request.record_limits, request.expected_record_count) {
+            (Some(limits), _) => limits.clone(),
+            (None, Some(_)) => BTreeMap::from_iter(results.iter().map(|(partition, result)| {
+                (*partition, result.report.count_promoted_records() as u64)
+            })),
+            (None, None) => all_limits,
+        };
+        for (partition, limit) in selection.iter().filter_map(get_limit) {
+            limits.entry(partition).and_modify(|n| *n = limit.max(*n)).or_insert(limit);
+        }
+        self.required_limits = Some(limits);
         if self.results.is_empty() {
             self.results = results;
         }

@@ -333,6 +333,36 @@ fn earlier_request_takes_no_record_to_finish_a_transaction() {
 }
 
 #[test]
+fn request_with_a_count_finishes_a_transaction_and_takes_no_later_record() {
+    run_with_slow_coordinator(async |scenario, producer| {
+        for id in 0..2 {
+            let plan = Plan::create(scenario, id).await?;
+            plan.commit_transaction(producer, &[0, 1]).await?;
+            // Each partition has a record and a marker.
+            let request =
+                PromotionRequest { expected_record_count: Some(4), ..plan.create_request() };
+            plan.kill_coordinator_after(&request, plan.wait_until_promoted(0)).await?;
+            assert!(!plan.read_partition(1).await?.0);
+            plan.append_record(&plan.name, 2, id).await?;
+            let connection = scenario.connect(&scenario.cluster.nodes[0]).await?;
+            if id == 0 {
+                assert_ne!(send_request(&connection, request).await?, Incomplete);
+            } else {
+                let other = PromotionRequest { expected_record_count: Some(3), ..request };
+                let response = connection.execute_admin(&AdminRequest::PromoteFork(other)).await?;
+                let AdminResponse::PromoteFork(report) = response else { panic!("{response:?}") };
+                let record_limits = report.record_limits;
+                let request = PromotionRequest { record_limits, ..plan.create_request() };
+                assert_eq!(send_request(&connection, request).await?, Promoted);
+            }
+            assert!(plan.read_partition(1).await?.0);
+            assert!(!plan.read_partition(2).await?.0);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn overwrite_of_a_killed_coordinator_is_reported_although_the_fork_has_later_records() {
     run_with_slow_coordinator(async |scenario, producer| {
         let plan = Plan::create(scenario, 0).await?;
