@@ -49,6 +49,11 @@ class DiffSide:
     end_offset: int
     records: list[Record]
 
+    @property
+    def record_count(self) -> int:
+        """Deprecated name of `offset_count`."""
+        return self.offset_count
+
 
 @dataclass(frozen=True)
 class PartitionDiff:
@@ -69,6 +74,16 @@ class ForkDiff:
     parent_offset_count: int
     is_parent_readable: bool
     partitions: list[PartitionDiff]
+
+    @property
+    def fork_record_count(self) -> int:
+        """Deprecated name of `fork_offset_count`."""
+        return self.fork_offset_count
+
+    @property
+    def parent_record_count(self) -> int:
+        """Deprecated name of `parent_offset_count`."""
+        return self.parent_offset_count
 
 
 @dataclass(frozen=True)

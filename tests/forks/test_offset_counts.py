@@ -1,6 +1,5 @@
 """The counts in a fork's description and diff, which include offsets without records."""
 
-import json
 from pathlib import Path
 
 import forklog
@@ -13,8 +12,9 @@ from support.transactions import start_producer
 from support.waiting import TIMEOUT_S, wait_until
 
 
-def test_counts_of_offsets_are_not_named_as_records(
-    cluster: Cluster, api: HttpClient, topic: str, fork: str
+@pytest.mark.parametrize("suffix", ["offset_count", "record_count"])
+def test_counts_of_offsets_have_their_name_and_that_of_release_0_4(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str, suffix: str
 ) -> None:
     api.create_fork(fork, topic)
     for name in (topic, fork):
@@ -35,12 +35,15 @@ def test_counts_of_offsets_are_not_named_as_records(
         api.fetch_json("GET", f"/v1/forks/{fork}"),
         cluster.run_command("fork", "describe", fork),
     ]
-    assert "record_count" not in json.dumps([diffs, descriptions])
     for diff, description in zip(diffs, descriptions, strict=True):
-        assert (diff["fork_offset_count"], diff["parent_offset_count"]) == (2, 2)
+        assert (diff[f"fork_{suffix}"], diff[f"parent_{suffix}"]) == (2, 2)
         side = diff["partitions"][0]["fork"]
-        assert (side["offset_count"], len(side["records"])) == (2, 1)
-        assert description["partitions"][0]["own_offset_count"] == 2
+        assert (side[suffix], len(side["records"])) == (2, 1)
+        assert description["partitions"][0][f"own_{suffix}"] == 2
+    with forklog.Client(cluster.bootstrap_servers) as client:
+        package_diff = client.get_fork(fork).get_diff()
+    assert [getattr(package_diff, f"{side}_{suffix}") for side in ("fork", "parent")] == [2, 2]
+    assert getattr(package_diff.partitions[0].fork, suffix) == 2
 
 
 @pytest.mark.parametrize("is_node_old", [False, True])

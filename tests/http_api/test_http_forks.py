@@ -22,6 +22,7 @@ def test_fork_lifecycle(api: HttpClient, topic: str, fork: str) -> None:
             "fork_offset": 2,
             "end_offset": 3,
             "own_offset_count": 1,
+            "own_record_count": 1,
         }
     ]
     assert description["expires_at_ms"] > description["created_at_ms"]

@@ -4,6 +4,7 @@
 mod address;
 mod admin;
 mod cluster_file;
+mod deprecated_names;
 mod generated_names;
 mod json_only;
 mod json_size;

@@ -5,9 +5,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::{BufMut, Bytes};
 use forklog_admission::{ForkWork, MemoryUse};
-use forklog_api::{
-    AdminError, AdminErrorKind, AdminRequest, AdminResponse, estimate_parsed_json_bytes,
-};
+use forklog_api::{AdminError, AdminErrorKind, AdminRequest, estimate_parsed_json_bytes};
 use forklog_cluster::TrafficClass;
 use forklog_kafka::wire::OutputBuffer;
 use forklog_operations::execute_admin;
@@ -39,19 +37,6 @@ fn parse_admin_request(body: &[u8]) -> Result<forklog_api::AdminRequest, AdminEr
     })
 }
 
-/// The `forklog` command of release 0.4 requires the fields `*offset_count` as `*record_count`, which
-/// later commands accept as aliases.
-fn encode_admin_response(result: &Result<AdminResponse, AdminError>) -> serde_json::Result<String> {
-    let text = serde_json::to_string(result)?;
-    Ok(match result {
-        // A quotation mark within a string is escaped, so this matches only the ends of keys.
-        Ok(AdminResponse::DescribeFork(_) | AdminResponse::DiffFork(_)) => {
-            text.replace("offset_count\":", "record_count\":")
-        }
-        _ => text,
-    })
-}
-
 pub(crate) async fn handle_admin(
     client: &Client,
     correlation_id: i32,
@@ -67,7 +52,7 @@ pub(crate) async fn handle_admin(
     let pool = class.get_worker_pool();
     let has_own_password_reset = client.has_own_password_reset.clone();
     let response = client.access.cluster.environment.spawn_with_handle(pool, async move {
-        encode_admin_response(
+        serde_json::to_vec(
             &async {
                 let parsed_bytes =
                     if principal.is_agent() { estimate_parsed_json_bytes(&body) } else { 0 };

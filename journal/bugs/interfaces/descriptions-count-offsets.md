@@ -12,9 +12,9 @@
 in HTTP, MCP, the command's JSON, the console and Python. Exact counts were rejected: programs pass these numbers as `expected_record_count` and `record_limits`, which
 must be known without a read, and no index has a log's holes, so a count would read the parent's whole log since the fork point.
 
-The command's own protocol keeps the old names, so the commands of both releases work with the nodes of both. The Python package also reads the old names.
+Removing the old names [broke running programs](../python/package-0-4-diff-fails.md), so they remain as deprecated duplicates. The clients of both releases work with the nodes of both.
 
-**Tests.** `test_counts_of_offsets_are_not_named_as_records`, `test_clients_read_the_offset_counts_of_the_other_release`, `test_report_counts_only_offsets_with_records`,
+**Tests.** `test_counts_of_offsets_have_their_name_and_that_of_release_0_4`, `test_clients_read_the_offset_counts_of_the_other_release`, `test_report_counts_only_offsets_with_records`,
 and those of the command's and the console's texts.
 
-**Cost.** The text of `fork diff` and `fork describe` changes. A program that reads the old fields must use the new ones, and `get_diff` of the Python package 0.4 fails.
+**Cost.** The text of `fork diff` and `fork describe` changes.

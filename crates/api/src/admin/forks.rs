@@ -6,6 +6,8 @@ use forklog_encoding::wire_format;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::deprecated_names::add_deprecated_names;
+
 /// The value of the config `fork.mode`.
 #[wire_format(json)]
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ToSchema)]
@@ -92,15 +94,18 @@ pub struct ThrottleState {
 /// A fork inherits `start_offset..fork_offset`. Its own records follow, which in a continuous fork
 /// are interleaved with those that its parent has received since.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct ForkPartition {
     pub partition: u32,
     pub start_offset: i64,
     pub fork_offset: i64,
     pub end_offset: i64,
     /// Transaction markers, aborted records and holes have offsets too.
-    #[serde(alias = "own_record_count")]
+    #[serde(rename(deserialize = "own_record_count"))]
     pub own_offset_count: i64,
 }
+
+add_deprecated_names!(ForkPartition { own_record_count: own_offset_count });
 
 /// The disk that a fork holds, in bytes of one replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

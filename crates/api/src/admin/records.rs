@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::deprecated_names::add_deprecated_names;
 use crate::{Blob, NewRecord, Record, Time, is_relative_time};
 
 pub const MAX_PAGE_RECORD_COUNT: u32 = 10_000;
@@ -200,6 +201,7 @@ pub struct DiffRequest {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct ForkDiff {
     pub name: String,
     pub parent_name: String,
@@ -210,10 +212,10 @@ pub struct ForkDiff {
     pub has_edits: bool,
     /// The fork's own offsets, in all partitions. Transaction markers, aborted records and holes have
     /// offsets too. A promotion's `expected_record_count` has the same unit.
-    #[serde(alias = "fork_record_count")]
+    #[serde(rename(deserialize = "fork_record_count"))]
     pub fork_offset_count: i64,
     /// The parent's offsets from the fork points on, in all inherited partitions.
-    #[serde(alias = "parent_record_count")]
+    #[serde(rename(deserialize = "parent_record_count"))]
     pub parent_offset_count: i64,
     pub changed_partition_count: u32,
     /// A page of the partitions in which either side has records from the fork point on.
@@ -221,6 +223,11 @@ pub struct ForkDiff {
     /// The `first_partition` of the next page, or null on the last page.
     pub next_partition: Option<u32>,
 }
+
+add_deprecated_names!(ForkDiff {
+    fork_record_count: fork_offset_count,
+    parent_record_count: parent_offset_count
+});
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PartitionDiff {
@@ -234,8 +241,9 @@ pub struct PartitionDiff {
 
 /// What a fork or its parent has appended to a partition since the fork point.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct DiffSide {
-    #[serde(alias = "record_count")]
+    #[serde(rename(deserialize = "record_count"))]
     pub offset_count: i64,
     /// The fork point, or a later offset if retention has passed it.
     pub start_offset: i64,
@@ -243,3 +251,5 @@ pub struct DiffSide {
     /// The first of those records. Read the partition for the rest.
     pub records: Vec<Record>,
 }
+
+add_deprecated_names!(DiffSide { record_count: offset_count });

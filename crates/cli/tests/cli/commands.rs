@@ -73,7 +73,7 @@ fn administers_forks() {
     assert_eq!(runner.run_json("fork diff early --records 0")["parent_offset_count"], 4);
     let description = runner.run_json("fork describe first");
     assert_eq!(description["summary"]["lease_ms"], 600_000);
-    let expected = json!({"partition": 0, "start_offset": 0, "fork_offset": 2, "end_offset": 3, "own_offset_count": 1});
+    let expected = json!({"partition": 0, "start_offset": 0, "fork_offset": 2, "end_offset": 3, "own_offset_count": 1, "own_record_count": 1});
     assert_eq!(description["partitions"][0], expected);
     assert!(runner.run_text("fork describe first").contains("1 of 2"));
     assert_eq!(runner.run_json("fork renew first --lease 2h")["lease_ms"], 7_200_000);

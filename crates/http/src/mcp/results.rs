@@ -107,7 +107,12 @@ pub(super) fn render_records(records: &[Record]) -> Value {
 
 pub(super) fn render_diff_side(side: &DiffSide) -> Value {
     let DiffSide { offset_count, end_offset, records, .. } = side;
-    json!({"offset_count": offset_count, "end_offset": end_offset, "records": render_records(records)})
+    json!({
+        "offset_count": offset_count,
+        "record_count": offset_count,
+        "end_offset": end_offset,
+        "records": render_records(records),
+    })
 }
 
 pub(super) fn render_content_diff(mut diff: ContentDiff) -> Value {
