@@ -114,6 +114,34 @@ def test_fork_point_in_a_compacted_section_hides_no_conflict_after_a_pass(cluste
     assert promote_key(cluster, "unrelated", "other")["status"] == "promoted"
 
 
+def create_forks_within_a_compacted_transaction(cluster: Cluster) -> None:
+    cluster.create_topic("state", 1, *CONFIGS)
+    api, producer = cluster.open_failover_http(), start_producer(cluster, "service")
+    open_transaction(producer, "other")
+    api.append_records("state", [{"key": "price", "value": "production", "timestamp_ms": 1000}])
+    for fork in ("draft", "unrelated"):
+        api.create_fork(fork, "state", history_ms=0)
+    commit_transaction(cluster, producer)
+    run_pass(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_record_within_another_transaction_refuses_no_promotion_after_a_pass(
+    cluster: Cluster,
+) -> None:
+    create_forks_within_a_compacted_transaction(cluster)
+    assert promote_key(cluster, "draft", "price")["status"] == "promoted"
+
+
+def test_pass_makes_no_certain_conflict_of_a_record_within_another_transaction(
+    cluster: Cluster,
+) -> None:
+    create_forks_within_a_compacted_transaction(cluster)
+    report = promote_key(cluster, "draft", "price", skip_conflicts=True)
+    assert report["skipped_record_count"] == 0 and UNKNOWN_CAUSE in report["message"], report
+    assert promote_key(cluster, "unrelated", "unrelated")["status"] == "promoted"
+
+
 def test_narrow_fork_of_release_0_4_hides_no_conflict_after_a_pass(old_cluster: Cluster) -> None:
     cluster = old_cluster
     cluster.create_topic("state", 1, *CONFIGS)

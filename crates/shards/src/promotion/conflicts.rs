@@ -90,6 +90,8 @@ pub(crate) struct ConflictFinder {
     /// The parent's offsets of the fork's earlier promotions, ascending.
     pub promoted_offsets: Vec<Range<i64>>,
     pub unseen_transactions: Vec<UnseenTransaction>,
+    /// Whether each of those with a producer starts at its own first record. A parent fork can move that.
+    pub has_exact_starts: bool,
     /// The fork, if it has `unseen_transactions`. A record that it shows is none of theirs.
     pub fork_address: Option<PartitionAddress>,
     /// Like a write's `parent_offset`, for `hashed_keys`. Without those, any unseen record conflicts.
@@ -127,6 +129,19 @@ impl ConflictFinder {
     pub fn is_in_unknown_transaction(&self, offset: i64) -> bool {
         let mut unseen = self.unseen_transactions.iter().filter(|t| t.offsets.contains(&offset));
         unseen.clone().next().is_some() && unseen.all(|t| t.producer_id.is_none())
+    }
+
+    /// Whether `offset` is within one of `unseen_transactions`, and outside the fork's prefix. Only its
+    /// producer then shows whether it is of that transaction, unless it is the first.
+    fn is_uninherited_in_transaction(&self, offset: i64) -> bool {
+        let prefix = self.fork_address.as_ref().map(|address| &address.source.prefix);
+        let is_first = |unseen: &UnseenTransaction| {
+            self.has_exact_starts && unseen.producer_id.is_some() && unseen.offsets.start == offset
+        };
+        let mut unseen = self.unseen_transactions.iter().filter(|t| t.offsets.contains(&offset));
+        unseen.clone().next().is_some()
+            && !unseen.any(is_first)
+            && prefix.is_some_and(|prefix| !(prefix.start..prefix.end).contains(&offset))
     }
 
     /// Whether a later record can still add a conflict.
@@ -176,7 +191,9 @@ impl ConflictFinder {
                 continue;
             };
             // It is no certain conflict, so `skip_conflicts` must not drop the fork's record for it.
-            if !self.matches_any_record() && self.is_in_unknown_transaction(offset) {
+            let is_uncertain = self.is_in_unknown_transaction(offset)
+                || (producer_id.is_none() && self.is_uninherited_in_transaction(offset));
+            if !self.matches_any_record() && is_uncertain {
                 let key = key[..key.len().min(MAX_LISTED_KEY_BYTES)].escape_ascii();
                 return Err(create_unknown_transaction_refusal(&format!(
                     "the record with the fork's key \"{key}\" at offset {offset} can be of one"

@@ -276,6 +276,7 @@ impl PartitionWork<'_> {
             finder.fork_address =
                 (!unseen.is_empty()).then(|| self.create_reader(fork.source).address);
             finder.unseen_transactions = unseen;
+            finder.has_exact_starts = !parent.address.source.is_fork();
         }
         Ok(true)
     }
