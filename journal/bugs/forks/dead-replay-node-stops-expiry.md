@@ -21,10 +21,17 @@ A second lease clock for those forks was not built.
 - A renewal is promised only for a request that reaches a working node. So the loss in the second run breaks only the promise that "only time in which forks can be used counts".
   The proof shows that this promise and a delay of "at most `rebuild_timeout_ms`" exclude each other. It does not cover a service's unshared fork, which stays open.
 
-**The two corrections leave no case to fix.** This part has not been checked.
+**An argument that the two corrections leave no case to fix.**
 
 - A fork's creator need not be its user. In both runs, let a script create the fork on a storage node during the outage, and pass its name to a job that knows only the replay nodes. Only refusing all
   creations while no replay node serves avoids those runs, and that stops forks that work on storage nodes.
 - A service's unshared fork has the same two runs: its other processes can have only replay nodes as their HTTP or bootstrap address, and no running node can know that.
+
+**That argument was not accepted, so the bug stays open.** A second model-written tester confirmed that the runs are indistinguishable, that refusing creations cannot cover an earlier fork,
+and so that the two promises exclude each other. But "no rule can be right" and "no case to fix" do not follow.
+
+- The same two runs exist for any one dead node that is a client's only address, and there the fork expires: after 5.1 s in the script's control. That also removes the argument for a service's unshared fork.
+- A fork that is created during the outage could be marked as for storage nodes only, so that replay nodes always refuse it. Not all creations need be refused.
+- So the unbounded pause is a policy.
 
 **Tests.** `no_fork_expires_while_no_replay_node_serves` guards against that loss. `tests/known_bugs/dead_replay_node_stops_expiry.py` is an expected failure.

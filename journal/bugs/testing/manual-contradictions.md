@@ -47,11 +47,11 @@
 | Restores | They revived credentials, and a running consumer skips records | Credentials are [fixed](../security/restore-revives-credentials.md). [Open](../restores/consumer-keeps-offset-across-restore.md) for a consumer outside a group, which must be restarted |
 | Revocation during a cut | The credential works on the nodes that are cut off | Fixed except for [services](../security/cut-off-nodes-serve-dropped-user.md) |
 | `consume` and Python's exit | They only warned of lost records | Fixed: [both](../interfaces/consume-succeeds-without-records.md) now [fail](../python/python-exit-hides-failure.md) |
-| A cut-over | It neither fences the source's producers nor sees every consumer | Default kept, see below |
+| A cut-over | It neither fences the source's producers nor sees every consumer | Default kept for producers. [Open](../links/late-first-commit-skips-after-cutover.md) for a consumer without an earlier commit |
 
 ## Defaults that were kept
 
-These arguments are reasoned, and nobody but their author has checked them.
+These arguments are reasoned. A model-written tester's verdicts follow them.
 
 - **A commit before its output.** The cluster has the same records and offsets whether the service will still write an output or has filtered that input.
   So no branch point can wait for it. The service skips the same input after its own crash.
@@ -64,3 +64,13 @@ These arguments are reasoned, and nobody but their author has checked them.
   So an erasure must be repeated on the copy.
 - **A cut-over.** The link has only read access, and a producer that is idle for any time looks like one that has stopped. Its later records stay in the source.
   A consumer that commits there afterwards leaves an older offset in the copy, so it repeats records and skips none, unless that commit rewinds.
+
+## The tester's verdicts
+
+| Argument | Verdict |
+| --- | --- |
+| A commit before its output, and no `--copy-groups` | Both hold, by reasoning. The second is a choice for compatibility |
+| No `rack` | Holds for durability, by reasoning. It omits that a zone's outage stops each shard with two replicas there |
+| A severed fork | Holds in 12 probes. It omits that the revoked owner can still renew the fork, and share it with a user who never had the grant |
+| A source's DeleteRecords | A sound choice, and DeleteRecords works on the copy. "As after retention" is false for a source without retention |
+| A cut-over | [Refuted](../links/late-first-commit-skips-after-cutover.md): a consumer without an earlier commit skipped 7 of 10 records |
