@@ -262,9 +262,26 @@ def test_branch_skips_no_input_whose_output_an_added_topic_lacks(link: Link) -> 
     arguments = ["branch", "create", name, f"--topics={name},{output}", f"--copy-groups={name}"]
     assert "first copy" in link.target.attempt_command(*arguments).stderr
     link.target.run_command("branch", "create", f"{name}-plain", f"--topics={name},{output}")
+    shadow = f"{name}-shadow"
+    link.target.run_command("branch", "create", shadow, "--mode=continuous", *arguments[3:])
+    child_arguments = ["branch", "create", f"{name}-child", f"--parent={shadow}", arguments[4]]
+    assert "first copy" in link.target.attempt_command(*child_arguments).stderr
     link.start_process()
     link.wait_for_partitions("state", ["following"] * 2)
     link.target.run_command(*arguments)
+    link.target.run_command(*child_arguments)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_consumer_whose_first_commit_follows_the_cutover_skips_no_record(link: Link) -> None:
+    source, name = link.source, link.name
+    create_topic(source, name)
+    produce_records(source, name, 10)
+    link.create()
+    link.run_command("cutover")
+    commit_offsets(source, name, name, {0: 3})
+    # Without an offset, the default `auto.offset.reset` starts at the end.
+    assert fetch_offset(link.target, name, name) in range(4)
 
 
 @pytest.mark.parametrize(

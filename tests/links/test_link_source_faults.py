@@ -25,14 +25,17 @@ def start_available_producer(cluster: Cluster) -> Producer:
 
 
 @pytest.mark.parametrize(
-    "release",
+    ("release", "restarts_process"),
     [
-        None,
-        pytest.param("0.4", marks=pytest.mark.xfail(strict=True, reason="docs/known-issues.md")),
+        (None, False),
+        (None, True),
+        pytest.param(
+            "0.4", False, marks=pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+        ),
     ],
 )
 def test_aborted_transaction_is_copied_without_the_controller_of_the_source(
-    tmp_path: Path, target: Cluster, name: str, release: str | None
+    tmp_path: Path, target: Cluster, name: str, release: str | None, restarts_process: bool
 ) -> None:
     binary = get_release_binary(release) if release else None
     with run_cluster(tmp_path, ["initial_shard_count=2"], binary=binary, node_count=5) as source:
@@ -51,8 +54,20 @@ def test_aborted_transaction_is_copied_without_the_controller_of_the_source(
             link.start_process()
             link.wait_for_equal_contents()
             source.kill_nodes(sorted(voter_ids - set(shard["replicas"]))[:2])
+            if restarts_process:
+                link.kill_processes()
+                link.start_process()
+                produce_records(source, topic, 1)
+                link.wait_for_equal_contents()
+                # The copy has no transaction to confirm.
+                target.run_command("fork", "create", f"{name}-copy", f"--parent={topic}")
+            expected_count = 20 + restarts_process
             producer = start_available_producer(source)
             write_value(producer, topic, b"aborted")
             producer.abort_transaction(TIMEOUT_S)
             produce_records(source, topic, 10)
-            wait_until(lambda: len(read_contents(target, topic)) == 20, "the copy", interval_s=0.2)
+            wait_until(
+                lambda: len(read_contents(target, topic)) == expected_count,
+                "the copy",
+                interval_s=0.2,
+            )

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import random
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import pytest
 from confluent_kafka import TopicPartition
 
 from support.cluster import Cluster, run_cluster
+from support.http import create_random_value
 from support.links import (
     Link,
     Source,
@@ -19,10 +21,11 @@ from support.links import (
     open_consumer,
     open_link,
     open_producer,
+    produce_records,
     read_contents,
 )
 from support.releases import get_release_binary
-from support.transactions import start_producer
+from support.transactions import start_producer, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
 
@@ -121,6 +124,18 @@ def run_transactions(source: Source, *partitions: tuple[str, int]) -> Iterator[N
         thread.join()
 
 
+def create_whole_copy(target: Cluster, *arguments: str) -> None:
+    """Repeats the command only while the link has found no point with whole transactions."""
+
+    def attempt_creation() -> bool:
+        result = target.attempt_command(*arguments)
+        if result.returncode and "the link is stopped or lags" not in result.stderr:
+            pytest.fail(result.stderr)
+        return not result.returncode
+
+    wait_until(attempt_creation, "a point with whole transactions")
+
+
 def check_whole_copies(target: Cluster, kind: str, *partitions: tuple[str, int]) -> None:
     """Each fork or branch has whole transactions, and all records that the copy had before it."""
     api, topics = target.open_failover_http(), sorted({topic for topic, _ in partitions})
@@ -130,7 +145,7 @@ def check_whole_copies(target: Cluster, kind: str, *partitions: tuple[str, int])
         name = f"{topics[0]}-{index}"
         earlier_count = max(len(api.read_values(*item)) for item in partitions)
         arguments = [kind, "create", name, selection]
-        wait_until(lambda a=arguments: not target.attempt_command(*a).returncode, f"the {kind}")
+        create_whole_copy(target, *arguments)
         first, second = (
             api.read_values(name if kind == "fork" else f"{name}:{topic}", partition)
             for topic, partition in partitions
@@ -244,3 +259,117 @@ def test_end_of_a_copy_is_forked_while_transactions_overlap(link: Link) -> None:
     result = link.target.attempt_command("fork", "create", f"{name}-copy", f"--parent={name}")
     blocker.abort_transaction(TIMEOUT_S)
     assert result.returncode == 0, result.stderr
+
+
+def start_following(link: Link, partition_count: int, *options: str) -> None:
+    link.create("--groups=none", *options)
+    link.start_process()
+    link.wait_for_partitions("state", ["following"] * partition_count)
+
+
+def test_holes_of_aborts_refuse_no_fork_of_a_compacted_copy(
+    second_cluster: Cluster, target: Cluster, name: str
+) -> None:
+    create_topic(second_cluster, name, 1, {"cleanup.policy": "compact"})
+    with open_link(second_cluster, target, name) as link:
+        start_following(link, 1)
+        link.kill_processes()
+        producer = start_producer(second_cluster, name)
+        for outcome in ("commit", "abort", "commit"):
+            producer.begin_transaction()
+            producer.produce(name, outcome, "key", 0)
+            assert producer.flush(TIMEOUT_S) == 0
+            getattr(producer, f"{outcome}_transaction")(TIMEOUT_S)
+        link.start_process()
+        link.wait_for_equal_contents()
+        target.run_command("fork", "create", f"{name}-copy", f"--parent={name}", "--offsets=0:2")
+        assert len(read_contents(target, f"{name}-copy")) == 1
+
+
+def test_copies_in_the_source_refuse_no_fork_of_its_original(link: Link, tmp_path: Path) -> None:
+    middle, name, copies = link.target, link.name, [f"{link.name}-rates", f"{link.name}-routes"]
+    with contextlib.ExitStack() as stack:
+        for topic in copies:
+            create_topic(link.source, topic)
+            produce_records(link.source, topic, 1)
+            start_following(stack.enter_context(open_link(link.source, middle, topic)), 1)
+        create_topic(middle, name, 2)
+        commit_transfer(middle, (name, 0), (name, 1))
+        third = stack.enter_context(run_cluster(tmp_path, node_count=1))
+        last = stack.enter_context(open_link(middle, third, name))
+        start_following(last, 4, f"--topics={','.join(copies)}")
+        create_whole_copy(third, "fork", "create", "idle", f"--parent={name}")
+        assert len(read_contents(third, "idle")) == 2
+        with run_transactions(middle, (name, 0), (name, 1)):
+            wait_until(lambda: len(read_contents(third, name)) > 2, "a later transaction")
+            topics = ",".join([name, *copies])
+            create_whole_copy(third, "branch", "create", "running", f"--topics={topics}")
+        partitions = [partition for partition, _ in read_contents(third, f"running:{name}")]
+        assert partitions.count(0) == partitions.count(1)
+
+
+@pytest.mark.parametrize("has_one_last_link", [False, True])
+def test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction(
+    link: Link, tmp_path: Path, has_one_last_link: bool
+) -> None:
+    source, middle, debits, credits = link.source, link.target, link.name, f"{link.name}-credits"
+    with contextlib.ExitStack() as stack:
+        third = stack.enter_context(run_cluster(tmp_path, node_count=1))
+        credit_link = stack.enter_context(open_link(source, middle, credits))
+        for item in (link, credit_link):
+            create_topic(source, item.name)
+            start_following(item, 1)
+        last = stack.enter_context(open_link(middle, third, debits))
+        if has_one_last_link:
+            start_following(last, 2, f"--topics={credits}")
+        else:
+            start_following(last, 1)
+            start_following(stack.enter_context(open_link(middle, third, credits)), 1)
+        credit_link.kill_processes()
+        commit_transfer(source, (debits, 0), (credits, 0))
+        wait_until(lambda: read_contents(third, debits), "the first record", interval_s=0.1)
+        create_whole_copy(third, "fork", "create", "single", f"--parent={debits}")
+        result = third.attempt_command("branch", "create", "both", f"--topics={debits},{credits}")
+        assert "different links" in result.stderr
+
+
+def test_copy_of_a_cut_over_copy_is_forked_only_with_whole_transactions(
+    link: Link, tmp_path: Path
+) -> None:
+    source, name, value = link.source, link.name, create_random_value(500_000)
+    create_topic(source, name, 2)
+    producer = open_producer(source)
+    for _ in range(100):
+        producer.produce(name, value, partition=1)
+    assert producer.flush(TIMEOUT_S) == 0
+    commit_transfer(source, (name, 0), (name, 1))
+    start_following(link, 2)
+    link.run_command("cutover")
+    with run_cluster(tmp_path, node_count=1) as third, open_link(link.target, third, name) as last:
+        api = third.open_failover_http()
+        last.create()
+        last.start_process()
+        wait_until(lambda: api.read_values(name, 0), "the first record", interval_s=0.002)
+        last.kill_processes()
+        arguments = ["fork", "create", "draft", f"--parent={name}"]
+        if third.attempt_command(*arguments).returncode:
+            last.start_process()
+            create_whole_copy(third, *arguments)
+        assert len(read_contents(third, "draft")) == 102
+
+
+def test_open_transaction_of_another_topic_refuses_no_fork_with_two_processes(link: Link) -> None:
+    # The second process gets the second topic.
+    source, audit, name = link.source, link.name, f"{link.name}-orders"
+    for topic in (audit, name):
+        create_topic(source, topic)
+    start_following(link, 2, f"--topics={name}")
+    link.start_process()
+    blocker = start_producer(source, audit)
+    write_value(blocker, audit, b"open")
+    # The processes divide the partitions, and the confirmation reaches the open transaction.
+    time.sleep(5)
+    commit_transfer(source, (name, 0), (name, 0))
+    wait_until(lambda: read_contents(link.target, name), "the records", interval_s=0.1)
+    create_whole_copy(link.target, "fork", "create", f"{name}-copy", f"--parent={name}")
+    blocker.abort_transaction(TIMEOUT_S)

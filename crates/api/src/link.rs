@@ -157,6 +157,16 @@ pub struct CopiedTransactions {
     pub whole_offset: i64,
     /// The latest one. The copy need not have reached it.
     pub sample: Option<SourceSample>,
+    /// `None` until a link process has asked the source, and while the source is in its first copy.
+    pub writer: Option<SourceWriter>,
+}
+
+/// What appends to a partition of a link's source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SourceWriter {
+    Producers,
+    /// The ID is equal in the partitions that the same chain of links has copied.
+    Link(u64),
 }
 
 /// A partition's part in one read of all last stable offsets of a link's source, and then of all its
@@ -276,6 +286,11 @@ pub enum CopyStep {
     /// Stores [`CopiedTransactions::sample`], whatever the `expected_offset`. It needs
     /// [`READ_DETAILS_PROTOCOL_VERSION`].
     SetSample(SourceSample) = 5,
+    /// Stores [`CopiedTransactions::writer`], whatever the `expected_offset`. Its result is whether the
+    /// copy has an unconfirmed transaction. It needs [`READ_DETAILS_PROTOCOL_VERSION`].
+    SetWriter {
+        writer: Option<SourceWriter>,
+    } = 6,
 }
 
 #[wire_format]

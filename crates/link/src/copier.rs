@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use forklog_api::{
     AdminError, AdminErrorKind, CopyChange, CopyState, CopyStep, LinkedPartitionId, SourceReport,
 };
-use forklog_client::{ClientError, Connection, OffsetQuery, Result};
+use forklog_client::{Client, ClientError, Connection, OffsetQuery, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -36,28 +36,44 @@ pub(crate) struct Leaders {
 /// What the copiers of a process share.
 pub(crate) struct CopierContext {
     pub clients: Clients,
+    /// A client of the source for DescribeConfigs. Without a controller, that request delays all later
+    /// ones on its connection.
+    pub config_source: Client,
     pub link_name: String,
     /// A copier has had an error that new metadata can cure.
     pub failure: Notify,
     /// The target's protocol version has [`SourceReport::details`].
     pub accepts_details: AtomicBool,
-    /// False until the source's configs have shown it.
-    pub is_source_forklog: AtomicBool,
+    pub is_source_forklog: OnceLock<bool>,
     /// The copies can have transactions that are not confirmed as whole.
     pub has_recent_transactions: AtomicBool,
-    /// The copies of the topics to which no link of the source appends. That never changes.
+    /// The copies of the topics that no link of the source has written. That never changes.
     pub original_topic_ids: Mutex<BTreeSet<u64>>,
+    /// The end of the copied transactions in each source partition whose link is cut over.
+    pub cutover_transaction_ends: Mutex<BTreeMap<LinkedPartitionId, i64>>,
 }
 
 impl CopierContext {
-    pub fn may_have_linked_source(&self, topic_id: u64) -> bool {
-        !self.original_topic_ids.lock().expect("no holder panics").contains(&topic_id)
+    /// The end of the transactions that a link of the source has copied to the partition of `id`.
+    /// `None` if such a link can still append.
+    pub fn get_final_transaction_end(&self, id: LinkedPartitionId) -> Option<i64> {
+        if self.original_topic_ids.lock().expect("no holder panics").contains(&id.topic_id) {
+            return Some(0);
+        }
+        self.cutover_transaction_ends.lock().expect("no holder panics").get(&id).copied()
     }
 
     /// `description` has the source's partition of `id`, if the source describes any.
     pub fn record_source_kind(&self, id: LinkedPartitionId, description: &TopicCompaction) {
-        if !description.is_linked(id.partition) {
-            self.original_topic_ids.lock().expect("no holder panics").insert(id.topic_id);
+        match description.find_partition(id.partition).and_then(|offsets| offsets.copy_origin) {
+            None => {
+                self.original_topic_ids.lock().expect("no holder panics").insert(id.topic_id);
+            }
+            Some(origin) if origin.link_epoch.is_none() => {
+                let mut ends = self.cutover_transaction_ends.lock().expect("no holder panics");
+                ends.insert(id, origin.transactions.end_offset);
+            }
+            Some(_) => {}
         }
     }
 }
@@ -321,7 +337,8 @@ impl Copier {
         let changes = self.changes.iter().filter(|(_, change)| {
             !change.batches.is_empty()
                 && !has_holes(change)
-                && self.context.may_have_linked_source(change.partition_id.topic_id)
+                && (self.context.get_final_transaction_end(change.partition_id))
+                    .is_none_or(|end_offset| change.expected_offset < end_offset)
         });
         let indexes = Vec::from_iter(changes.map(|(index, _)| *index));
         let read = read_compactions(&self.context, self.create_queries(&indexes));

@@ -26,12 +26,13 @@ use crate::groups::{OffsetRead, follow_groups, set_offsets_error};
 use crate::source_topics::{
     follow_topics, get_tombstone_retention_ms, is_recreated, list_topic_names, read_source_metadata,
 };
-use crate::transactions::{confirm_transactions, get_sample_interval, store_sample};
+use crate::transactions::{confirm_transactions, get_sample_interval, store_sample, store_writers};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(400);
 /// Limits the refreshes that the errors of copiers cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
+const NODE_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const VERSION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The status shows the error of the group offsets after this many consecutive failed rounds.
 const MIN_REPORTED_FAILURE_COUNT: usize = 3;
@@ -65,14 +66,19 @@ pub(crate) async fn run_process(
     name: &str,
     process_id: Option<u64>,
 ) -> Result<()> {
+    let source =
+        Client::new(clients.source.get_environment().clone(), clients.source.get_config().clone());
+    let config_clients = &Clients { source, target: clients.target.clone() };
     let context = CopierContext {
         clients: clients.clone(),
+        config_source: config_clients.source.clone(),
         link_name: name.into(),
         failure: Notify::new(),
         accepts_details: false.into(),
         has_recent_transactions: false.into(),
-        is_source_forklog: false.into(),
+        is_source_forklog: Default::default(),
         original_topic_ids: Default::default(),
+        cutover_transaction_ends: Default::default(),
     };
     let mut process = Process {
         context: Arc::new(context),
@@ -82,7 +88,7 @@ pub(crate) async fn run_process(
         version_check_time: Instant::now(),
     };
     let (sender, receiver) = watch::channel(None);
-    let topic_step = |link| async move { follow_topics(clients, &link).await.map(drop) };
+    let topic_step = |link| async move { follow_topics(config_clients, &link).await.map(drop) };
     let context = &*process.context.clone();
     let failure_count = &AtomicUsize::new(0);
     let group_step = |link| async move {
@@ -107,6 +113,13 @@ pub(crate) async fn run_process(
         }
         Ok(())
     };
+    let writer_step = |link| async move {
+        // Another process can have copied a transaction while the confirmation waits.
+        if context.accepts_details.load(Relaxed) && store_writers(context, &link).await? {
+            context.has_recent_transactions.store(true, Relaxed);
+        }
+        Ok(())
+    };
     let sample_step = |link| async move {
         match context.has_recent_transactions.load(Relaxed) {
             true => store_sample(context, &link).await,
@@ -116,10 +129,21 @@ pub(crate) async fn run_process(
     tokio::select! {
         biased;
         result = process.follow_link(sender) => result,
+        never = refresh_nodes(&config_clients.source) => match never {},
         never = repeat_step(receiver.clone(), |_| FOLLOW_INTERVAL, topic_step) => match never {},
+        never = repeat_step(receiver.clone(), |_| FOLLOW_INTERVAL, writer_step) => match never {},
         never = repeat_step(receiver.clone(), |_| FOLLOW_INTERVAL, transaction_step) => match never {},
         never = repeat_step(receiver.clone(), get_sample_interval, sample_step) => match never {},
         never = repeat_step(receiver, |_| FOLLOW_INTERVAL, group_step) => match never {},
+    }
+}
+
+/// Lets a client that is rarely used outlive its bootstrap servers.
+async fn refresh_nodes(client: &Client) -> Infallible {
+    loop {
+        // The requests for the share report an unreachable source.
+        let _ = client.list_nodes().await;
+        sleep(NODE_REFRESH_INTERVAL).await;
     }
 }
 

@@ -2,17 +2,22 @@
 //! Its configs show compaction only for the present.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use forklog_api::{
-    AdminErrorKind, FORK_PROMOTE_ENABLE, PartitionOffsets, SourceReport, execute_admin,
+    AdminErrorKind, AdminRequest, FORK_PROMOTE_ENABLE, PartitionOffsets, SourceReport,
+    execute_admin,
 };
 use forklog_client::{Client, ClientError, Result};
 use futures::StreamExt;
+use tokio::time::sleep;
 
 use crate::copier::CopierContext;
 use crate::groups::CONCURRENT_REQUEST_COUNT;
 use crate::source_topics::{get_tombstone_retention_ms, select_configs};
+
+/// A Kafka broker logs a probe as an error, so it follows only a slow DescribeConfigs.
+const PROBE_DELAY: Duration = Duration::from_millis(250);
 
 /// By partition, the offset from which a fetch can have had holes. `i64::MAX` stands for none.
 pub(crate) type HoleOffsets = BTreeMap<u32, i64>;
@@ -29,12 +34,6 @@ impl TopicCompaction {
         self.partitions.get(&partition)
     }
 
-    /// Whether a link of the source can still append to `partition`.
-    pub fn is_linked(&self, partition: u32) -> bool {
-        let origin = self.find_partition(partition).and_then(|offsets| offsets.copy_origin);
-        origin.is_some_and(|origin| origin.link_epoch.is_some())
-    }
-
     /// `report` is of an earlier fetch from `offset`.
     pub fn update_report(&self, partition: u32, offset: i64, report: &mut SourceReport) {
         let Some(details) = &mut report.details else { return };
@@ -43,9 +42,7 @@ impl TopicCompaction {
         details.split_epochs =
             offsets.map(|offsets| offsets.split_epochs.clone().unwrap_or_default());
         let origin = offsets.and_then(|offsets| offsets.copy_origin);
-        details.has_transactions |= origin.is_some_and(|origin| {
-            origin.link_epoch.is_some() && offset < origin.transactions.end_offset
-        });
+        details.has_transactions |= origin.is_some_and(|o| offset < o.transactions.end_offset);
         if !details.has_holes {
             return;
         }
@@ -61,10 +58,10 @@ impl TopicCompaction {
         };
         details.is_compacted = offset.max(offsets.start_offset) < offsets.compaction_horizon;
         details.purged_offset = offsets.purged_offset;
-        details.stable_offset = match report.tombstone_retention_ms {
-            None if details.is_compacted => offsets.compaction_horizon,
-            _ => details.stable_offset,
-        };
+        // Release 0.4 reports neither splits nor a horizon.
+        if offsets.split_epochs.is_some() || details.is_compacted {
+            details.stable_offset = offsets.compaction_horizon;
+        }
         if let Some(origin) = origin.filter(|origin| offset < origin.compacted_offset) {
             details.is_compacted = true;
             details.stable_offset = details.stable_offset.max(origin.compacted_offset);
@@ -85,19 +82,45 @@ async fn describe_partitions(
     }
 }
 
-/// A forklog source needs its controller only for the configs, and they matter only below the horizon.
+/// Returns whether a node of `source` answers a request of forklog. Kafka closes the connection.
+async fn probe_forklog(source: &Client, name: &str) -> bool {
+    let request =
+        AdminRequest::DescribePartitions { name: name.into(), partitions: Default::default() };
+    for node_id in source.list_nodes().await.unwrap_or_default().into_keys() {
+        if let Ok(connection) = source.open_connection(node_id).await {
+            let result = connection.execute_admin(&request).await;
+            return matches!(result, Ok(_) | Err(ClientError::Admin(_)));
+        }
+    }
+    false
+}
+
+/// The configs show it, but a forklog source needs its controller for them.
+async fn is_source_forklog(context: &CopierContext, name: &str) -> Result<bool> {
+    if let Some(&is_forklog) = context.is_source_forklog.get() {
+        return Ok(is_forklog);
+    }
+    let source = &context.clients.source;
+    let probe = async {
+        sleep(PROBE_DELAY).await;
+        probe_forklog(source, name).await
+    };
+    let is_forklog = tokio::select! {
+        biased;
+        configs = context.config_source.describe_configs(name) => configs?.contains_key(FORK_PROMOTE_ENABLE),
+        true = probe => true,
+    };
+    Ok(*context.is_source_forklog.get_or_init(|| is_forklog))
+}
+
+/// The configs matter only for holes, and in a forklog source only for those below the horizon.
 async fn read_compaction(
     context: &CopierContext,
     name: &str,
     offsets: HoleOffsets,
 ) -> Result<TopicCompaction> {
     let (source, mut configs) = (&context.clients.source, None);
-    let mut is_forklog = context.is_source_forklog.load(Relaxed);
-    if !is_forklog {
-        is_forklog =
-            configs.insert(source.describe_configs(name).await?).contains_key(FORK_PROMOTE_ENABLE);
-        context.is_source_forklog.fetch_or(is_forklog, Relaxed);
-    }
+    let is_forklog = Box::pin(is_source_forklog(context, name)).await?;
     let partitions = match is_forklog {
         true => describe_partitions(source, name, &offsets).await?,
         false => Some(Vec::new()),
@@ -105,8 +128,11 @@ async fn read_compaction(
     let is_compacted = |partition: &PartitionOffsets| {
         offsets.get(&partition.partition).is_some_and(|&o| o < partition.compaction_horizon)
     };
-    if configs.is_none() && partitions.as_ref().is_none_or(|list| list.iter().any(is_compacted)) {
-        configs = Some(source.describe_configs(name).await?);
+    let horizons = partitions.as_ref().filter(|_| is_forklog);
+    if offsets.values().any(|offset| *offset < i64::MAX)
+        && horizons.is_none_or(|list| list.iter().any(is_compacted))
+    {
+        configs = Some(context.config_source.describe_configs(name).await?);
     }
     // Release 0.4 reports no horizon, so only its configs show compaction.
     let create_default = |&partition| PartitionOffsets { partition, ..PartitionOffsets::default() };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use forklog_api::{
-    CopiedTransactions, CopyChange, CopyStep, Link, LinkedPartitionId, SourceSample,
+    CopyChange, CopyOrigin, CopyStep, Link, LinkedPartitionId, SourceSample, SourceWriter,
 };
 use forklog_client::{ClientError, OffsetQuery};
 use tokio::time::sleep;
@@ -28,38 +28,73 @@ pub(crate) fn get_sample_interval(link: &Link) -> Duration {
     MAX_SAMPLE_INTERVAL.min(MIN_SAMPLE_INTERVAL + SAMPLE_INTERVAL_PER_PARTITION * partition_count)
 }
 
-/// Returns the state of the source's partitions that are themselves copies. Returns `None` if they
-/// are of several links, since a transaction can span those, or if one is in its first copy.
-async fn read_source_copies(
-    context: &CopierContext,
-    link: &Link,
-) -> Result<Option<BTreeMap<LinkedPartitionId, CopiedTransactions>>> {
-    let topics = Vec::from_iter(
-        link.topics.iter().filter(|topic| context.may_have_linked_source(topic.topic_id)),
-    );
+/// A partition of the source to which a link appends. No transaction spans it and an original.
+struct SourceCopy {
+    link_epoch: u64,
+    /// The source has read it before `origin`.
+    end_offset: i64,
+    origin: CopyOrigin,
+}
+
+impl SourceCopy {
+    fn get_writer(&self) -> Option<SourceWriter> {
+        let writer = self.origin.transactions.writer.filter(|_| self.origin.has_first_copy)?;
+        Some(SourceWriter::Link(match writer {
+            SourceWriter::Producers => self.link_epoch,
+            SourceWriter::Link(id) => id.rotate_left(21) ^ self.link_epoch,
+        }))
+    }
+}
+
+type SourceCopies = BTreeMap<LinkedPartitionId, SourceCopy>;
+
+async fn read_source_copies(context: &CopierContext, link: &Link) -> Result<SourceCopies> {
+    let list_ids = |topic_id, partition_count| {
+        (0..partition_count).map(move |partition| LinkedPartitionId { topic_id, partition })
+    };
+    let topics = Vec::from_iter(link.topics.iter().filter(|topic| {
+        list_ids(topic.topic_id, topic.source.partition_count)
+            .any(|id| context.get_final_transaction_end(id).is_none())
+    }));
     let queries = topics.iter().map(|topic| &topic.source);
     let queries = queries
         .map(|t| (t.name.clone(), (0..t.partition_count).map(|index| (index, i64::MAX)).collect()));
     let mut descriptions = read_compactions(context, queries.collect()).await;
-    let (mut copies, mut link_epochs) = (BTreeMap::new(), BTreeSet::new());
+    let mut copies = SourceCopies::new();
     for topic in topics {
         let description = descriptions.remove(&topic.source.name).expect("it was queried")?;
-        let topic_id = topic.topic_id;
-        context.record_source_kind(LinkedPartitionId { topic_id, partition: 0 }, &description);
-        if !context.may_have_linked_source(topic_id) {
-            continue;
-        }
-        for partition in 0..topic.source.partition_count {
-            let origin = description.find_partition(partition).and_then(|p| p.copy_origin);
-            let Some(origin) = origin.filter(|origin| origin.has_first_copy) else {
-                return Ok(None);
-            };
-            link_epochs.insert(origin.link_epoch);
-            let id = LinkedPartitionId { topic_id, partition };
-            copies.insert(id, origin.transactions);
+        for id in list_ids(topic.topic_id, topic.source.partition_count) {
+            context.record_source_kind(id, &description);
+            if let Some(offsets) = description.find_partition(id.partition)
+                && let Some(origin) = offsets.copy_origin
+                && let Some(link_epoch) = origin.link_epoch
+            {
+                let end_offset = offsets.end_offset;
+                copies.insert(id, SourceCopy { link_epoch, end_offset, origin });
+            }
         }
     }
-    Ok((link_epochs.len() <= 1).then_some(copies))
+    Ok(copies)
+}
+
+/// Returns the epochs of the source's links that have a partition for which `predicate` holds.
+fn select_link_epochs(
+    copies: &SourceCopies,
+    predicate: impl Fn(&CopyOrigin) -> bool,
+) -> BTreeSet<u64> {
+    copies.values().filter(|copy| predicate(&copy.origin)).map(|copy| copy.link_epoch).collect()
+}
+
+/// Lets a branch detect that two links of the source write its topics, since a transaction can span
+/// those. Returns whether the copies have an unconfirmed transaction.
+pub(crate) async fn store_writers(context: &CopierContext, link: &Link) -> Result<bool> {
+    let source_copies = read_source_copies(context, link).await?;
+    let steps = link.iter_partitions().map(|(_, id)| {
+        let copy = source_copies.get(&id);
+        let writer = copy.map_or(Some(SourceWriter::Producers), SourceCopy::get_writer);
+        (id, 0, CopyStep::SetWriter { writer })
+    });
+    send_steps(context, link, steps).await
 }
 
 /// Returns whether any of `steps` was applied. Each has its partition and its `expected_offset`.
@@ -86,7 +121,7 @@ async fn send_steps(
 pub(crate) async fn confirm_transactions(context: &CopierContext, link: &Link) -> Result<bool> {
     let (Clients { source, target }, name) = (&context.clients, &link.settings.name);
     let earlier = read_copies(target, link).await?;
-    let Some(source_copies) = read_source_copies(context, link).await? else { return Ok(false) };
+    let source_copies = read_source_copies(context, link).await?;
     let Some(ends) = read_all_source_ends(source, link).await? else { return Ok(false) };
     loop {
         let copies = read_copies(target, link).await?;
@@ -98,34 +133,65 @@ pub(crate) async fn confirm_transactions(context: &CopierContext, link: &Link) -
         }
         sleep(POLL_INTERVAL).await;
     }
+    let incomplete_epochs = select_link_epochs(&source_copies, |origin| !origin.has_first_copy);
+    let is_partial = |o: &CopyOrigin| o.transactions.whole_offset < o.transactions.end_offset;
     let steps = link.iter_partitions().zip(earlier).map(|((_, id), copy)| {
         // A source that is a copy has the rest only of the transactions that it has confirmed.
-        let partial = source_copies.get(&id).filter(|t| t.whole_offset < t.end_offset);
-        let offset = partial.map_or(copy.end_offset, |t| t.whole_offset.min(copy.end_offset));
+        let offset = match source_copies.get(&id) {
+            Some(source) if incomplete_epochs.contains(&source.link_epoch) => 0,
+            Some(SourceCopy { origin, .. }) if is_partial(origin) => {
+                origin.transactions.whole_offset.min(copy.end_offset)
+            }
+            _ => copy.end_offset,
+        };
         (id, offset, CopyStep::ConfirmTransactions)
     });
     let has_confirmed = send_steps(context, link, steps.filter(|step| step.1 > 0)).await?;
-    Ok(has_confirmed || source_copies.values().any(|t| t.whole_offset < t.end_offset))
+    Ok(has_confirmed || source_copies.values().any(|copy| is_partial(&copy.origin)))
+}
+
+/// Returns the source's own sample for each of `copies` whose link has a consistent one.
+fn select_source_samples(
+    copies: &SourceCopies,
+    id: u64,
+) -> BTreeMap<LinkedPartitionId, SourceSample> {
+    let transactional_epochs = select_link_epochs(copies, |o| o.transactions.end_offset > 0);
+    let mut skipped_epochs = select_link_epochs(copies, |origin| !origin.has_first_copy);
+    let mut first_ids = BTreeMap::new();
+    for copy in copies.values().filter(|copy| transactional_epochs.contains(&copy.link_epoch)) {
+        let sample_id = copy.origin.transactions.sample.map(|sample| sample.id);
+        if *first_ids.entry(copy.link_epoch).or_insert(sample_id) != sample_id {
+            skipped_epochs.insert(copy.link_epoch);
+        }
+    }
+    let copies = copies.iter().filter(|(_, copy)| !skipped_epochs.contains(&copy.link_epoch));
+    let samples = copies.filter_map(|(partition_id, copy)| {
+        let sample = match transactional_epochs.contains(&copy.link_epoch) {
+            true => SourceSample { id, ..copy.origin.transactions.sample? },
+            false => {
+                SourceSample { id, stable_offset: copy.end_offset, end_offset: copy.end_offset }
+            }
+        };
+        Some((*partition_id, sample))
+    });
+    samples.collect()
 }
 
 /// A source that is a copy passes on its own sample, since it has the offsets of its source.
 pub(crate) async fn store_sample(context: &CopierContext, link: &Link) -> Result<()> {
     let Clients { source, target } = &context.clients;
-    let Some(source_copies) = read_source_copies(context, link).await? else { return Ok(()) };
-    let ids = BTreeSet::from_iter(source_copies.values().map(|t| t.sample.map(|s| s.id)));
-    if ids.len() > 1 || ids.contains(&None) {
-        return Ok(());
-    }
+    let source_copies = read_source_copies(context, link).await?;
     let stable_offsets = list_source_offsets(source, link, OffsetQuery::Stable).await?;
     let Some(ends) = read_all_source_ends(source, link).await? else { return Ok(()) };
     let id = target.get_environment().generate_random_u64();
+    let source_samples = select_source_samples(&source_copies, id);
     let rows = link.iter_partitions().zip(stable_offsets.into_iter().zip(ends));
-    let steps = rows.map(|((_, partition_id), (stable_offset, end_offset))| {
-        let sample = match source_copies.get(&partition_id).and_then(|t| t.sample) {
-            Some(sample) => SourceSample { id, ..sample },
-            None => SourceSample { id, stable_offset, end_offset },
+    let steps = rows.filter_map(|((_, partition_id), (stable_offset, end_offset))| {
+        let sample = match source_copies.contains_key(&partition_id) {
+            true => *source_samples.get(&partition_id)?,
+            false => SourceSample { id, stable_offset, end_offset },
         };
-        (partition_id, 0, CopyStep::SetSample(sample))
+        Some((partition_id, 0, CopyStep::SetSample(sample)))
     });
     send_steps(context, link, steps).await.map(drop)
 }

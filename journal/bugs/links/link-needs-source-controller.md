@@ -8,7 +8,7 @@
 
 **Fix.** `DescribePartitions` needs only the shards. The process remembers that its source is forklog, and reads the configs only for a hole below the compaction horizon.
 
-**What remains.** A hole still waits for the controller if it is below the horizon, if the source is release 0.4, or if the process has never read the source's configs.
+**What remains.** A hole still waits for the controller if it is below the horizon, or if the source is release 0.4. A restarted process [no longer needs it](source-fault-invents-transactions.md).
 
 **Tests.** `test_aborted_transaction_is_copied_without_the_controller_of_the_source`. Its case for release 0.4 is an expected failure.
 

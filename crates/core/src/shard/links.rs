@@ -330,6 +330,9 @@ impl Shard {
             let is_applicable = match &step {
                 CopyStep::SetOffsetsError { error } => copy.position.offsets_error != *error,
                 CopyStep::SetSample(_) => true,
+                CopyStep::SetWriter { writer } => {
+                    copy.position.transactions.writer != *writer || whole_offset < end_offset
+                }
                 CopyStep::ConfirmTransactions => whole_offset < end_offset.min(expected_offset),
                 _ => {
                     let is_resume = matches!(step, CopyStep::Resume { .. });
@@ -355,6 +358,10 @@ impl Shard {
             }
             CopyStep::ConfirmTransactions => position.transactions.whole_offset = expected_offset,
             CopyStep::SetSample(sample) => position.transactions.sample = Some(sample),
+            CopyStep::SetWriter { writer } => {
+                position.transactions.writer = writer;
+                is_applied = position.transactions.whole_offset < position.transactions.end_offset;
+            }
             CopyStep::SetOffsetsError { error } => position.offsets_error = error,
             CopyStep::Append(report) => {
                 position.stop_reason = check_recovery(&position, &report)

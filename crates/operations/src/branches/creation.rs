@@ -305,7 +305,8 @@ async fn commit_branch(
         } else {
             Vec::from_iter(forks.into_iter().map(|prepared| prepared.fork))
         };
-        Box::pin(check_linked_outputs(&access.cluster, options, &forks, &groups)).await?;
+        Box::pin(check_linked_outputs(&access.cluster, options, (&targets, &forks), &groups))
+            .await?;
         let inputs = topics.iter().zip(&forks).filter(|(topic, _)| is_rerun_topic(options, topic));
         let (rerun_topics, inputs): (Vec<_>, Vec<_>) =
             inputs.map(|(topic, fork)| (topic.to_string(), fork)).unzip();

@@ -1,11 +1,14 @@
 //! A link copies group offsets only behind the records of all its topics. Those that it had copied before
 //! a topic was added can pass inputs whose outputs are in that topic's first copy.
 
+use std::collections::BTreeMap;
+
 use forklog_api::{BranchOptions, LinkState, LinkedPartitionId};
 use forklog_cluster::protocol::GroupOffsets;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::catalog::NewFork;
 use forklog_core::fork::CopiedOffset;
+use forklog_logs::Target;
 
 use crate::links::{READ_TIMEOUT, find_topic_link, read_copies};
 
@@ -14,20 +17,29 @@ use crate::links::{READ_TIMEOUT, find_topic_link, read_copies};
 pub(super) async fn check_linked_outputs(
     cluster: &Cluster,
     options: &BranchOptions,
-    forks: &[NewFork],
+    (parents, forks): (&[&Target], &[NewFork]),
     groups: &GroupOffsets,
 ) -> Result<()> {
+    // The topic that each parent is, or follows.
+    let root_ids = BTreeMap::from_iter(parents.iter().filter_map(|parent| {
+        let (root_id, log_ids) =
+            (parent.get_placement().root_id, parent.get_source(0).list_growing_logs());
+        log_ids.iter().any(|id| id.owner_id == root_id).then_some((parent.get_id(), root_id))
+    }));
+    let get_root_id = |fork: &NewFork| root_ids.get(&fork.parent_id).copied();
     // A continuous fork receives the outputs later.
     for fork in forks.iter().filter(|fork| !fork.prefixes.is_continuous()) {
-        let topic_id = fork.parent_id;
+        let Some(topic_id) = get_root_id(fork) else { continue };
         let Some(link) = find_topic_link(cluster, topic_id) else { continue };
         let Some(topic) = link.topics.iter().find(|t| t.topic_id == topic_id) else { continue };
         // An added topic has a higher ID.
         let passes_input = |CopiedOffset { partition: id, offset, .. }: &CopiedOffset| {
-            id.topic_id < topic_id
-                && link.has_partition(LinkedPartitionId { topic_id: id.topic_id, partition: 0 })
-                && (forks.iter().find(|input| input.parent_id == id.topic_id))
-                    .is_some_and(|input| *offset > input.prefixes.get(id.index).start)
+            let input = forks.iter().find(|input| input.parent_id == id.topic_id);
+            let input = input.filter(|input| *offset > input.prefixes.get(id.index).start);
+            input.and_then(get_root_id).is_some_and(|input_id| {
+                input_id < topic_id
+                    && link.has_partition(LinkedPartitionId { topic_id: input_id, partition: 0 })
+            })
         };
         let group = groups.iter().find(|(_, offsets)| offsets.iter().any(passes_input));
         let name = &topic.source.name;

@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use forklog_api::{CopyState, LinkedPartitionId, SourceSample};
+use forklog_api::{CopyState, LinkedPartitionId, SourceSample, SourceWriter};
 use forklog_cluster::protocol::PointRequest;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::Feature;
+use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use tokio::time::{Instant, sleep};
 
@@ -97,6 +98,28 @@ fn has_shared_source(cluster: &Cluster, ids: &[LinkedPartitionId]) -> bool {
     BTreeSet::from_iter(sources.values()).len() < sources.len()
 }
 
+/// Whether a transaction in `copies`, the states of `ids`, can span two links of their source, or of an
+/// earlier one. Each of those confirms only its own part.
+fn spans_source_links(cluster: &Cluster, ids: &[LinkedPartitionId], copies: &[CopyState]) -> bool {
+    let mut topics = BTreeMap::<_, Vec<_>>::new();
+    for (id, CopyState { position, .. }) in ids.iter().zip(copies) {
+        if position.transactions.writer != Some(SourceWriter::Producers) {
+            topics.entry(id.topic_id).or_default().push(position.transactions);
+        }
+    }
+    let mut sources = BTreeMap::<_, Vec<_>>::new();
+    for (topic_id, partitions) in topics {
+        let link = find_topic_link(cluster, topic_id);
+        let source_id = link.map(|link| link.settings.source_cluster_id.clone());
+        sources.entry(source_id).or_default().push(partitions);
+    }
+    sources.values().filter(|topics| topics.len() > 1).any(|topics| {
+        let writers = BTreeSet::from_iter(topics.iter().flatten().map(|t| t.writer));
+        topics.iter().flatten().any(|transactions| transactions.end_offset > 0)
+            && (writers.len() > 1 || writers.contains(&None))
+    })
+}
+
 /// Returns the samples of `copies`, if they are of one read, and none precedes the end in `first`.
 fn collect_samples(first: &[CopyState], copies: &[CopyState]) -> Option<Vec<SourceSample>> {
     let id = copies.first()?.position.transactions.sample?.id;
@@ -143,13 +166,15 @@ async fn wait_for_whole_point(
             let mut pairs = copies.iter().zip(baseline);
             pairs.all(|(copy, earlier)| copy.position.complete_time_ms > earlier.read_time_ms)
         };
-        if has_whole_transactions(&copies, &copies)
+        let spans_links = spans_source_links(cluster, ids, &copies);
+        if !spans_links
+            && has_whole_transactions(&copies, &copies)
             && (!has_shared_source || baseline.as_ref().is_some_and(is_complete))
         {
             return Ok(WholePoint::End(copies));
         }
         let is_new = |samples: &Vec<_>| !candidates.contains(samples);
-        let has_room = accepts_offsets && candidates.len() < MAX_SAMPLE_COUNT;
+        let has_room = accepts_offsets && !spans_links && candidates.len() < MAX_SAMPLE_COUNT;
         candidates.extend(collect_samples(&first, &copies).filter(|s| has_room && is_new(s)));
         candidates.retain(|samples| check_samples(samples, &copies) != Some(false));
         if let Some(samples) = candidates.iter().rfind(|s| check_samples(s, &copies).is_some()) {
@@ -158,6 +183,13 @@ async fn wait_for_whole_point(
             return Ok(WholePoint::Offsets(LinkedPoints { offsets: offsets.collect(), time_ms }));
         }
         if Instant::now() >= deadline {
+            if spans_links && copies.iter().all(|c| c.position.transactions.writer.is_some()) {
+                return Err(RequestError::refused(
+                    "the end of the linked topics can have a part of a transaction: their source \
+                     copies them with different links; branch the topics of one of those links, or \
+                     create a continuous branch, or a branch at a time or at offsets",
+                ));
+            }
             return Err(RequestError::refused(
                 "the end of a linked topic can have a part of a transaction of its source: the link \
                  is stopped or lags, or the source has always had an open transaction in the forked \
@@ -200,7 +232,13 @@ pub(crate) async fn prepare_linked_forks<F: Future<Output = Result<Vec<PreparedF
         match Box::pin(wait).await? {
             WholePoint::End(copies) => confirmed = Some((ids, copies)),
             WholePoint::Offsets(points) => {
-                let forks = Box::pin(prepare(points)).await?;
+                let forks = match Box::pin(prepare(points)).await {
+                    // The copy has since received holes, and its source's compaction can have made them.
+                    Err(e) if e.is(ResponseError::InvalidConfig) && Instant::now() < deadline => {
+                        continue;
+                    }
+                    result => result?,
+                };
                 if forks.iter().all(|fork| fork.linked_ends.is_empty()) {
                     return Ok(forks);
                 }

@@ -147,6 +147,7 @@ fn validate_change(change: &CopyChange) -> Result<(CopyItem, Vec<Bytes>)> {
         CopyStep::Resume { .. }
         | CopyStep::ConfirmTransactions
         | CopyStep::SetSample(_)
+        | CopyStep::SetWriter { .. }
         | CopyStep::SetOffsetsError { error: None } => batches.is_empty(),
     };
     if !is_valid {
@@ -187,6 +188,7 @@ pub(super) async fn change_copies(
             CopyStep::Append(SourceReport { details: Some(_), .. })
                 | CopyStep::ConfirmTransactions
                 | CopyStep::SetSample(_)
+                | CopyStep::SetWriter { .. }
                 | CopyStep::SetOffsetsError { .. }
         );
         if has_details && !cluster.supports(Feature::LinkReadDetails) {
