@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from confluent_kafka import Consumer, Message, TopicPartition
 
 from support.backups import run_checked_tool
 from support.cluster import Cluster, get_binary
@@ -65,14 +66,17 @@ def wait_for_values(lines: list[str], values: list[str]) -> None:
 
 
 @contextlib.contextmanager
-def run_backed_up_cluster(tmp_path: Path, name: str = "orders") -> Iterator[Cluster]:
-    """The backup has two records in each partition of `name`, a topic or the fork `trial`."""
+def run_backed_up_cluster(
+    tmp_path: Path, name: str = "orders", record_count: int = 2
+) -> Iterator[Cluster]:
+    """Backs up `record_count` records in each partition of `name`, a topic or the fork `trial`."""
     with contextlib.closing(Cluster(tmp_path, {})) as cluster:
         cluster.create_nodes(1)
         cluster.initialize()
         cluster.create_topic("orders", len(PARTITIONS))
         cluster.run_command("fork", "create", "trial", "--parent=orders")
-        append_values(cluster, name, "kept", 2)
+        if record_count > 0:
+            append_values(cluster, name, "kept", record_count)
         cluster.stop_nodes([1])
         directory = cluster.nodes[1].data_dir
         run_checked_tool("backup", "create", "--data-dir", directory, "--to", tmp_path / "backup")
@@ -121,6 +125,93 @@ def test_assigned_consumer_skips_no_record_after_a_restore(
             wait_for_values(lines, [f"new {partition} 2" for partition in PARTITIONS])
             expected = list_values("kept", 2) + list_values("lost", 2) + list_values("new", 3)
             assert sorted(line for line in lines if not line.startswith("error")) == expected
+
+
+@contextlib.contextmanager
+def open_consumer(cluster: Cluster) -> Iterator[Consumer]:
+    """Reads partition 0 of `orders` from its group's offset, and commits nothing by itself."""
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": "reader"}
+    config |= {"enable.auto.commit": False, "auto.offset.reset": "earliest", "log_level": 0}
+    with contextlib.closing(Consumer(config)) as consumer:
+        consumer.assign([TopicPartition("orders", 0)])
+        yield consumer
+
+
+def poll_message(consumer: Consumer) -> Message:
+    return wait_until(lambda: consumer.consume(1, 0.1), "a message")[0]
+
+
+def test_paused_consumer_skips_no_record_of_a_partition_that_is_empty_in_the_backup(
+    tmp_path: Path,
+) -> None:
+    with run_backed_up_cluster(tmp_path, record_count=0) as cluster:
+        append_values(cluster, "orders", "lost", 1)
+        with open_consumer(cluster) as consumer:
+            assert poll_message(consumer).value() == b"lost 0 0"
+            consumer.pause(consumer.assignment())
+            restore_backup(cluster, tmp_path)
+            append_values(cluster, "orders", "new", 2)
+            consumer.resume(consumer.assignment())
+            assert poll_message(consumer).value() == b"new 0 0"
+
+
+def test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing(tmp_path: Path) -> None:
+    with run_backed_up_cluster(tmp_path) as cluster:
+        append_values(cluster, "orders", "lost", 2)
+        with open_consumer(cluster) as consumer:
+            messages = [poll_message(consumer) for _ in range(4)]
+            restore_backup(cluster, tmp_path)
+            append_values(cluster, "orders", "new", 3)
+            consumer.commit(messages[-1], asynchronous=False)
+        with open_consumer(cluster) as consumer:
+            message = poll_message(consumer)
+            assert message.value() == b"new 0 0"
+            consumer.commit(message, asynchronous=False)
+        with open_consumer(cluster) as consumer:
+            assert poll_message(consumer).value() == b"new 0 1"
+
+
+@KNOWN_ISSUE
+def test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record(tmp_path: Path) -> None:
+    """sarama commits each position with the epoch that OffsetFetch has returned."""
+    with run_backed_up_cluster(tmp_path) as cluster:
+        with open_consumer(cluster) as consumer:
+            old_epoch = poll_message(consumer).leader_epoch()
+            restore_backup(cluster, tmp_path)
+            append_values(cluster, "orders", "new", 3)
+            position = TopicPartition("orders", 0, 4, leader_epoch=old_epoch)
+            consumer.commit(offsets=[position], asynchronous=False)
+        with open_consumer(cluster) as consumer:
+            assert poll_message(consumer).value() == b"new 0 2"
+
+
+@pytest.mark.parametrize(
+    "client",
+    [
+        "librdkafka",
+        pytest.param("java", marks=KNOWN_ISSUE),
+        pytest.param("kafka-python", marks=KNOWN_ISSUE),
+    ],
+)
+def test_consumer_that_has_no_record_of_a_partition_skips_none_after_a_restore(
+    tmp_path: Path, client: str
+) -> None:
+    def append_probe() -> bool:
+        with contextlib.closing(RawClient(cluster)) as raw:
+            raw.append_values("orders", [b"probe"], partition=0)
+        return lines.count("probe") >= 2
+
+    with run_backed_up_cluster(tmp_path) as cluster:
+        append_values(cluster, "orders", "lost", 2)
+        command = [*COMMANDS[client], cluster.bootstrap_servers, "orders", "assign", "latest"]
+        with run_consumer(command) as (process, lines):
+            wait_until(append_probe, "the consumer's start", interval_s=0.5)
+            process.send_signal(signal.SIGSTOP)
+            restore_backup(cluster, tmp_path)
+            append_values(cluster, "orders", "new", 3)
+            process.send_signal(signal.SIGCONT)
+            wait_for_values(lines, ["new 1 2"])
+            assert "new 1 0" in lines
 
 
 @pytest.mark.parametrize("has_lost_records", [False, True])

@@ -85,6 +85,11 @@ def test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant(
         cluster.restart_nodes([1])
         cluster.create_topic("late", 1)
         abandoned_reads = [(bob, "late"), (create_agent("carol", "payroll"), "payroll")]
+        # The abandoned map's version exceeds that of the restored map.
+        for index in range(10):
+            cluster.run_command(
+                "topic", "alter", "payroll", f"--config=retention.ms={10**9 + index}"
+            )
         wait_until(lambda: all(read_status(*read) == 200 for read in abandoned_reads), "the reads")
 
         os.kill(replay_node.pid, signal.SIGSTOP)

@@ -8,7 +8,7 @@ from confluent_kafka import KafkaException, Producer
 from support.cluster import run_cluster
 from support.links import read_contents
 from support.recovery import choose_shard_majority, recover_shards
-from support.transactions import start_producer
+from support.transactions import start_producer, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
 SHARD_COUNT = 6
@@ -47,3 +47,44 @@ def test_transaction_with_a_recovered_participant_can_only_be_aborted(tmp_path: 
 
         values = wait_until(read_values, "the later transactions", interval_s=0.2)
         assert values == [b"later"] * SHARD_COUNT * len(producers)
+
+
+@pytest.mark.parametrize("has_later_write", [False, True])
+def test_transaction_whose_start_is_lost_cannot_commit(
+    tmp_path: Path, has_later_write: bool
+) -> None:
+    with run_cluster(tmp_path, [], node_count=3) as cluster:
+        cluster.create_topic("ledger", 2)
+        config = {"transaction.timeout.ms": 600_000, "reconnect.backoff.max.ms": 500}
+        producer = start_producer(cluster, "payer", **config, log_level=0)
+        # Without node 2, the commit needs node 1, which then has the whole transaction.
+        cluster.stop_nodes([2])
+        write_value(producer, "ledger", b"earlier")
+        producer.commit_transaction(TIMEOUT_S)
+        cluster.restart_nodes([2])
+        cluster.wait_until_healthy()
+        cluster.stop_nodes([1])
+        producer.begin_transaction()
+        producer.produce("ledger", b"debit", partition=0)
+        assert producer.flush(TIMEOUT_S) == 0
+        cluster.kill_nodes([2, 3])
+        cluster.start_nodes([1])
+        recover_shards(cluster, [2, 3], 1)
+        with pytest.raises(KafkaException) as caught:
+            if has_later_write:
+                producer.produce("ledger", b"credit", partition=1)
+            producer.commit_transaction(TIMEOUT_S)
+        error = caught.value.args[0]
+        assert (error.txn_requires_abort(), error.fatal()) == (has_later_write, not has_later_write)
+        if has_later_write:
+            producer.abort_transaction(TIMEOUT_S)
+        else:
+            producer = start_producer(cluster, "payer")
+        write_value(producer, "ledger", b"later")
+        producer.commit_transaction(TIMEOUT_S)
+
+        def read_values() -> list[bytes | None]:
+            values = [value for _, _, value, _ in read_contents(cluster, "ledger").values()]
+            return values if b"later" in values else []
+
+        assert sorted(wait_until(read_values, "the commit")) == [b"earlier", b"later"]

@@ -90,7 +90,8 @@ pub async fn handle_direct_append(
         .appender
         .start_append(class, principal_key, shard_id, shard_append, deadline)
         .await?;
-    match timeout_at(deadline + FORK_WORK_TIMEOUT, pending.wait_for_results()).await??[0] {
+    let results = pending.wait_for_results(&access.cluster);
+    match timeout_at(deadline + FORK_WORK_TIMEOUT, results).await??[0] {
         Err(error @ AppendError::StaleCatalog) => Err(error.into()),
         result => {
             let appended_bytes = if result.is_ok() { byte_count as u64 } else { 0 };
@@ -119,7 +120,8 @@ pub async fn handle_shard_append(
     };
     let pending =
         access.appender.start_append(class, principal_key, shard_id, append, deadline).await?;
-    let results = timeout_at(deadline + FORK_WORK_TIMEOUT, pending.wait_for_results()).await??;
+    let results = pending.wait_for_results(&access.cluster);
+    let results = timeout_at(deadline + FORK_WORK_TIMEOUT, results).await??;
     let appended_sizes = results.iter().zip(sizes).filter(|(result, _)| result.is_ok());
     let appended_bytes = appended_sizes.map(|(_, size)| size as u64).sum();
     access.metrics.get_class(class).appended_bytes.inc_by(appended_bytes);

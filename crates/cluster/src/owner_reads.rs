@@ -1,5 +1,6 @@
-//! Delays appends on a node that can have missed a restored cluster's claim of its object store,
-//! because it was paused or stopped. See `journal/bugs/restores/old-cluster-acknowledges-after-claim.md`.
+//! Delays appends, and a shard leader's acknowledgements, on a node that can have missed a restored
+//! cluster's claim of its object store, because it was paused or stopped.
+//! See `journal/bugs/restores/old-cluster-acknowledges-after-claim.md`.
 
 use std::time::Duration;
 
@@ -29,7 +30,8 @@ impl Cluster {
 
     pub async fn wait_for_owner_read(&self) {
         while !self.has_recent_owner_read() {
-            sleep(RETRY_DELAY).await;
+            // Each append's future contains this one.
+            Box::pin(sleep(RETRY_DELAY)).await;
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_cluster::protocol::ForwardedAppend;
-use forklog_cluster::{Result, TrafficClass};
+use forklog_cluster::{Cluster, Result, TrafficClass};
 use forklog_core::catalog::RequestGuard;
 use forklog_core::shard::{AppendCondition, AppendItem, AppendResult, BatchEvidence, ShardOutput};
 use forklog_core::{LogId, ShardId};
@@ -68,8 +68,11 @@ pub type NewStarts = BTreeMap<ShardId, Vec<(LogId, i64)>>;
 
 pub type PendingOutput = oneshot::Receiver<Result<ShardOutput, ReplicaError>>;
 
-pub async fn wait_for_results(output: PendingOutput) -> Result<AppendResults> {
-    match output.await.unwrap_or(Err(ReplicaError::OutcomeUnknown))? {
+/// Call it on the shard's leader.
+pub async fn wait_for_results(cluster: &Cluster, output: PendingOutput) -> Result<AppendResults> {
+    let output = output.await.unwrap_or(Err(ReplicaError::OutcomeUnknown))?;
+    cluster.wait_for_owner_read().await;
+    match output {
         ShardOutput::Appended(results) => Ok(results),
         output => unreachable!("an append returned {output:?}"),
     }
@@ -85,9 +88,9 @@ pub enum PendingAppend {
 
 impl PendingAppend {
     /// After the error REQUEST_TIMED_OUT the outcome is unknown.
-    pub async fn wait_for_results(self) -> Result<AppendResults> {
+    pub async fn wait_for_results(self, cluster: &Cluster) -> Result<AppendResults> {
         match self {
-            Self::Queued(output) => wait_for_results(output).await,
+            Self::Queued(output) => wait_for_results(cluster, output).await,
             Self::Delegated(results) => results.await.map_err(|_| ReplicaError::OutcomeUnknown)?,
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use forklog_cluster::protocol::{
     AppendSender, ForwardAppends, ForwardedAppend, ForwardedResult, UNORDERED_STREAM_ID,
 };
-use forklog_cluster::{RequestError, Result};
+use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_logs::{LogAppender, ShardAppend};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
@@ -61,6 +61,7 @@ impl AppendReceiver {
     /// Call it in the order of arrival, before any wait.
     pub async fn append_message(
         &self,
+        cluster: &Cluster,
         appender: &Arc<dyn LogAppender>,
         message: ForwardAppends,
     ) -> Result<Vec<Result<Vec<ForwardedResult>>>> {
@@ -89,7 +90,7 @@ impl AppendReceiver {
         drop(guard);
         let mut results = Vec::with_capacity(proposals.len());
         for proposal in proposals {
-            let appended = async { proposal?.wait_for_results().await }.await;
+            let appended = async { proposal?.wait_for_results(cluster).await }.await;
             results.push(appended.map(|results| results.into_iter().map(Into::into).collect()));
         }
         Ok(results)

@@ -181,7 +181,10 @@ impl GroupStorage for StorageServices {
                 Ok(ShardOutput::TransactionRefused(error)) => {
                     Err(BackendError::Refused(get_transaction_error_code(error)))
                 }
-                Ok(_) => Ok(()),
+                Ok(_) => {
+                    shards.wait_for_owner_read().await;
+                    Ok(())
+                }
             }
         })
     }

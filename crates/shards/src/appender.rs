@@ -202,7 +202,7 @@ impl LogAppender for ShardService {
         // outlives a caller that times out or disconnects, because the entry commits regardless.
         let (service, (sender, receiver)) = (self.clone(), oneshot::channel());
         environment.spawn(Pool::Fork, async move {
-            let results = pending.wait_for_results().await;
+            let results = pending.wait_for_results(&service.cluster).await;
             if let Ok(results) = &results {
                 service.tail_meter.record_tail_appends(&tail_appends, results);
             }

@@ -141,6 +141,11 @@ impl ShardService {
         results
     }
 
+    /// Call it before acknowledging a client's write.
+    pub async fn wait_for_owner_read(&self) {
+        self.cluster.wait_for_owner_read().await
+    }
+
     /// Commits `command` in a shard that this node leads.
     pub async fn commit_to_shard(
         &self,

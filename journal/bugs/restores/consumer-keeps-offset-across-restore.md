@@ -18,10 +18,15 @@ The built-in consumer took any change of epoch for another log, so it now asks f
 **Rejected,** by reasoning: a gap of about 2^40 offsets in each log, which would help all clients. Every group's lag and every fork's offset count would then be wrong by that much, also for operators
 who restart their clients. A link's copy must keep its source's offsets, and two restores of one backup would need a clock to order their gaps.
 
-**Open.** A client that validates no epoch, such as aiokafka or kafkajs, sends the same fetch as one that seeks to that offset, so only a gap could help it. A fork has no count, and a continuous one's end would have to be
+**Limit.** A client that validates no epoch, such as aiokafka or kafkajs, sends the same fetch as one that seeks to that offset, so only a gap could help it.
+
+**Check.** A model-written tester found that this argument holds, so the case is in the [limits](../../../docs/reference/limits.md#a-consumer-without-leader-epochs-skips-records-after-a-restore).
+Forks and repeated restores stay open. That tester also found a [commit that hid the truncation](commit-relabels-truncated-offset.md), and a [consumer without a record](consumer-without-record-skips.md).
+
+**Open.** A fork has no count, and a continuous one's end would have to be
 derived from its parent's. Two restores of one backup have the same count, and so do a restore and a forced recovery that it abandons. A topic that the backup lacks starts again at 0.
 
 **Tests.** `test_assigned_consumer_skips_no_record_after_a_restore`, whose cases for aiokafka, a fork and a repeated restore are expected failures,
-`test_assigned_consumer_skips_no_record_after_a_forced_recovery` and `test_forklog_consume_starts_again_only_if_a_restore_has_lost_its_position`.
+`test_paused_consumer_skips_no_record_of_a_partition_that_is_empty_in_the_backup`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery` and `test_forklog_consume_starts_again_only_if_a_restore_has_lost_its_position`.
 
 **Cost.** Protocol version 7. After such an event, each election appends an entry with a few bytes for each affected topic. The built-in consumer of release 0.4 reports a position as out of range when the epoch changes. Not measured.

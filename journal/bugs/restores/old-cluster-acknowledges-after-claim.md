@@ -37,4 +37,5 @@ and `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_p
 **Cost.** A tagged field at protocol version 7. `claim-objects` in a drill now stops the original; the manual says how to undo that. The command takes 10 s, and
 an idle node sends three times as many requests to the store.
 
-**Check.** A model-written tester confirmed the argument for nodes that reach neither, by reasoning.
+**Check.** A model-written tester confirmed the argument for nodes that reach neither, by reasoning. A second one checked it after the third fix, and it holds, so the case is in the
+[limits](../../../docs/reference/limits.md#an-isolated-old-cluster-outlives-a-restore). That tester found [paths without the check](old-node-acknowledges-forwarded-append.md).

@@ -22,4 +22,4 @@ abandoned history. Resetting the state in place: it is in the map, the view, the
 A replay node that reaches no storage node for 2 s delays each request by a second.
 
 **The original script** now fails in its setup, because a restore revokes the passwords of its agents. With `--keep-credentials` in its plan, it passes.
-`test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant` is that version, since the test above has no users.
+`test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant` is that version, since the test above has no users. A model-written tester noticed that it lacked the script's ten config changes, which it now has.

@@ -119,7 +119,8 @@ impl Proposal {
         (deadline, fork_timeout): (Instant, Duration),
     ) {
         let Self { class, shard_id, partition_indexes, pending, mut copy } = self;
-        let mut results = async { timeout_at(deadline, pending?.wait_for_results()).await? }.await;
+        let mut results =
+            async { timeout_at(deadline, pending?.wait_for_results(&access.cluster)).await? }.await;
         let mut is_forwarded = false;
         if let Err(error) = &results {
             Box::pin(access.cluster.delay_refusal(class, shard_id, error)).await;

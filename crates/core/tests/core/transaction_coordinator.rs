@@ -206,6 +206,42 @@ fn transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted() {
 }
 
 #[test]
+fn only_a_forced_recovery_prevents_later_commits_of_an_epoch() {
+    let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
+    let producer = cluster.initialize(key, None).unwrap();
+    let shard = &mut cluster.shards[0][0].shard;
+    let mut apply_command = |term, command| {
+        let (key, time_ms) = (key.clone(), 1_800_000_001_000);
+        let command =
+            TransactionCommand::Coordinate { key, cluster_uid: 1, command, has_guards: true };
+        let entry = encode(&ShardCommand::Transaction { time_ms, command: Box::new(command) });
+        match shard.apply(term, &entry, |_| ()) {
+            ShardOutput::Coordinated(state, _) => Ok(get_transaction(&state).id),
+            ShardOutput::TransactionRefused(error) => Err(error),
+            output => panic!("a coordinator returned {output:?}"),
+        }
+    };
+    let group = GroupKey { namespace: String::new(), group_id: "group".into() };
+    let add = CoordinatorCommand::Add { producer, participants: vec![Participant::Group(group)] };
+    let create_commit = |number| CoordinatorCommand::Decide {
+        producer,
+        outcome: Outcome::Committed,
+        target: EndTarget::Number(number),
+    };
+    // Ordinary elections raise the term by more than the step in total.
+    for term in [600, 1200, 1800] {
+        let id = apply_command(term, add.clone()).unwrap();
+        apply_command(term, create_commit(Some(id.number))).unwrap();
+        apply_command(term, CoordinatorCommand::Complete { id }).unwrap();
+    }
+    let term = 1800 + TERM_AND_VERSION_STEP;
+    assert_eq!(apply_command(term, create_commit(None)), Err(TransactionError::Fenced));
+    let id = apply_command(term, add).unwrap();
+    let result = apply_command(term, create_commit(Some(id.number)));
+    assert_eq!(result, Err(TransactionError::Recovered));
+}
+
+#[test]
 fn late_begin_and_end_leave_the_next_transaction_open() {
     let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
     let producer = cluster.initialize(key, None).unwrap();

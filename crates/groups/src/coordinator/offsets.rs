@@ -594,8 +594,11 @@ fn admit_offset(log: ResolvedLog, mut offset: CommittedOffset) -> KafkaResult<Co
             // No client retries this error.
             return Err(ResponseError::OffsetOutOfRange);
         }
-        // After a higher epoch than the batches have, librdkafka would commit no later position.
-        offset.leader_epoch = epoch.get_value();
+        // After a higher epoch than the batches have, librdkafka would commit no later position. An
+        // epoch from before a truncation stays, so that the next consumer validates the offset.
+        if epoch.find_earlier_truncation_count(offset.leader_epoch).is_none() {
+            offset.leader_epoch = epoch.get_value();
+        }
     }
     Ok(offset)
 }

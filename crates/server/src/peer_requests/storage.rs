@@ -80,11 +80,18 @@ impl Services {
             Request::Membership(request) => storage.membership.handle_request(peer, request).await,
             Request::ForwardAppends(request) => {
                 let (receiver, appender) = (&storage.append_receiver, &self.access.appender);
-                respond(request, |message| receiver.append_message(appender, message)).await
+                respond(request, |message| {
+                    receiver.append_message(&self.access.cluster, appender, message)
+                })
+                .await
             }
             Request::ForwardAppendsWithAttempts(request) => {
                 respond(request, |ForwardAppendsWithAttempts { message, .. }| {
-                    storage.append_receiver.append_message(&self.access.appender, message)
+                    storage.append_receiver.append_message(
+                        &self.access.cluster,
+                        &self.access.appender,
+                        message,
+                    )
                 })
                 .await
             }

@@ -120,9 +120,10 @@ impl<'a> BaseWriter<'a> {
             sleep(BACKLOG_RETRY_DELAY).await;
         };
         service.compaction.written_bytes.inc_by(byte_count as u64);
+        let cluster = service.cluster.clone();
         // A task of its own returns the permit, also while this one waits for the next.
         let commit = service.cluster.environment.spawn_with_handle(Pool::Fork, async move {
-            let results = wait_for_results(output).await;
+            let results = wait_for_results(&cluster, output).await;
             drop(permit);
             Ok(results?[0].map(drop)?)
         });

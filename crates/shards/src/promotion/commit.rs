@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_admission::check_replica_capacity;
 use forklog_cluster::protocol::Fencing;
-use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::shard::{
     AppendError, AppendResult, PromotionCommand, ShardCommand, encode_with_batches,
@@ -41,10 +41,12 @@ pub(crate) struct Committer<'a> {
     pub fencing: Option<Fencing>,
 }
 
-async fn wait_until_staged(outputs: Vec<PendingOutput>) -> Result<()> {
+async fn wait_until_staged(cluster: &Cluster, outputs: Vec<PendingOutput>) -> Result<()> {
     for output in outputs {
         // Whatever became of this entry, the parent is unchanged.
-        wait_for_results(output).await.map_err(|error| RequestError::not_leader(error.message))?;
+        wait_for_results(cluster, output)
+            .await
+            .map_err(|error| RequestError::not_leader(error.message))?;
     }
     Ok(())
 }
@@ -89,6 +91,8 @@ impl Committer<'_> {
 
     /// Returns a permit to hold until the entry is applied, or `None` at the deadline.
     async fn admit_bytes(&self, byte_count: usize) -> Result<Option<impl Send + use<>>> {
+        // A retry would find an entry that awaits its acknowledgement, and report the promotion.
+        self.service.cluster.wait_for_owner_read().await;
         self.service.cluster.check_cluster_time()?;
         check_replica_capacity(&self.service.cluster, self.parent_class, self.shard_id)?;
         let admission = async {
@@ -134,12 +138,12 @@ impl Committer<'_> {
                 let mut proposal = self.propose_unchecked(entry.clone()).await;
                 // The group's earlier entries can have filled the shard's backlog.
                 if proposal.is_err() && !outputs.is_empty() {
-                    wait_until_staged(std::mem::take(&mut outputs)).await?;
+                    wait_until_staged(&self.service.cluster, std::mem::take(&mut outputs)).await?;
                     proposal = self.propose_unchecked(entry).await;
                 }
                 outputs.push(proposal?);
             }
-            wait_until_staged(outputs).await?;
+            wait_until_staged(&self.service.cluster, outputs).await?;
             let group_count = remaining.len().div_ceil(group.len()) as u32;
             let duration = start_time.elapsed();
             min_duration = min_duration.min(duration);
@@ -175,7 +179,7 @@ impl Committer<'_> {
             None => Some(self.propose_unchecked(entry).await?),
         };
         let Some(output) = output else { return Ok(None) };
-        let results = wait_for_results(output).await?;
+        let results = wait_for_results(&self.service.cluster, output).await?;
         self.service
             .tail_meter
             .record_tail_appends(&[TailAppend::from_item(&command.parent)], &results);

@@ -32,7 +32,9 @@ pub(super) async fn commit_entry(
     let proposal = host.call(class.get_priority(), move |replicas| {
         propose_entry(replicas, class, shard_id, entry)
     });
-    match proposal.await?.await.unwrap_or(Err(ReplicaError::OutcomeUnknown))? {
+    let output = proposal.await?.await.unwrap_or(Err(ReplicaError::OutcomeUnknown))?;
+    cluster.wait_for_owner_read().await;
+    match output {
         ShardOutput::Link(Some(results)) => Ok(results),
         ShardOutput::Moved => Err(ReadError::Moved.into()),
         _ => Err(RequestError::new(

@@ -148,6 +148,7 @@ async fn run_command(
             }
             (None, _) => {}
         }
+        service.cluster.wait_for_owner_read().await;
         return Ok(Ok(CoordinatorReply { producer: state.producer, number }));
     }
 }

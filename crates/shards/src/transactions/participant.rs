@@ -71,6 +71,7 @@ async fn commit_command(
     if matches!(output.await.ok()?.ok()?, ShardOutput::Moved) {
         return None;
     }
+    cluster.wait_for_owner_read().await;
     if !fork_ids.is_empty() {
         service.end_leases.wait_for_expiry(&cluster.environment, fork_ids).await;
     }

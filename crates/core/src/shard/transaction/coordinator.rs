@@ -149,15 +149,25 @@ pub struct CoordinatorState {
     /// producer can have missed the response.
     previous: Option<(ProducerEpoch, Option<Outcome>)>,
     update_time_ms: i64,
-    /// The shard's term when the epoch started. It is 0 before protocol 7.
+    /// The shard's term at the epoch's last command before any forced recovery. It is 0 before protocol 7.
     #[tag(185)]
     epoch_term: u64,
     /// The versions of the shards' leaders at the initialization, if the producer can be kafkajs.
     #[tag(193)]
     pub leader_versions: Vec<u32>,
+    /// Set at a split. See [`Self::epoch_precedes_recovery`].
+    #[tag(360)]
+    has_recovered_epoch: bool,
 }
 
 impl CoordinatorState {
+    /// Whether its shard, which is in `term`, has had a forced recovery since the epoch started. The
+    /// lost replicas can then have known another transaction of that epoch.
+    fn epoch_precedes_recovery(&self, term: u64) -> bool {
+        self.has_recovered_epoch
+            || (self.epoch_term > 0 && term >= self.epoch_term + TERM_AND_VERSION_STEP)
+    }
+
     /// The latest transaction, if it has the current epoch.
     pub fn get_current_transaction(&self) -> Option<&LatestTransaction> {
         self.latest.as_ref().filter(|latest| latest.transaction.get_producer() == self.producer)
@@ -197,13 +207,18 @@ impl CoordinatorState {
             };
         };
         let number = current.transaction.id.number;
-        let is_recovered = current.has_recovered_participant || current.precedes_recovery(term);
+        let has_recovered_epoch = self.epoch_precedes_recovery(term);
+        let is_recovered = has_recovered_epoch
+            || current.has_recovered_participant
+            || current.precedes_recovery(term);
         match (current.outcome, target) {
             // A forced recovery has lost the transaction.
             (_, EndTarget::Number(Some(seen))) if seen > number => {
                 Err(TransactionError::NoTransaction)
             }
             (Some(decided), _) if decided != outcome => Err(TransactionError::OtherOutcome),
+            // It is a retry, or the commit of a lost transaction. `Recovered` would report an abort.
+            (Some(Outcome::Committed), _) if has_recovered_epoch => Err(TransactionError::Fenced),
             (None, EndTarget::Number(seen)) if seen != Some(number) => {
                 Err(TransactionError::Unconfirmed { number })
             }
@@ -235,14 +250,15 @@ impl Shard {
 
     /// Call it before a split, since the child's term does not show its parent's forced recovery.
     pub(in crate::shard) fn mark_recovered_transactions(&mut self, term: u64) {
-        let is_recovered = |state: &CoordinatorState| {
-            state.get_unfinished_transaction().is_some_and(|latest| latest.precedes_recovery(term))
+        let has_recovered_transaction = |state: &CoordinatorState| {
+            state.latest.as_ref().is_some_and(|l| l.outcome.is_none() && l.precedes_recovery(term))
         };
-        let states = self.iter_coordinator_states().filter(|(_, state)| is_recovered(state));
+        let states = self.iter_coordinator_states().filter(|(_, state)| {
+            state.epoch_precedes_recovery(term) || has_recovered_transaction(state)
+        });
         for key in Vec::from_iter(states.map(|(key, _)| key.clone())) {
-            let state = self.transactions.coordinated.get_mut(&key);
-            if let Some(latest) = state.and_then(|state| state.latest.as_mut()) {
-                latest.has_recovered_participant = true;
+            if let Some(state) = self.transactions.coordinated.get_mut(&key) {
+                state.has_recovered_epoch = true;
             }
         }
     }
@@ -353,6 +369,10 @@ impl Shard {
                 open.ok_or(TransactionError::NoTransaction)?.has_refused_batch = true;
             }
         }
+        // Ordinary elections during a long epoch must not add up to the step of a forced recovery.
+        if context.has_guards && context.term < state.epoch_term + TERM_AND_VERSION_STEP {
+            state.epoch_term = context.term;
+        }
         state.update_time_ms = context.time_ms;
         self.transactions.coordinated.insert(key, state.clone());
         Ok(state)
@@ -380,7 +400,7 @@ impl Shard {
             || (has_guards && !has_tag(producer_id) && can_tag_ids(self.shard_id, time_ms));
         // The lost replicas can have started later epochs.
         let may_be_recovered = has_guards && term >= state.epoch_term + TERM_AND_VERSION_STEP;
-        epoch >= MAX_EPOCH || needs_tag || may_be_recovered
+        epoch >= MAX_EPOCH || needs_tag || may_be_recovered || state.has_recovered_epoch
     }
 
     fn advance_epoch(
@@ -399,6 +419,7 @@ impl Shard {
         };
         state.previous = previous;
         state.epoch_term = if has_guards { term } else { 0 };
+        state.has_recovered_epoch = false;
     }
 
     fn add_participants(

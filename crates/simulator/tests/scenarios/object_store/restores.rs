@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use super::*;
 use crate::backups::old_cluster::expect_superseded;
+use crate::transactions::{Generation, Producer};
 
 const CLAIM_ADVICE: &str = "forklog cluster claim-objects";
 
@@ -225,6 +226,43 @@ fn paused_node_acknowledges_appends_although_its_store_hangs() {
         scenario.get_store().set_faults(ObjectStoreFaults::default());
         Ok(())
     });
+}
+
+#[test]
+fn resumed_leader_acknowledges_no_write_before_it_has_tried_to_read_the_owner() {
+    for is_commit in [false, true] {
+        let settings =
+            ClusterSettings { node_count: 1, replay_node_count: 1, ..create_settings(|_| ()) };
+        run_scenario_with(&settings, async |scenario| {
+            let (cluster, partition) = (&scenario.cluster, get_partition(TOPIC));
+            scenario.append_evicted_records(0..300).await?;
+            cluster.wait_for_replay_nodes().await?;
+            let batch = scenario.prepare_batch(300..301).await?;
+            let producer = Producer::start(scenario, "orders", Generation::Classic).await?;
+            if is_commit {
+                producer.write_records(&partition, 300..301).await?;
+            }
+            let faults = ObjectStoreFaults { hang_probability: 1.0, ..Default::default() };
+            scenario.get_store().set_faults(faults);
+            cluster.nodes[0].host.set_paused(true);
+            sleep(CLAIM_TAKEOVER_DURATION).await;
+            cluster.nodes[0].host.set_paused(false);
+            let start_time = tokio::time::Instant::now();
+            if is_commit {
+                producer.end_transaction(true).await?;
+            } else {
+                let forward_batch = async || {
+                    let connection = scenario.connect(&cluster.replay_nodes[0]).await?;
+                    Ok(connection.produce(&partition, batch.clone()).await?)
+                };
+                wait_until(TIMEOUT, forward_batch).await?;
+            }
+            let duration = start_time.elapsed();
+            ensure!(duration >= OWNER_READ_WAIT, "is_commit={is_commit}: it took {duration:?}");
+            scenario.get_store().set_faults(ObjectStoreFaults::default());
+            Ok(())
+        });
+    }
 }
 
 #[test]
