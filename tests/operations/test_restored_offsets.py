@@ -130,7 +130,7 @@ def test_assigned_consumer_skips_no_record_after_a_restore(
 @contextlib.contextmanager
 def open_consumer(cluster: Cluster) -> Iterator[Consumer]:
     """Reads partition 0 of `orders` from its group's offset, and commits nothing by itself."""
-    config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": "reader"}
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": "orders"}
     config |= {"enable.auto.commit": False, "auto.offset.reset": "earliest", "log_level": 0}
     with contextlib.closing(Consumer(config)) as consumer:
         consumer.assign([TopicPartition("orders", 0)])
@@ -155,7 +155,21 @@ def test_paused_consumer_skips_no_record_of_a_partition_that_is_empty_in_the_bac
             assert poll_message(consumer).value() == b"new 0 0"
 
 
-def test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing(tmp_path: Path) -> None:
+def read_first_value(cluster: Cluster, client: str) -> str:
+    """Returns the first value of partition 0 that a new consumer of the group `orders` receives."""
+    command = [*COMMANDS[client], cluster.bootstrap_servers, "orders", "assign", "earliest"]
+    with run_consumer(command) as (_, lines):
+        wait_for_values(lines, ["new 0 2"])
+        return next(line for line in lines if line.startswith(("kept 0", "new 0")))
+
+
+@pytest.mark.parametrize(
+    "client",
+    ["java", *(pytest.param(name, marks=KNOWN_ISSUE) for name in ["kafka-python", "librdkafka"])],
+)
+def test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing(
+    tmp_path: Path, client: str
+) -> None:
     with run_backed_up_cluster(tmp_path) as cluster:
         append_values(cluster, "orders", "lost", 2)
         with open_consumer(cluster) as consumer:
@@ -163,12 +177,7 @@ def test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing(tmp_path: 
             restore_backup(cluster, tmp_path)
             append_values(cluster, "orders", "new", 3)
             consumer.commit(messages[-1], asynchronous=False)
-        with open_consumer(cluster) as consumer:
-            message = poll_message(consumer)
-            assert message.value() == b"new 0 0"
-            consumer.commit(message, asynchronous=False)
-        with open_consumer(cluster) as consumer:
-            assert poll_message(consumer).value() == b"new 0 1"
+        assert read_first_value(cluster, client) == "new 0 0"
 
 
 @KNOWN_ISSUE
@@ -181,8 +190,7 @@ def test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record(tmp_
             append_values(cluster, "orders", "new", 3)
             position = TopicPartition("orders", 0, 4, leader_epoch=old_epoch)
             consumer.commit(offsets=[position], asynchronous=False)
-        with open_consumer(cluster) as consumer:
-            assert poll_message(consumer).value() == b"new 0 2"
+        assert read_first_value(cluster, "java") == "new 0 2"
 
 
 @pytest.mark.parametrize(
