@@ -20,6 +20,7 @@ from support.raw import (
     build_metadata,
     encode_string,
 )
+from support.scripts import RUN_TIMEOUT_S, run_script
 from support.waiting import wait_until
 
 KNOWN_ISSUE = "see docs/known-issues.md"
@@ -107,14 +108,23 @@ def test_unread_responses_of_recent_records_have_a_bound(tmp_path: Path) -> None
             consumer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
             consumer.send_requests(build_fetch("orders", index * batch_count, max_bytes=50 << 20))
             consumer.reader.peek(1)
-            # A response counts as unread after 2 s, so this rate bounds the uncounted ones.
+            # The node measures its memory twice a second.
             time.sleep(0.7)
         peak_mb = read_peak_memory_mb(node.pid)
         print(f"peak resident memory in MiB: {peak_mb}")
         assert peak_mb <= MEMORY_LIMIT_MB * 1.25
-        # This response is within the budget, so its connection stays open.
+        # This response was built without memory pressure, so it has all requested batches.
         [partition] = consumers[0].receive_response().responses[0].partitions
         assert len(partition.records) == batch_count * len(batch)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the script needs root")
+@pytest.mark.timeout(RUN_TIMEOUT_S + 60)
+@pytest.mark.parametrize("arguments", [[], ["--default-buffers"]], ids=["small", "default"])
+def test_slow_readers_get_their_responses_within_the_memory_bound(
+    arguments: list[str], tmp_path: Path
+) -> None:
+    assert run_script(Path(__file__).with_name("slow_readers.py"), arguments, tmp_path) is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason=KNOWN_ISSUE)

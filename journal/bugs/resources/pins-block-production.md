@@ -23,7 +23,7 @@ refuses every fork of a topic without `retention.bytes`. A model-written tester 
 - It says nothing about a received replica. Its size is known before the move, so the controller could delay the move, or the admission could keep room for one lost node. Neither is built.
 - It holds only for an unbounded rate into a topic without `retention.bytes`, after a fork was admitted.
 
-**A narrower proof,** which nobody else has checked. It covers only a cluster without an object store in which some topic has no `retention.bytes`, as by default, and whose ingest rises after a fork's creation.
+**A narrower proof, also rejected.** It covers only a cluster without an object store in which some topic has no `retention.bytes`, as by default, and whose ingest rises after a fork's creation.
 It does not cover a received replica, which stays a bug. Let a disk hold D bytes, and a fork's prefix P. These histories are equal up to the fork's creation:
 
 1. The rate stays, and production's retention needs less than D − P.
@@ -32,6 +32,10 @@ It does not cover a received replica, which stays a bug. Let a disk hold D bytes
 Such a rate exists for every P above 0, so no headroom excludes the second history. If the server admits the fork, it must then refuse appends that would fit without the fork, delete records within their retention,
 or take from the fork what it has shown. If it refuses the fork in both, it refuses every fork with a prefix on the default configs, however empty the disk is, which breaks the promise that a topic can be forked.
 Of the three, only the refusal of appends loses no acknowledged record. `severed_fork_leaves_space_for_ingest_that_rises_later` and `topic_without_forks_has_space_for_ingest_that_rises` are the second history with and without the fork.
+
+A model-written tester rejected it, because it omits a fourth option: moving a replica to a node with free space. The script `pins_block_production_beside_free_nodes`, which is not in the repository, ran one shard on three nodes of 200 MiB,
+beside three empty nodes of 1,000 MiB. Appends still got 503 after 30 s, and no move started. After `forklog cluster drain` of the full nodes they succeeded, and the fork had all its 135 records (one run; without the fork, no append was refused).
+The argument holds only if D is the capacity of the best placement, and the records are incompressible. So rising ingest stays an open bug.
 
 **Tests.** `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `error_names_no_fork_that_its_principal_cannot_see`.
 

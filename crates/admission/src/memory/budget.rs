@@ -85,7 +85,7 @@ impl MemoryBudget {
             MemoryUse::ProductionHttpBody => return (self.limit / 32).max(16 * MIB),
             MemoryUse::FetchSession => 25,
             MemoryUse::Analysis => 20,
-            MemoryUse::QueryFragment | MemoryUse::StalledResponse => 10,
+            MemoryUse::QueryFragment => 10,
             MemoryUse::LargeProductionResponse | MemoryUse::PeerRequest => 8,
             MemoryUse::ProductionResponse => 4,
             MemoryUse::ProductionRequest
@@ -106,6 +106,11 @@ impl MemoryBudget {
             | MemoryUse::ForkCreation => 3,
         };
         self.limit * percent / 100
+    }
+
+    /// For production responses that have no reservation.
+    pub(crate) fn get_unsent_capacity(&self) -> usize {
+        (self.limit / 10) as usize
     }
 
     pub(crate) fn is_near_target(&self, resident_bytes: u64) -> bool {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use forklog_cluster::Cluster;
@@ -58,6 +58,8 @@ pub struct Memory {
     /// Indexed by [`MemoryUse`].
     budgets: [ByteBudget; MemoryUse::ALL.len()],
     is_under_pressure: AtomicBool,
+    /// The sum of all [`UnsentBytesGuard`]s. It can exceed its capacity.
+    unsent_bytes: AtomicUsize,
     is_exhausted: AtomicBool,
 }
 
@@ -70,6 +72,7 @@ impl Memory {
             fork_connection_bytes: 0.into(),
             budgets: MemoryUse::ALL.map(|memory_use| ByteBudget::for_use(memory_use, &budget)),
             is_under_pressure: false.into(),
+            unsent_bytes: 0.into(),
             is_exhausted: false.into(),
         }
     }
@@ -101,14 +104,40 @@ impl Memory {
         }
     }
 
+    /// Counts a production response without a reservation, until the result is dropped. Such a response
+    /// keeps its batches after the write cache has evicted them.
+    pub fn track_unsent_bytes(&self, byte_count: usize) -> impl Drop {
+        self.unsent_bytes.fetch_add(byte_count, Relaxed);
+        UnsentBytesGuard { total: &self.unsent_bytes, byte_count }
+    }
+
+    /// The capacity that [`Self::track_unsent_bytes`] has left. It is unlimited without memory pressure.
+    pub fn get_available_unsent_bytes(&self) -> usize {
+        if !self.is_under_pressure() {
+            return usize::MAX;
+        }
+        self.budget.get_unsent_capacity().saturating_sub(self.unsent_bytes.load(Relaxed))
+    }
+
     /// Whether the caches cannot shrink enough for a burst of responses.
-    pub fn is_under_pressure(&self) -> bool {
+    fn is_under_pressure(&self) -> bool {
         self.is_under_pressure.load(Relaxed)
     }
 
     /// While it is, the cluster refuses work that would add fork metadata to this node.
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted.load(Relaxed)
+    }
+}
+
+struct UnsentBytesGuard<'a> {
+    total: &'a AtomicUsize,
+    byte_count: usize,
+}
+
+impl Drop for UnsentBytesGuard<'_> {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.byte_count, Relaxed);
     }
 }
 

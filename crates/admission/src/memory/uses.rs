@@ -24,8 +24,6 @@ pub enum MemoryUse {
     ProductionResponse,
     /// Separate, so that a backfill that stops reading does not delay a consumer that is slightly behind.
     LargeProductionResponse,
-    /// A response without another reservation whose client has stopped reading. Nothing waits for it.
-    StalledResponse,
     ProductionHttpBody,
     /// The values of a JSON body.
     ProductionParsedBody,
@@ -58,7 +56,7 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// In the order of the variants.
-    pub(crate) const ALL: [Self; 25] = [
+    pub(crate) const ALL: [Self; 24] = [
         Self::ProductionRequestStart,
         Self::ProductionRequest,
         Self::LargeProductionRequest,
@@ -68,7 +66,6 @@ impl MemoryUse {
         Self::ResidentFetchSession,
         Self::ProductionResponse,
         Self::LargeProductionResponse,
-        Self::StalledResponse,
         Self::ProductionHttpBody,
         Self::ProductionParsedBody,
         Self::ForkRequestStart,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
+use forklog_admission::{ForkWork, MIN_PROGRESS_BYTES, MemoryPermit, MemoryUse};
 use forklog_cluster::{RequestError, TrafficClass};
 use forklog_env::Pool;
 use forklog_logs::{MAX_BATCH_BYTES, ReadPlan};
@@ -14,6 +14,7 @@ use crate::client::Client;
 use crate::deadlines::finish_fork_work;
 use crate::transport::Output;
 
+const MAX_PRODUCTION_RESPONSE_BYTES: usize = 16 << 20;
 /// A production response takes this part of the memory that is free for such responses.
 const AVAILABLE_MEMORY_DIVISOR: usize = 4;
 /// Twice the clients' default limit for one partition.
@@ -22,6 +23,12 @@ const MIN_LARGE_RESPONSE_BYTES: usize = 2 << 20;
 const RESPONSE_ENTRY_BYTES: usize = 48;
 /// Fewer entries fit into a socket's buffer.
 const MIN_WIDE_RESPONSE_ENTRIES: usize = 4096;
+
+/// Under memory pressure, the size limit of a response falls as slow clients hold more unsent bytes.
+pub(super) fn choose_production_response_bytes(client: &Client) -> usize {
+    (client.access.admission.memory.get_available_unsent_bytes() / AVAILABLE_MEMORY_DIVISOR)
+        .clamp(MIN_PROGRESS_BYTES, MAX_PRODUCTION_RESPONSE_BYTES)
+}
 
 /// Reserves memory for the records of the fork class, or replaces them with a retriable error.
 pub(super) async fn admit_fork_contents(

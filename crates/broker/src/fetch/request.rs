@@ -13,7 +13,7 @@ use forklog_logs::{FetchContext, UseGuard};
 use futures::future::RemoteHandle;
 use tokio::time::{Instant, sleep_until};
 
-use super::admission::{admit_wide_response, release_if_delayed};
+use super::admission::{admit_wide_response, choose_production_response_bytes, release_if_delayed};
 use super::confirmation::{confirm_reached_ends, confirm_watched_slots};
 use super::dirty_slots::{read_dirty_slots, repeat_pass, requeue_slots};
 use super::followers::renew_follower_tokens;
@@ -32,7 +32,6 @@ use crate::client::Client;
 use crate::decoding::create_protocol_error;
 use crate::transport::Output;
 
-const MAX_PRODUCTION_RESPONSE_BYTES: usize = 16 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// Slots that have records are not watched, so a wait for `min_bytes` polls.
 const MIN_BYTES_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -166,7 +165,7 @@ impl Fetcher {
         }
         let (session, environment) = (&mut self.session, &client.access.cluster.environment);
         let mut max_bytes = requested_bytes.min(match client.get_class() {
-            TrafficClass::Production => MAX_PRODUCTION_RESPONSE_BYTES,
+            TrafficClass::Production => choose_production_response_bytes(client),
             TrafficClass::Fork => choose_fork_response_bytes(client, session),
         });
 

@@ -120,37 +120,19 @@ impl Output {
         self.buffer.write_to(writer).await
     }
 
-    /// Writes a production response, whose records the write cache can evict while its client does not
-    /// read. It then fails if such responses have filled their budget, and the node lacks memory.
+    /// Has no timeout: TCP can hide a slow reader's progress for any time. Later fetch responses shrink
+    /// instead, while unsent ones have filled their capacity.
     async fn write_unreserved_response(
         &mut self,
         client: &Client,
         writer: &mut (impl AsyncWrite + Unpin),
     ) -> io::Result<()> {
-        let (memory, output) = (&client.access.admission.memory, &mut self.buffer);
-        let (memory_use, mut permit) = (MemoryUse::StalledResponse, None);
-        while !output.is_empty() {
-            let size = output.len();
-            let write = output.write_until(writer, size.saturating_sub(UNPACED_SLICE_SIZE));
-            match timeout(memory_use.get_progress_interval(), write).await {
-                Ok(result) => result?,
-                Err(_) if permit.is_some() || size - output.len() >= MIN_PROGRESS_BYTES => {}
-                Err(_) => {
-                    permit = memory.get_budget(memory_use).try_reserve_bytes(output.len());
-                    if permit.is_none() && memory.is_under_pressure() {
-                        return Err(client.refuse_for_memory(format!(
-                            "the client has not read {} bytes of a response, and unread responses \
-                             have filled their share of memory_limit_mb",
-                            output.len()
-                        )));
-                    }
-                }
-            }
-            if !output.is_empty() {
-                tokio::task::yield_now().await;
-            }
+        let _guard = client.access.admission.memory.track_unsent_bytes(self.buffer.len());
+        while self.buffer.len() > UNPACED_SLICE_SIZE {
+            self.buffer.write_until(writer, self.buffer.len() - UNPACED_SLICE_SIZE).await?;
+            tokio::task::yield_now().await;
         }
-        Ok(())
+        self.buffer.write_to(writer).await
     }
 
     /// Fails if the client does not read, and others wait for the memory of `memory_use`.
