@@ -108,12 +108,11 @@ def test_unread_responses_of_recent_records_have_a_bound(tmp_path: Path) -> None
             consumer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
             consumer.send_requests(build_fetch("orders", index * batch_count, max_bytes=50 << 20))
             consumer.reader.peek(1)
-            # The node measures its memory twice a second.
             time.sleep(0.7)
         peak_mb = read_peak_memory_mb(node.pid)
         print(f"peak resident memory in MiB: {peak_mb}")
         assert peak_mb <= MEMORY_LIMIT_MB * 1.25
-        # This response was built without memory pressure, so it has all requested batches.
+        # This response was built before any other, so it has all requested batches.
         [partition] = consumers[0].receive_response().responses[0].partitions
         assert len(partition.records) == batch_count * len(batch)
 

@@ -108,9 +108,9 @@ impl MemoryBudget {
         self.limit * percent / 100
     }
 
-    /// For production responses that have no reservation.
-    pub(crate) fn get_unsent_capacity(&self) -> usize {
-        (self.limit / 10) as usize
+    /// For production responses that have no reservation. Without pressure, it is the write cache's share.
+    pub(crate) fn get_unsent_capacity(&self, is_under_pressure: bool) -> usize {
+        (self.limit * if is_under_pressure { 10 } else { 35 } / 100) as usize
     }
 
     pub(crate) fn is_near_target(&self, resident_bytes: u64) -> bool {

@@ -111,12 +111,10 @@ impl Memory {
         UnsentBytesGuard { total: &self.unsent_bytes, byte_count }
     }
 
-    /// The capacity that [`Self::track_unsent_bytes`] has left. It is unlimited without memory pressure.
+    /// The capacity that [`Self::track_unsent_bytes`] has left.
     pub fn get_available_unsent_bytes(&self) -> usize {
-        if !self.is_under_pressure() {
-            return usize::MAX;
-        }
-        self.budget.get_unsent_capacity().saturating_sub(self.unsent_bytes.load(Relaxed))
+        let capacity = self.budget.get_unsent_capacity(self.is_under_pressure());
+        capacity.saturating_sub(self.unsent_bytes.load(Relaxed))
     }
 
     /// Whether the caches cannot shrink enough for a burst of responses.

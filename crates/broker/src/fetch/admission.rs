@@ -24,7 +24,7 @@ const RESPONSE_ENTRY_BYTES: usize = 48;
 /// Fewer entries fit into a socket's buffer.
 const MIN_WIDE_RESPONSE_ENTRIES: usize = 4096;
 
-/// Under memory pressure, the size limit of a response falls as slow clients hold more unsent bytes.
+/// The size limit of a response falls as slow clients hold more unsent bytes.
 pub(super) fn choose_production_response_bytes(client: &Client) -> usize {
     (client.access.admission.memory.get_available_unsent_bytes() / AVAILABLE_MEMORY_DIVISOR)
         .clamp(MIN_PROGRESS_BYTES, MAX_PRODUCTION_RESPONSE_BYTES)
