@@ -6,9 +6,25 @@
 
 **Cause.** Such a response shares its batches with the write cache, so it reserved nothing. It kept them after the cache had evicted them.
 
-**Fix.** A production response of over 128 KiB without a reservation takes one from a budget of 10% once its client has read under 128 KiB in 2 s. Nothing waits for that budget.
-Without room, the connection is closed, but only while the write cache has shrunk to half: Java's consumer does not read between two polls, which is harmless while the cache has the records.
+**Fix.** A node counts each production response of over 128 KiB that has no reservation, from its first write to its last. A production fetch gets at most a quarter of the capacity that this sum leaves,
+and at least 128 KiB or one batch. The capacity is 35% of the limit, or 10% while the write cache has shrunk to half. No connection is closed, and no fetch waits.
 
-**Test.** `test_unread_responses_of_recent_records_have_a_bound`, which failed before the fix.
+**Tests.** `test_unread_responses_of_recent_records_have_a_bound` (199 MiB), and `test_slow_readers_get_their_responses_within_the_memory_bound` (196 and 212 MiB). With the first attempt below, the latter had
+27 incomplete responses of 40 with default send buffers, and a peak of 526 MiB with small ones.
 
-**Cost.** On a node that lacks memory, a consumer that pauses for over 2 s can lose its connection, and fetches that response again. Responses of the last 2 s are not counted.
+**Cost.** While slow or stalled consumers hold that capacity, all production consumers of the node get responses of 128 KiB or one batch, and so need more round trips. That was not measured.
+Responses that share their batches each count in full. Each further slow consumer can still hold one such small response, as a part of its connection's memory.
+
+## Failed attempts
+
+**Closing stalled connections.** A response took a reservation from a budget of 10% once its client had read under 128 KiB in 2 s. Without room and under memory pressure, its connection was closed.
+A model-written tester found two bugs in that:
+
+| Script | Symptom | Cause | With the fix |
+| --- | --- | --- | --- |
+| `slow_link_never_gets_records`, a regression | Five stock clients on a link of 50 KB/s got no record in 60 s. | Each retry got a response of the same size, and was closed again, while the budget's stalled holders stayed. | All have the record after 13 s, as before that attempt. |
+| `slow_readers_exceed_memory`, also in 0.4.0 | 40 consumers that read 200 KB/s took a node of 256 MiB to 516 MiB. | A response with progress reserved nothing. | 185 and 220 MiB, with small and default send buffers. |
+
+With default send buffers, that attempt also closed 20 of 40 consumers that read 400 KB/s. A lower threshold would not be safe either: a full send buffer or receive window hides a slow reader's progress.
+
+**Shrinking only under memory pressure.** The first test reached 345 MiB. The likely cause is that unflushed entries keep the write cache above half, so that the node reports no pressure. Hence the capacity of 35%.
