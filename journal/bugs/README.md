@@ -190,6 +190,14 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A branch skipped inputs whose outputs an added topic lacked](links/branch-skips-input-of-added-topic.md)
 - [A cut-over succeeded without records that the copy had deleted under an earlier retention](links/cutover-hides-records-of-old-retention.md)
 - [A link stalled at an aborted transaction while its source had no controller](links/link-needs-source-controller.md)
+- [A branch over two chains of links had a part of a transaction](links/chained-links-split-transaction.md)
+- [Aborted transactions refused forks of a compacted copy](links/compacted-copy-refuses-forks.md)
+- [A branch of a continuous branch skipped inputs whose outputs an added topic lacked](links/continuous-branch-skips-added-output.md)
+- [A copy of a cut-over copy was forked within a transaction](links/cut-over-source-hides-transactions.md)
+- [A consumer whose first commit follows the cut-over skips records](links/late-first-commit-skips-after-cutover.md)
+- [Copies in a link's source blocked the forks of its other topics](links/relinked-topics-block-forks.md)
+- [A second link process stopped the samples](links/second-process-stops-samples.md)
+- [A copy without transactions refused forks while its source had no controller](links/source-fault-invents-transactions.md)
 
 ## Membership
 
@@ -247,6 +255,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A replay node reported a repacked object as missing](object-store/repacked-object-reported-missing.md)
 - [The child of a split replaced an intact object](object-store/split-replaces-intact-object.md)
 - [The status was healthy while production could not read](object-store/status-hides-unreadable-records.md)
+- [A failed read of retention made the status `unavailable`](object-store/retention-read-reports-unavailable.md)
 
 ## Producers
 
@@ -307,6 +316,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A conflict went unreported after the coordinator of a transaction's promotion died](promotion/killed-promotion-hides-conflict.md)
 - [A refused request stored a conflict that never existed](promotion/refused-promotion-stores-false-conflict.md)
 - [A promotion took records above its limits to finish a transaction](promotion/completion-exceeds-record-limits.md)
+- [A pass made a false conflict, and `skip_conflicts` dropped a record](promotion/pass-invents-conflict.md)
+- [A repeated promotion with a count left a transaction split](promotion/repeated-promotion-leaves-split-transaction.md)
 
 ## Python
 
@@ -345,6 +356,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A terminated pool's worker lost its queued records silently](python/terminated-pool-worker.md)
 - [A drop missed some queues, and emptied a topic's](python/python-drop-selects-wrong-queues.md)
 - [An exception in a `with` block hid a lost record](python/python-exception-in-block-hides-failure.md)
+- [`get_diff` of the Python package 0.4 failed on an upgraded node](python/package-0-4-diff-fails.md)
 
 ## Reads
 
@@ -424,6 +436,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A pause of the process was reported as stalled I/O](replication/pause-counts-as-stalled-io.md)
 - [A slow inbound link, or a second slow link, kept a node's leaderships](replication/slow-node-keeps-leading.md)
 - [A start with small blobs took 30 s](replication/start-reads-each-blob.md)
+- [In a general overload, healthy nodes count as slow (open)](replication/overload-demotes-healthy-nodes.md)
 
 ## Resources
 
@@ -504,6 +517,10 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A restore counted a recovering replica towards a majority](restores/restore-counts-recovering-node.md)
 - [A transaction that was open during a forced recovery committed without its lost record](restores/open-transaction-commits-after-recovery.md)
 - [A frozen parent refused every forced recovery, and the status hid its outage](restores/frozen-parent-blocks-recovery.md)
+- [A commit after a restore gave a truncated position the new epoch (partly fixed)](restores/commit-relabels-truncated-offset.md)
+- [A consumer that has no record of a partition skips records after a restore (open)](restores/consumer-without-record-skips.md)
+- [A transaction whose start a forced recovery had lost committed without its records](restores/lost-transaction-start-commits.md)
+- [A resumed old node acknowledged forwarded appends, promotions and commits after a claim](restores/old-node-acknowledges-forwarded-append.md)
 
 ## Reused names
 
@@ -601,7 +618,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 36 | 7 | 2 | 1 |
-| [Later finds](#later-finds) | 190 | 138 | 22 | 30 | 0 |
+| [Later finds](#later-finds) | 191 | 151 | 28 | 12 | 0 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -617,10 +634,10 @@ The audit, also model-written, read the manual, the tests and the code.
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
 | `evicted_aiokafka_undoes_reset` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | An evicted member gets its uncommitted records again |
-| `old_cluster_acknowledges_after_claim` | Partly fixed: proven unfixable for a node that cannot read the store; the proof for a slow store is unchecked | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`, `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing` | `claim-objects` takes 10 s, and in a drill stops the original. While the store hangs, appends wait 2 s after a start or a pause |
+| `old_cluster_acknowledges_after_claim` | Partly fixed: for all but a node that cannot read the store in time, for which it is proven unfixable | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`, `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing` | `claim-objects` takes 10 s, and in a drill stops the original. While the store hangs, appends wait 2 s after a start or a pause |
 | `recovery_empties_split_partitions` | Partly fixed: by reading, not while a later split is imported and unfinished, or in two cases of a full survivor | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies` | A second copy |
 | `cut_off_nodes_serve_dropped_user` | Partly fixed: for all but services, for which it is proven unfixable | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [Expected failure](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Agents, and administrators other than `admin`, need the controller |
-| `kafkajs_commit_after_abort_loses_records` | Partly fixed: not for a delayed batch with a further fault | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a lost connection can cost kafkajs its transaction |
+| `kafkajs_commit_after_abort_loses_records` | Partly fixed: not for a delayed batch with an ignored failure or a timeout | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a lost connection can cost kafkajs its transaction |
 | `kafkajs_unkeyed_retry_stored_twice` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
 | `dropped_topic_stays_in_store` | Fixed | [bases-taken-for-tails](compaction/bases-taken-for-tails.md) | `the_base_of_a_dropped_topic_leaves_the_store` | One object for each compacted topic in a round of uploads |
 | `rejoined_member_commits_old_epoch`, `evicted_static_member_commits_transaction` | Fixed | [evicted-member-commits-transaction](groups/evicted-member-commits-transaction.md) | [`evicted_members.rs`](../../crates/groups/tests/coordinator/evicted_members.rs) | 12 bytes for each write of members |
@@ -701,11 +718,11 @@ The audit, also model-written, read the manual, the tests and the code.
 | `fork_tails_prolong_split` | Open | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | [`fork_tails_prolong_split`](../../tests/known_bugs/fork_tails_prolong_split.py) |  |
 | `rack_consumer_stalls_on_silent_node` | Partly fixed: not with one partition on each leader; a tester rejected the proof for that | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_leader_keeps_one_of_several_partitions_that_one_follower_would_get`, `test_consumer_with_one_partition_on_each_leader_keeps_two_nodes` | One partition on each leader can cross racks |
 | `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
-| `saturated_link_blocks_elections` | Partly fixed: not if one batch takes seconds, or a follower gets under a quarter of its shard's rate | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, `failover_waits_for_no_large_batch_on_a_slow_link` | About 27 probes a second to each peer, and up to 16% of the throughput in an overload |
+| `saturated_link_blocks_elections` | Partly fixed: a failover still waits for a follower that has fallen behind; pacing its shard failed, and was undone | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, `failover_waits_for_no_large_batch_on_a_slow_link` | About 27 probes a second to each peer. Leaders do not return to their preferred nodes across full links |
 | `wide_shard_exhausts_memory` | Partly fixed: summaries still grow until retention, at a quarter of the rate | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `any_number_of_logs_with_many_chunks_makes_no_checkpoint_due`, `a_small_chunk_takes_at_most_16_bytes`, [`wide_topic_exceeds_memory`](../../tests/known_bugs/wide_topic_exceeds_memory.py) | A lookup decodes up to 128 summaries |
-| `pins_block_production` | Partly fixed: not for a lost node's replicas, or beside nodes with room; proven unfixable for rising ingest that no placement can hold | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
+| `pins_block_production` | Partly fixed: not for rising ingest without an effective size limit, or a lost node's replicas; testers rejected both proofs | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
 | `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction`, `test_addition_is_late_after_its_coordinator_has_moved_away_and_back` | One more peer call through a replay node |
-| `kafkajs_cannot_commit_after_reconnection` | Partly fixed: not after the coordinator has moved | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_commit_succeeds_on_a_new_connection` | Not measured |
+| `kafkajs_cannot_commit_after_reconnection` | Partly fixed: not after the coordinator has moved, and no longer after `disconnect` in a transaction of several partitions | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_commit_succeeds_on_a_new_connection` | Not measured |
 | `copy_on_fork_fences_production` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
 | `pass_exceeds_batch_limit` | Fixed | [rewritten-batches](compaction/rewritten-batches.md) | `a_large_zstd_batch_keeps_its_distant_repetitions_compressed` | A partition whose batch would exceed 16 MiB stays uncompacted |
 | `open_transactions_refuse_forks` | Fixed | [forks-beside-wide-transactions](forks/forks-beside-wide-transactions.md) | `compact_cuts_of_wide_transactions_fit_a_descriptor` | Not measured |
@@ -743,49 +760,37 @@ The audit, also model-written, read the manual, the tests and the code.
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
 | `latest_group_rereads_recreated_topic` | Open: a regression since 0.4, whose fix skipped records and was undone. It is proven unfixable after a crash or a join; the proof for a leave is unchecked | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_of_a_group_without_commits_ends_when_its_member_crashes` |  |
-| `python_0_4_diff_fails` | Open | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | None |  |
-| `continuous_branch_skips_added_output` | Open | [branch-skips-input-of-added-topic](links/branch-skips-input-of-added-topic.md) | None |  |
-| `late_first_commit_skips_after_cutover` | Open | [failover-skips-copied-records](links/failover-skips-copied-records.md) | None |  |
-| `relinked_topics_block_forks` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
-| `source_fault_invents_transactions` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
-| `compacted_copy_refuses_forks` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
-| `cut_over_source_hides_transactions` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
-| `chained_links_split_transaction` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
-| `second_process_stops_samples` | Open | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
-| `retention_read_reports_unavailable` | Open | [status-hides-unreadable-records](object-store/status-hides-unreadable-records.md) | None |  |
-| A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | [`producer_ids.rs`](../../crates/core/src/shard/producer_ids.rs) |  |
+| `late_first_commit_skips_after_cutover` | Open: its proof is unchecked | [late-first-commit-skips-after-cutover](links/late-first-commit-skips-after-cutover.md) | `test_consumer_whose_first_commit_follows_the_cutover_skips_no_record` |  |
+| A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `burst_of_producers_waits_for_no_later_second` |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
-| `repeated_promotion_leaves_split_transaction` | Open | [completion-exceeds-record-limits](promotion/completion-exceeds-record-limits.md) | None |  |
-| `pass_invents_promotion_conflict` | Open | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | None |  |
-| In a general overload, healthy nodes count as slow, and their leaders step down | Open | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | None |  |
-| `slow_follower_and_burst` | Open | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | None |  |
-| One slow rack throttles the healthy racks | Open | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | None |  |
+| In a general overload, healthy nodes count as slow, and their leaders step down | Open | [overload-demotes-healthy-nodes](replication/overload-demotes-healthy-nodes.md) | None |  |
 | `pins_block_production_beside_free_nodes` | Open | [pins-block-production](resources/pins-block-production.md) | None |  |
-| `slow_link_never_gets_records` | Open | [unread-responses-memory](resources/unread-responses-memory.md) | None |  |
-| `slow_readers_exceed_memory` | Open | [unread-responses-memory](resources/unread-responses-memory.md) | None |  |
-| `commit_relabels_truncated_offset` | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | None |  |
-| `consumer_without_record_skips` | Open | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | None |  |
-| `old_node_acknowledges_forwarded_append` | Open | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | None |  |
-| `lost_transaction_start_commits` | Open | [open-transaction-commits-after-recovery](restores/open-transaction-commits-after-recovery.md) | None |  |
-| kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Open: the only known fix ends the producer at each abort | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` |  |
+| After a restore, Java repeats records of a group that sarama has committed | Open: a regression of the fix for truncated offsets | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` |  |
+| `consumer_without_record_skips` | Open | [consumer-without-record-skips](restores/consumer-without-record-skips.md) | `test_consumer_that_has_no_record_of_a_partition_skips_none_after_a_restore` |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
 | A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`, `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` | 16 bytes for each descriptor |
 | A stalled listener refused a connection that followed a name's reuse | Partly fixed: not after a stall of 1 s | [stalled-listener-refuses-new-connection](late-requests/stalled-listener-refuses-new-connection.md) | `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause` | One system call for each connection after a stall |
+| `chained_links_split_transaction` | Partly fixed: by reasoning, not for topics that arrive from different clusters | [chained-links-split-transaction](links/chained-links-split-transaction.md) | `test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction` | Such a branch is refused; one more entry in each shard every 2 s |
+| `continuous_branch_skips_added_output` | Partly fixed: by reasoning, not at a past point of a parent with own records | [continuous-branch-skips-added-output](links/continuous-branch-skips-added-output.md) | `test_branch_skips_no_input_whose_output_an_added_topic_lacks` | None |
 | `cutover_hides_records_of_old_retention` | Partly fixed: the copy still deletes, and the cut-over misses that with `retention.bytes` or old timestamps | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention` | Such a cut-over needs `--accept-deleted-records` |
-| `link_needs_source_controller` | Partly fixed: a regression since 0.4; not for holes of compaction, a 0.4 source, or a process that has never read the configs | [link-needs-source-controller](links/link-needs-source-controller.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | None |
+| `link_needs_source_controller` | Partly fixed: a regression since 0.4; not for holes of compaction, or a 0.4 source | [link-needs-source-controller](links/link-needs-source-controller.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | None |
 | `linked_fork_lacks_keys_after_policy_change` | Partly fixed: not through a cluster of release 0.4, or for holes copied before protocol version 7 | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused` | A description of the topic for each fetch with holes |
 | `narrow_fork_refused_after_trim` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_invents_conflict_with_history` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
+| `pass_invents_promotion_conflict` | Partly fixed: a regression since 0.4; no record is dropped, but the fork is refused | [pass-invents-conflict](promotion/pass-invents-conflict.md) | `test_pass_makes_no_certain_conflict_of_a_record_within_another_transaction`, `test_record_within_another_transaction_refuses_no_promotion_after_a_pass` | A real conflict with such a record cannot be skipped |
+| `repeated_promotion_leaves_split_transaction` | Partly fixed: by reasoning, a delayed request can finish a later promotion whose hand-written limits add up to its count | [repeated-promotion-leaves-split-transaction](promotion/repeated-promotion-leaves-split-transaction.md) | `request_with_a_count_finishes_a_transaction_and_takes_no_later_record` | None |
 | Queries refused `AS MATERIALIZED`, and the name of a subquery's expression | Partly fixed: not for a name that the subquery also has in quotes | [query-refuses-valid-sqlite](reads/query-refuses-valid-sqlite.md) | [`queries.sql`](../../crates/query/tests/queries.sql), `subquery_can_use_the_name_of_its_own_unaliased_column` | A subquery's columns can be parsed twice |
 | A replay node reported erased cache entries as corrupt | Partly fixed: by reading, not after a crash inside an erasure, or for a read that overlaps one | [erased-entries-look-corrupt](replay-nodes/erased-entries-look-corrupt.md) | `erased_entries_are_not_recovered_after_a_restart` | One write of each affected table |
 | After a second slow link, a handover takes 19 s | Partly fixed: not if the same node was demoted in the last 30 s | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `only_slow_link_displaces_a_recovered_node_at_once_unless_it_has_just_had_its_turn` | Not measured |
 | `aiokafka_assignment_never_commits_after_reset` | Partly fixed: a regression since 0.4; not in a group that may have had members, which is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_aiokafka_with_its_own_assignment_replaces_a_reset_on_a_new_connection`, `aiokafka_with_its_own_assignment_replaces_a_reset_after_the_members_have_exited` | 8 KiB in each shard |
 | `former_member_undoes_reset_after_restart` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | A confirmed read for such a commit, and 13 bytes for a mark |
-| A consumer with its own assignment skips records after a restore | Partly fixed: not for clients without leader epochs, forks, a second restore of one backup, or a topic that the backup lacks | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery` | After a restore or a recovery, one small entry for each election |
+| `commit_relabels_truncated_offset` | Partly fixed: only for Java; the script still fails | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing` | Java can repeat records after sarama's commits |
+| A consumer with its own assignment skips records after a restore | Partly fixed: proven unfixable for clients without leader epochs; open for forks, a second restore of one backup, and a topic that the backup lacks | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery` | After a restore or a recovery, one small entry for each election |
 | `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit |
+| kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Partly fixed: not after an ignored failure of `send`, or a timeout; the only known fix ends the producer at each abort | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` | A harmless retry fails its transaction |
 | kafkajs committed without records of an unkeyed send after a lost request | Partly fixed: by reasoning, not after a request's timeout | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_of_a_send_without_keys_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
 | `kafkajs_keyed_retry_after_added_partitions` | Partly fixed: by reasoning, not after a request's timeout | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_after_added_partitions_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
 | `kafkajs_metadata_from_connect_hides_batch` | Partly fixed: by reasoning, not if the former leader leaves no trace of the retry | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_metadata_from_the_connection_hides_no_batch_of_a_lost_node`, `test_metadata_from_before_the_first_transaction_hides_no_batch` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
@@ -823,8 +828,10 @@ The audit, also model-written, read the manual, the tests and the code.
 | `failover_uses_offset_of_dropped_group` | Fixed | [absent-offsets](links/absent-offsets.md) | `test_failover_uses_no_offset_from_before_a_group_restarted`, `test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped` | A failover needs `--keep-offsets` for such a group |
 | `added_topic_lacks_output_of_copied_offset` | Fixed | [added-topic-lacks-output](links/added-topic-lacks-output.md) | `test_failover_refuses_offsets_whose_outputs_an_added_topic_can_lack` | Such a failover needs `--keep-offsets` |
 | `branch_skips_input_of_added_topic` | Fixed | [branch-skips-input-of-added-topic](links/branch-skips-input-of-added-topic.md) | `test_branch_skips_no_input_whose_output_an_added_topic_lacks` | Such a branch is refused |
+| `compacted_copy_refuses_forks` | Fixed | [compacted-copy-refuses-forks](links/compacted-copy-refuses-forks.md) | `test_holes_of_aborts_refuse_no_fork_of_a_compacted_copy` | None |
 | `compacted_link_misses_truncation` | Fixed | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted` | A recovery that has lost nothing, or a split of a 0.4 source, can stop a partition |
 | `link_misses_recovery_at_source_start` | Fixed | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `reports_the_absence_of_the_last_record_if_the_source_starts_at_the_end_of_the_copy` | A recovery that has lost nothing can stop a partition |
+| `cut_over_source_hides_transactions` | Fixed | [cut-over-source-hides-transactions](links/cut-over-source-hides-transactions.md) | `test_copy_of_a_cut_over_copy_is_forked_only_with_whole_transactions` | A description of the source after more fetches |
 | `cutover_skips_input_of_reset_group` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | More cut-overs need `--keep-offsets` |
 | `cutover_accepts_trimmed_group_offset` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | An abandoned group needs `--keep-offsets` |
 | No status showed that a link copied no group offsets | Fixed | [failing-offset-rounds-only-logged](links/failing-offset-rounds-only-logged.md) | `test_status_shows_why_group_offsets_are_not_copied` | One entry for each round |
@@ -834,13 +841,17 @@ The audit, also model-written, read the manual, the tests and the code.
 | `failover_skips_topic_without_offset` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset` | Each round describes the source's active groups |
 | `failover_uses_trial_offset` | Fixed | [failover-uses-trial-offset](links/failover-uses-trial-offset.md) | `test_cutover_refuses_an_offset_that_only_the_target_has` | A group that runs on the copy needs `--keep-offsets` |
 | `large_group_offsets_never_copied` | Fixed | [large-offsets-never-copied](links/large-offsets-never-copied.md) | `large_offsets_are_sent_in_several_requests_of_whole_groups`, `test_group_above_64_mib_is_copied` | One group is limited to 256 MiB |
+| `relinked_topics_block_forks` | Fixed | [relinked-topics-block-forks](links/relinked-topics-block-forks.md) | `test_copies_in_the_source_refuse_no_fork_of_its_original` | None |
 | `link_follows_restored_source_silently` | Fixed | [restored-source-changes-cluster-id](links/restored-source-changes-cluster-id.md) | `test_link_stops_after_its_source_is_restored_or_replaced` | A drill has its original's Kafka cluster ID |
 | A resumed link accepted later losses | Fixed | [resume-accepts-later-losses](links/resume-accepts-later-losses.md) | `test_resume_accepts_no_later_loss` | A copy with holes can stop again while it catches up |
+| `second_process_stops_samples` | Fixed | [second-process-stops-samples](links/second-process-stops-samples.md) | `test_open_transaction_of_another_topic_refuses_no_fork_with_two_processes` | The first sample can take 2 s |
+| `source_fault_invents_transactions` | Fixed | [source-fault-invents-transactions](links/source-fault-invents-transactions.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | One more connection to the source |
 | `link_stalls_behind_unavailable_partition` | Fixed | [unavailable-shard-stalls-link](links/unavailable-shard-stalls-link.md) | `test_unavailable_shard_of_the_source_stops_only_its_own_partitions` | None |
 | `recovery_records_split_twice` | Fixed | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `recovery_from_a_map_with_an_announced_split_records_the_split_once` | One copy of the map for each recovery |
 | A replay node reported a repacked object as missing | Fixed | [repacked-object-reported-missing](object-store/repacked-object-reported-missing.md) | `a_replay_node_reads_a_chunk_that_was_repacked_after_it_was_listed` | None |
 | `restart_loop_stalls_store_move` | Fixed | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | `a_move_allows_each_restart_unless_a_node_is_down_or_has_an_outdated_copy` | `--check` passes during a move |
 | After an old move, `cluster status --check` ignored the store's other problems | Fixed | [restart-loop-stalls-store-move](object-store/restart-loop-stalls-store-move.md) | `a_node_with_the_url_of_a_finished_move_hides_no_lag_of_the_others` | None |
+| `retention_read_reports_unavailable` | Fixed | [retention-read-reports-unavailable](object-store/retention-read-reports-unavailable.md) | `test_failed_read_of_retention_leaves_the_cluster_available` | The status omits a corrupt manifest that only retention reads |
 | A split's child replaced an intact object | Fixed | [split-replaces-intact-object](object-store/split-replaces-intact-object.md) | `child_misses_no_inherited_object_before_the_map_has_its_split` | An eviction can be one pass later |
 | `status_hides_unreadable_records` | Fixed | [status-hides-unreadable-records](object-store/status-hides-unreadable-records.md) | `test_status_names_the_cause_until_the_read_succeeds` | One lock for each read of the store |
 | `store_copy_reported_complete` | Fixed | [sweep-hides-lost-objects](object-store/sweep-hides-lost-objects.md) | `a_truncated_object_counts_as_missing` | After a move, the status is `degraded` during a leader's first sweep |
@@ -866,6 +877,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `promotion_overwrites_without_split_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `resumed_promotion_overwrites_nothing_for_the_transaction_of_an_earlier_one` | One more query of the catalog for each promotion |
 | `retried_promotion_splits_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
 | `resumed_promotion_stays_split_after_append` | Fixed | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | `repetition_finishes_a_transaction_although_the_fork_has_later_records` | One more query of the catalog for each promotion |
+| `python_0_4_diff_fails` | Fixed | [package-0-4-diff-fails](python/package-0-4-diff-fails.md) | `test_counts_of_offsets_have_their_name_and_that_of_release_0_4` | Each count is sent twice |
 | `python_branch_exit_abandons_fork_handle` | Fixed | [python-drop-selects-wrong-queues](python/python-drop-selects-wrong-queues.md) | `test_end_of_a_branch_leaves_no_record_in_the_queues_of_its_owner` | None |
 | A refused `drop()` of a topic failed its queued records | Fixed | [python-drop-selects-wrong-queues](python/python-drop-selects-wrong-queues.md) | `test_refused_drop_of_a_topic_keeps_its_queued_records` | None |
 | `python_exit_in_block_hides_lost_record` | Fixed | [python-exception-in-block-hides-failure](python/python-exception-in-block-hides-failure.md) | `test_exception_in_a_block_defers_only_the_failures_that_were_not_received` | The exit status is 120 |
@@ -889,6 +901,8 @@ The audit, also model-written, read the manual, the tests and the code.
 | `linked_search_misses_key` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_from_before_the_source_grew` | Such a search reads all partitions |
 | `search_ignores_partitioner_config` | Fixed | [search-trusts-partitioner](reads/search-trusts-partitioner.md) | `test_search_with_partitioner_finds_records_that_another_has_placed` | Such a search reads all partitions |
 | `replay_node_shows_reopened_split_empty` | Fixed | [reopened-split-looks-empty](replay-nodes/reopened-split-looks-empty.md) | `a_shard_that_awaits_its_import_refuses_a_sync` | Not measured |
+| `slow_follower_and_burst` | Fixed: the pacing was undone | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shard_with_one_slow_follower_recovers_from_a_burst` | A failover on saturated links again waits for a lagging follower |
+| One slow rack throttled the healthy racks | Fixed: the pacing was undone | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `one_slow_rack_delays_no_commit_of_the_other_racks` | A failover on saturated links again waits for a lagging follower |
 | `slow_follower_stops_commits` | Fixed | [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `one_slow_follower_delays_no_commit_after_the_round_trip_has_risen` | A failover waits for such a follower |
 | `slow_inbound_link_keeps_leadership` | Fixed | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `node_whose_inbound_link_is_too_slow_stops_leading` | Responses are sent twice while a window is full |
 | A flush counted twice, and production was refused | Fixed | [flush-counted-twice](resources/flush-counted-twice.md) | `stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows` | A sum for each segment |
@@ -898,13 +912,17 @@ The audit, also model-written, read the manual, the tests and the code.
 | `fork_ignores_empty_topic_retention` | Fixed | [pins-block-production](resources/pins-block-production.md) | `fork_leaves_space_for_the_retention_of_partitions_without_records` | An empty topic's `retention.bytes` takes the forks' headroom |
 | `split_stops_continuous_forks` | Fixed | [split-stops-continuous-forks](resources/split-stops-continuous-forks.md) | `copies_of_a_split_stop_no_continuous_fork` | New forks are still refused during the copies |
 | A compaction's pending base stopped continuous forks | Fixed | [split-stops-continuous-forks](resources/split-stops-continuous-forks.md) | `a_pending_base_stops_no_continuous_fork` | Not measured |
+| `slow_link_never_gets_records` | Fixed | [unread-responses-memory](resources/unread-responses-memory.md) | `test_slow_readers_get_their_responses_within_the_memory_bound` | Fetch responses shrink while slow consumers hold unsent ones |
+| `slow_readers_exceed_memory` | Fixed | [unread-responses-memory](resources/unread-responses-memory.md) | `test_slow_readers_get_their_responses_within_the_memory_bound` | Fetch responses shrink while slow consumers hold unsent ones |
 | `wide_pollers_slow_consumers` | Fixed | [wide-pollers-slow-consumers](resources/wide-pollers-slow-consumers.md) | `test_consumer_with_records_takes_no_turns_with_idle_fetches` | Sessions can take 30% of the memory limit instead of 25% |
 | `former_member_after_faults --upgrade` | Fixed | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `member_that_left_before_an_upgrade_does_not_undo_a_reset` | In an upgraded cluster, every group counts as one that has had members |
 | `former_member_cannot_commit` | Fixed | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `member_that_has_left_commits_after_a_change_of_other_offsets` | None |
 | `drill_of_older_backup_exits` | Fixed | [drill-takes-sibling-for-successor](restores/drill-takes-sibling-for-successor.md) | `test_drill_of_a_backup_from_before_a_restore_runs_beside_its_original` | A node with only outdated addresses can miss a later restore |
 | `frozen_parent_blocks_recovery`, `status_hides_frozen_parent` | Fixed | [frozen-parent-blocks-recovery](restores/frozen-parent-blocks-recovery.md) | `status_and_recovery_handle_a_frozen_parent_whose_child_has_lost_its_majority` | One request in the status for each such split |
+| `lost_transaction_start_commits` | Fixed | [lost-transaction-start-commits](restores/lost-transaction-start-commits.md) | `test_transaction_whose_start_is_lost_cannot_commit`, `only_a_forced_recovery_prevents_later_commits_of_an_epoch` | Each running producer of a recovered coordinator fails its first transaction |
 | `drill_on_bucket_copy_stops_original_node` | Fixed | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `test_move_to_the_prefix_of_a_drill_stops_no_node` | None |
 | `cancelled_move_hides_successor` | Fixed | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `a_cancelled_move_does_not_hide_a_successor` | None |
+| `old_node_acknowledges_forwarded_append` | Fixed | [old-node-acknowledges-forwarded-append](restores/old-node-acknowledges-forwarded-append.md) | `resumed_leader_acknowledges_no_write_before_it_has_tried_to_read_the_owner` | While the store hangs, more writes wait 2 s after a start or a pause |
 | `open_transaction_commits_after_recovery` | Fixed | [open-transaction-commits-after-recovery](restores/open-transaction-commits-after-recovery.md) | `test_transaction_with_a_recovered_participant_can_only_be_aborted`, `open_transaction_that_a_split_has_moved_cannot_commit_after_a_forced_recovery`, `open_transaction_of_a_forced_recovery_cannot_commit_after_a_split` | A recovery needs a leader in each intact shard |
 | `recovery_freezes_split_parent` | Fixed | [recovery-freezes-split-parent](restores/recovery-freezes-split-parent.md) | `one_recovery_finishes_a_split_whose_child_has_no_surviving_replica_yet` | Not measured |
 | `restore_counts_recovering_node` | Fixed | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | `replica_that_is_catching_up_does_not_count_towards_a_majority`, `test_plan_without_a_node_reads_the_archives_of_release_0_4` | Such a backup needs `--accept-data-loss`, and release 0.4 cannot read its manifest. `--without-nodes` reads the archives of release 0.4 |
@@ -933,7 +951,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | --- | --- | --- | --- |
 | `consume --from end` started inside an open transaction | Fixed | [end-splits-transaction](interfaces/end-splits-transaction.md) | `test_consume_prints_the_whole_transaction` | None |
 | The console showed 12 wrong or stale states | Fixed | [console-misreports](interfaces/console-misreports.md) | [`test_console.py`](../../tests/http_api/test_console.py), `test_tails_count_before_they_are_sealed` | Each measurement of the disk visits the written logs |
-| Diffs and descriptions of forks count offsets as records | Fixed: the fields were renamed | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | `test_counts_of_offsets_are_not_named_as_records` | Programs must read the new fields |
+| Diffs and descriptions of forks count offsets as records | Fixed: the fields have new names, and the old ones are deprecated | [descriptions-count-offsets](interfaces/descriptions-count-offsets.md) | `test_counts_of_offsets_have_their_name_and_that_of_release_0_4` | The texts of `fork diff` and `fork describe` change |
 | A flood of large batches passed the memory limit | Fixed | [unflushed-large-entries](resources/unflushed-large-entries.md) | `test_flood_of_large_batches` | A large append waits for a flush earlier |
 | A producer that sends nothing stays on a paused replay node | Open: its attempted fix failed | [full-producer-stays-on-paused-node](replay-nodes/full-producer-stays-on-paused-node.md) | `test_waiting_producer_leaves_a_paused_replay_node` |  |
 | A test's seventh node used another worker's ports | Fixed | [seven-nodes-share-ports](testing/seven-nodes-share-ports.md) | `test_paused_link_stops_after_a_forced_recovery_of_its_source` | None |
@@ -959,7 +977,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | A node votes on a rolled-back block snapshot | Proven unfixable | [disk-rollback](restores/disk-rollback.md) | [`disk_rollback_loses_records`](../../tests/known_bugs/disk_rollback_loses_records.py) |  |
 | A snapshot from before the cluster grew leads alone | Proven unfixable | [restored-first-node-leads-alone](restores/restored-first-node-leads-alone.md) | [`restored_first_node_leads_alone`](../../tests/known_bugs/restored_first_node_leads_alone.py) |  |
 | Snapshots of all nodes repeat IDs, and suspend the original's uploads | Proven unfixable | [restore-reuses-log-ids](restores/restore-reuses-log-ids.md) | [`volume_restore_reuses_ids`](../../tests/known_bugs/volume_restore_reuses_ids.py), [`snapshot_suspends_original`](../../tests/known_bugs/snapshot_suspends_original.py) |  |
-| Old nodes acknowledge records after a restore | Partly fixed: proven unfixable for a node that cannot read the store; the proof for a slow store is unchecked | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`, `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing` | `claim-objects` takes 10 s, and in a drill stops the original. While the store hangs, appends wait 2 s after a start or a pause |
+| Old nodes acknowledge records after a restore | Partly fixed: for all but a node that cannot read the store in time, for which it is proven unfixable | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`, `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing` | `claim-objects` takes 10 s, and in a drill stops the original. While the store hangs, appends wait 2 s after a start or a pause |
 | aiokafka commits its old position after a restore or an eviction | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | An evicted member gets its uncommitted records again |
 | A repeated `cluster init` forms a second cluster | Proven unfixable | [second-cluster-after-erasure](membership/second-cluster-after-erasure.md) | [`init_forms_second_cluster`](../../tests/known_bugs/init_forms_second_cluster.py) |  |
 | Another cluster on a node's address serves its clients | Partly fixed: only for clients that send ApiVersions 5 | [reused-kafka-address](membership/reused-kafka-address.md) | `test_node_refuses_a_client_of_another_default_cluster`, [`reused_kafka_address`](../../tests/known_bugs/reused_kafka_address.py) | A new cluster has its own Kafka cluster ID |
@@ -984,7 +1002,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Under a reused name, another log's position is refused | Proven unfixable | [new-name-counts-as-reused](reused-names/new-name-counts-as-reused.md) | `test_position_with_an_earlier_epoch_is_refused_only_under_a_reused_name` |  |
 | A fork of a linked topic has a part of a transaction | Partly fixed: not through a cluster of release 0.4, or for records copied before protocol version 7 | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s. Two ListOffsets and one entry in each shard, up to every 50 ms |
 | A link from Kafka before 3.1 appends the records of a recreated topic | Fixed | [source-without-topic-ids](links/source-without-topic-ids.md) | `test_source_that_cannot_fetch_by_topic_id_is_refused` | Such a source is refused |
-| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a complete transaction; the proof for pending markers is unchecked; three cases of splits remain by reading | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`, `forced_recovery_keeps_all_or_none_of_a_decided_transaction` | A second copy; open transactions must abort |
+| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a complete transaction; the proof for pending markers has no verdict; three cases of splits remain by reading | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`, `forced_recovery_keeps_all_or_none_of_a_decided_transaction` | A second copy; open transactions must abort |
 | kafka-python reports a stopped fork early | Proven unfixable | [stopped-fork-ends](forks/stopped-fork-ends.md) | [`stopped_fork_interrupts_kafka_python`](../../tests/known_bugs/stopped_fork_interrupts_kafka_python.py) |  |
 | An erased node that restarts again confirms an old map | Fixed | [restarted-empty-node-confirms-old-map](reads/restarted-empty-node-confirms-old-map.md) | `test_restart_does_not_confirm_an_old_map` | None |
 
@@ -1003,11 +1021,11 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| After a zone's loss on saturated links, shards took no append for 88 s | Partly fixed: not if one batch takes seconds, or a follower gets under a quarter of its shard's rate | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, `failover_waits_for_no_large_batch_on_a_slow_link` | About 27 probes a second to each peer, and up to 16% of the throughput in an overload |
-| Wide fetches and other work without a budget exceed the memory limit | Partly fixed: for wide fetches, wide offset requests and unread responses | [wide-fetches-exceed-memory](resources/wide-fetches-exceed-memory.md), [offset-requests-memory](resources/offset-requests-memory.md), [unread-responses-memory](resources/unread-responses-memory.md), [memory-without-budget](resources/memory-without-budget.md) | [`test_wide_fetches.py`](../../tests/isolation/test_wide_fetches.py), `test_wide_offset_fetches_stay_within_the_memory_limit`, `test_unread_responses_of_recent_records_have_a_bound`, [`production_connections_exceed_memory`](../../tests/known_bugs/production_connections_exceed_memory.py) | Above 131,072 fetched partitions for each 256 MiB, consumers take turns, as do wide offset requests. A consumer that does not read for 2 s can lose its connection |
+| After a zone's loss on saturated links, shards took no append for 88 s | Partly fixed: a failover still waits for a follower that has fallen behind; pacing its shard failed, and was undone | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, `failover_waits_for_no_large_batch_on_a_slow_link` | About 27 probes a second to each peer. Leaders do not return to their preferred nodes across full links |
+| Wide fetches and other work without a budget exceed the memory limit | Partly fixed: for wide fetches, wide offset requests and unread responses | [wide-fetches-exceed-memory](resources/wide-fetches-exceed-memory.md), [offset-requests-memory](resources/offset-requests-memory.md), [unread-responses-memory](resources/unread-responses-memory.md), [memory-without-budget](resources/memory-without-budget.md) | [`test_wide_fetches.py`](../../tests/isolation/test_wide_fetches.py), `test_wide_offset_fetches_stay_within_the_memory_limit`, `test_unread_responses_of_recent_records_have_a_bound`, [`production_connections_exceed_memory`](../../tests/known_bugs/production_connections_exceed_memory.py) | Above 131,072 fetched partitions for each 256 MiB, consumers take turns, as do wide offset requests. Fetch responses shrink while slow consumers hold unsent ones |
 | A power loss in a late WAL write makes intact disks suspect | Open | [late-write-distrusts-disk](replication/late-write-distrusts-disk.md) | [`change_times.rs`](../../crates/simulator/tests/scenarios/change_times.rs) |  |
 | A `chown` after a crash makes an intact disk suspect | Open | [chown-distrusts-disk](replication/chown-distrusts-disk.md) | [`chown_distrusts_disk`](../../tests/known_bugs/chown_distrusts_disk.py) |  |
-| Forks' pins fill the disk, and production is refused | Partly fixed: not for a lost node's replicas, or beside nodes with room; proven unfixable for rising ingest that no placement can hold | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
+| Forks' pins fill the disk, and production is refused | Partly fixed: not for rising ingest without an effective size limit, or a lost node's replicas; testers rejected both proofs | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
 | librdkafka's `abort_transaction` blocks until the transaction's timeout | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_delayed_requests.py`](../../tests/transactions/test_delayed_requests.py) |  |
 | Its `send_offsets_to_transaction` hangs | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |
 | That call fails with `_DESTROY_BROKER` | Open | [librdkafka-transaction-stalls](transactions/librdkafka-transaction-stalls.md) | [`test_coordinator_lookup.py`](../../tests/transactions/test_coordinator_lookup.py) |  |

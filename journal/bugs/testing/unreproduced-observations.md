@@ -15,3 +15,19 @@
 
 The audit made two more general points. The guarantees and the known issues omitted exceptions that other pages had; both now name them. And some outcomes
 still depend on a timer or on a guess at the client, such as the confirmation of a sequence gap and the wake-up of librdkafka.
+
+## Later leads
+
+Model-written testers and developers reported these after the fixes. None has a script that repeats it, or an attempted fix.
+
+| Lead | Evidence |
+| --- | --- |
+| kafka-python 3.0 stalled on 8 of 16 partitions for at least 90 s, after a node's removal and a hung disk | One recorded history, in which librdkafka had no gap above 12 s. 60 s of kills and pauses did not repeat it |
+| All snapshot copies paused for 33 s | The same history. Each shard had a replica on a slow FUSE disk, and the host was busy |
+| 2 of 33,709 calls of a librdkafka admin client to a live node failed with `_TRANSPORT` when another node stopped | One run on `e094e5c3`, and none of three on `5ae74498`. They probably crossed the close that [ends a connection with its controller](../producers/admin-client-waits-for-removed-controller.md) |
+| A fork by time of a copy that was seconds old was empty instead of refused | Seen once. By reading, the point is the copy's end while the copy has no later record |
+| A cut-over was refused with timestamps 30 s ahead and an unchanged `retention.ms` | Seen once, after [the check of deleted records](../links/cutover-hides-records-of-old-retention.md) was added |
+| `cluster-map-unconfirmed` remained in a healthy cluster | One run. Only a later map [removes it](../producers/rebuilt-replica-needs-controller.md) |
+| A recovery from a lagging replica of the controller stops uploads until `claim-objects` | Not examined |
+| `cluster status --check` fails throughout a store's move at protocol version 6, and after a restore during a move | Not examined |
+| A large listing of transactions holds its class's lock while it waits for memory | By reading |
