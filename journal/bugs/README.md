@@ -89,6 +89,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A group that commits nothing read a recreated topic again at each restart](groups/latest-group-rereads-recreated-topic.md)
 - [kafkajs read a partition of a recreated topic twice](groups/kafkajs-rereads-after-its-own-rejoin.md)
 - [A monitor made a group skip the records of a recreated topic](groups/monitor-ends-first-offset.md)
+- [A sole member's delayed commit undoes its later one (open)](groups/sole-member-undoes-later-commit.md)
 
 ## Interfaces
 
@@ -607,6 +608,9 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A second send of kafkajs hid an omitted batch](transactions/kafkajs-second-send-hides-omitted-batch.md)
 - [aiokafka committed without an expired batch if the cut-off leader kept its term](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md)
 - [A retry of kafkajs lost records of a committed transaction](transactions/kafkajs-retry-loses-records.md)
+- [A topic's recreation fails the next commit of kafkajs (open)](transactions/kafkajs-commit-refused-after-recreation.md)
+- [A connection that ends only for kafkajs hides its retry (open)](transactions/kafkajs-half-open-connection.md)
+- [kafkajs commits without the record of a lost second addition (open)](transactions/kafkajs-second-addition-lost.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -618,7 +622,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 36 | 7 | 2 | 1 |
-| [Later finds](#later-finds) | 191 | 151 | 28 | 12 | 0 |
+| [Later finds](#later-finds) | 196 | 150 | 29 | 17 | 0 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -760,15 +764,20 @@ The audit, also model-written, read the manual, the tests and the code.
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
 | `latest_group_rereads_recreated_topic` | Open: a regression since 0.4, whose fix skipped records and was undone. It is proven unfixable after a crash or a join; the proof for a leave is unchecked | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_of_a_group_without_commits_ends_when_its_member_crashes` |  |
+| A sole member's delayed commit undoes its later one | Open: a regression of the fix for its own rejoin | [sole-member-undoes-later-commit](groups/sole-member-undoes-later-commit.md) | None |  |
 | `late_first_commit_skips_after_cutover` | Open: its proof is unchecked | [late-first-commit-skips-after-cutover](links/late-first-commit-skips-after-cutover.md) | `test_consumer_whose_first_commit_follows_the_cutover_skips_no_record` |  |
 | A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `burst_of_producers_waits_for_no_later_second` |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
+| `stream_below_horizon_loses_key` | Open | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | None |  |
 | In a general overload, healthy nodes count as slow, and their leaders step down | Open | [overload-demotes-healthy-nodes](replication/overload-demotes-healthy-nodes.md) | None |  |
 | `pins_block_production_beside_free_nodes` | Open | [pins-block-production](resources/pins-block-production.md) | None |  |
 | After a restore, Java repeats records of a group that sarama has committed | Open: a regression of the fix for truncated offsets | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` |  |
 | `consumer_without_record_skips` | Open | [consumer-without-record-skips](restores/consumer-without-record-skips.md) | `test_consumer_that_has_no_record_of_a_partition_skips_none_after_a_restore` |  |
+| A topic's recreation fails the next commit of kafkajs | Open: a regression of the check of retries | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | None |  |
+| `kafkajs_half_open_connection` | Open | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | None |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
+| `kafkajs_second_addition_lost` | Open | [kafkajs-second-addition-lost](transactions/kafkajs-second-addition-lost.md) | None |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
 | A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`, `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` | 16 bytes for each descriptor |
@@ -782,6 +791,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `pass_invents_conflict_with_history` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_invents_promotion_conflict` | Partly fixed: a regression since 0.4; no record is dropped, but the fork is refused | [pass-invents-conflict](promotion/pass-invents-conflict.md) | `test_pass_makes_no_certain_conflict_of_a_record_within_another_transaction`, `test_record_within_another_transaction_refuses_no_promotion_after_a_pass` | A real conflict with such a record cannot be skipped |
 | `repeated_promotion_leaves_split_transaction` | Partly fixed: by reasoning, a delayed request can finish a later promotion whose hand-written limits add up to its count | [repeated-promotion-leaves-split-transaction](promotion/repeated-promotion-leaves-split-transaction.md) | `request_with_a_count_finishes_a_transaction_and_takes_no_later_record` | None |
+| `bounded_stream_misses_compacted_key` | Partly fixed: not if an earlier pass had passed `end_offset` | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | One more empty read |
 | Queries refused `AS MATERIALIZED`, and the name of a subquery's expression | Partly fixed: not for a name that the subquery also has in quotes | [query-refuses-valid-sqlite](reads/query-refuses-valid-sqlite.md) | [`queries.sql`](../../crates/query/tests/queries.sql), `subquery_can_use_the_name_of_its_own_unaliased_column` | A subquery's columns can be parsed twice |
 | A replay node reported erased cache entries as corrupt | Partly fixed: by reading, not after a crash inside an erasure, or for a read that overlaps one | [erased-entries-look-corrupt](replay-nodes/erased-entries-look-corrupt.md) | `erased_entries_are_not_recovered_after_a_restart` | One write of each affected table |
 | After a second slow link, a handover takes 19 s | Partly fixed: not if the same node was demoted in the last 30 s | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `only_slow_link_displaces_a_recovered_node_at_once_unless_it_has_just_had_its_turn` | Not measured |
@@ -791,11 +801,11 @@ The audit, also model-written, read the manual, the tests and the code.
 | A consumer with its own assignment skips records after a restore | Partly fixed: proven unfixable for clients without leader epochs; open for forks, a second restore of one backup, and a topic that the backup lacks | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery` | After a restore or a recovery, one small entry for each election |
 | `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit |
 | kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Partly fixed: not after an ignored failure of `send`, or a timeout; the only known fix ends the producer at each abort | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` | A harmless retry fails its transaction |
-| kafkajs committed without records of an unkeyed send after a lost request | Partly fixed: by reasoning, not after a request's timeout | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_of_a_send_without_keys_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
-| `kafkajs_keyed_retry_after_added_partitions` | Partly fixed: by reasoning, not after a request's timeout | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_after_added_partitions_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
+| kafkajs committed without records of an unkeyed send after a lost request | Partly fixed: not after a lost second addition or a half-open connection, nor by reasoning after a timeout | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_of_a_send_without_keys_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
+| `kafkajs_keyed_retry_after_added_partitions` | Partly fixed: by reasoning, not after a retry that leaves no trace | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_after_added_partitions_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
 | `kafkajs_metadata_from_connect_hides_batch` | Partly fixed: by reasoning, not if the former leader leaves no trace of the retry | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_metadata_from_the_connection_hides_no_batch_of_a_lost_node`, `test_metadata_from_before_the_first_transaction_hides_no_batch` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
 | `kafkajs_second_send_hides_omitted_batch` | Partly fixed: by reasoning, not if a leader's move precedes InitProducerId and leaves no trace | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_second_send_hides_no_omitted_batch` | A whole transaction is refused after its coordinator's move, or a retry at a new leader |
-| kafkajs committed without an addition that was lost with its coordinator | Partly fixed: a narrower race remains by reasoning | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_addition_that_is_lost_with_its_coordinator_hides_no_batch` | A move of the coordinator fails the transaction |
+| kafkajs committed without an addition that was lost with its coordinator | Partly fixed: not if one partition remains, nor by reasoning in a narrower race | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_addition_that_is_lost_with_its_coordinator_hides_no_batch` | A move of the coordinator fails the transaction |
 | An election failed a whole kafkajs transaction | Partly fixed: not if the client reads Metadata in it, or its coordinator moves; the proof for a crashed leader is unchecked | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_handover_after_the_last_send_fails_no_commit`, `test_retry_at_a_new_leader_fails_no_commit` | After a move, each commit of several partitions calls all nodes |
 | `split_batch_fails_commit_with_api_version` | Partly fixed: with its own `client_id`, not for a fork or a batch above 16 MiB | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch`, `test_other_records_do_not_replace_an_oversized_batch` | None |
 | `pinned_api_version_fails_after_abort` | Partly fixed: a regression since 0.4; only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch`, `test_unrecognized_kafka_python_reconnects_after_an_abort` | None |
@@ -889,7 +899,6 @@ The audit, also model-written, read the manual, the tests and the code.
 | `pool_terminate_hangs_after_append` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_terminates_a_worker_that_holds_the_interpreter_lock` | None |
 | `pool_worker_dies_with_its_forked_child` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | None: the handler is gone | None |
 | `daemonic_callback_append_recurses` | Fixed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_the_records_of_callbacks` | None |
-| `bounded_stream_misses_compacted_key` | Fixed | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | One more empty read |
 | `content_diff_ignores_cut_transaction` | Fixed | [content-diff-ignores-cut-transaction](reads/content-diff-ignores-cut-transaction.md) | `test_compares_a_transaction_that_the_fork_point_cuts`, `test_compares_the_records_of_a_cut_transaction_below_a_history_limit` | The diff reads the transaction's offsets. It is refused if they are deleted, and for some forks of release 0.4 |
 | `diff_after_promotion_invents_records` | Fixed | [diff-after-promotion-invents-records](reads/diff-after-promotion-invents-records.md) | `test_continuous_fork_equals_its_busy_parent_after_a_promotion` | 8 bytes in each prefix |
 | `query_join_of_subqueries_times_out` | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `joins_on_moved_expressions_have_an_index` | A join can copy its rows |

@@ -8,9 +8,12 @@
 
 **Fix.** Each stream with an end checks it, unless the horizon was above that end at the first page. Such a request is for a range of the compacted log, which stays readable.
 
-**Why that answer is right.** Each record that it omits had been replaced by a later one and removed when its page was read, so a page or a fetch at that time omits it too, and no read can return it again.
+**An argument for that answer, refuted below.** Each record that it omits had been replaced by a later one and removed when its page was read, so a page or a fetch at that time omits it too, and no read can return it again.
 The fixed stream differed: a record that the range had when its first page was read was missing from a state that the stream promised. Nothing in a request tells a reader of old offsets from one that wants a state as of `end_offset`,
 and refusing both would make every range below the horizon unreadable as a stream, which release 0.4 documents. A fork gives such a state, or is refused.
+
+**Open.** A model-written tester's `stream_below_horizon_loses_key` ran a second pass during such a stream. It ended without an error with 40 of 41 keys, and so lacked a record that the range had at its first page.
+The node can tell, since the horizon moved during the stream. No fix was attempted, and the repository has no test of that case.
 
 **Test.** `test_stream_fails_if_compaction_passes_its_requested_end`.
 

@@ -31,3 +31,6 @@ Model-written testers and developers reported these after the fixes. None has a 
 | A recovery from a lagging replica of the controller stops uploads until `claim-objects` | Not examined |
 | `cluster status --check` fails throughout a store's move at protocol version 6, and after a restore during a move | Not examined |
 | A large listing of transactions holds its class's lock while it waits for memory | By reading |
+| A librdkafka member's commit failed with `COORDINATOR_LOAD_IN_PROGRESS` during a graceful rolling restart | Seen once, on an overloaded host |
+| A Java consumer of the consumer protocol read nothing from one partition of a recreated fork for 60 s | Seen once |
+| Two librdkafka admin clients that reset one partition's offset in turn got `COORDINATOR_LOAD_IN_PROGRESS` without a fault | 2 of 6 calls, also on `e094e5c3` |
