@@ -13,7 +13,7 @@ The fixed stream differed: a record that the range had when its first page was r
 and refusing both would make every range below the horizon unreadable as a stream, which release 0.4 documents. A fork gives such a state, or is refused.
 
 **Open.** A model-written tester's `stream_below_horizon_loses_key` ran a second pass during such a stream. It ended without an error with 40 of 41 keys, and so lacked a record that the range had at its first page.
-The node can tell, since the horizon moved during the stream. No fix was attempted, and the repository has no test of that case.
+The node can tell, since the horizon moved during the stream. No fix was attempted. The script is an expected failure.
 
 **Test.** `test_stream_fails_if_compaction_passes_its_requested_end`.
 

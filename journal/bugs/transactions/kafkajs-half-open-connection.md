@@ -7,4 +7,4 @@
 
 **Cause.** The retry avoids that leader, which so sees neither a failure nor a new connection (`cluster/src/producer_history.rs`).
 
-No fix was attempted, and the repository has no test.
+No fix was attempted. The script is an expected failure.
