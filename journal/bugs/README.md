@@ -358,6 +358,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A drop missed some queues, and emptied a topic's](python/python-drop-selects-wrong-queues.md)
 - [An exception in a `with` block hid a lost record](python/python-exception-in-block-hides-failure.md)
 - [`get_diff` of the Python package 0.4 failed on an upgraded node](python/package-0-4-diff-fails.md)
+- [Callbacks that flush recurse, and lose their records (open)](python/callback-flush-recurses.md)
 
 ## Reads
 
@@ -611,6 +612,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A topic's recreation fails the next commit of kafkajs (open)](transactions/kafkajs-commit-refused-after-recreation.md)
 - [A connection that ends only for kafkajs hides its retry (open)](transactions/kafkajs-half-open-connection.md)
 - [kafkajs commits without the record of a lost second addition (open)](transactions/kafkajs-second-addition-lost.md)
+- [A replay node's join fails kafkajs's commits on forks for 5 minutes (open)](transactions/kafkajs-commit-refused-after-replay-join.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -622,7 +624,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 36 | 7 | 2 | 1 |
-| [Later finds](#later-finds) | 196 | 150 | 29 | 17 | 0 |
+| [Later finds](#later-finds) | 198 | 150 | 29 | 19 | 0 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -769,15 +771,17 @@ The audit, also model-written, read the manual, the tests and the code.
 | A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `burst_of_producers_waits_for_no_later_second` |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
+| `callback_flush_recurses` | Open | [callback-flush-recurses](python/callback-flush-recurses.md) | None |  |
 | `stream_below_horizon_loses_key` | Open | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | [Expected failure](../../tests/known_bugs/stream_below_horizon_loses_key.py) |  |
 | In a general overload, healthy nodes count as slow, and their leaders step down | Open | [overload-demotes-healthy-nodes](replication/overload-demotes-healthy-nodes.md) | None |  |
 | `pins_block_production_beside_free_nodes` | Open | [pins-block-production](resources/pins-block-production.md) | None |  |
 | After a restore, Java repeats records of a group that sarama has committed | Open: a regression of the fix for truncated offsets | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` |  |
 | `consumer_without_record_skips` | Open | [consumer-without-record-skips](restores/consumer-without-record-skips.md) | `test_consumer_that_has_no_record_of_a_partition_skips_none_after_a_restore` |  |
-| A topic's recreation fails the next commit of kafkajs | Open: a regression of the check of retries | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | None |  |
+| A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4 | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | None |  |
+| A replay node's join fails kafkajs's commits on forks for 5 minutes | Open: a regression since 0.4 | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | None |  |
 | `kafkajs_half_open_connection` | Open | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
-| `kafkajs_second_addition_lost` | Open | [kafkajs-second-addition-lost](transactions/kafkajs-second-addition-lost.md) | [Expected failure](../../tests/known_bugs/kafkajs_second_addition_lost.py) |  |
+| `kafkajs_second_addition_lost` | Open: a regression since 0.4 | [kafkajs-second-addition-lost](transactions/kafkajs-second-addition-lost.md) | [Expected failure](../../tests/known_bugs/kafkajs_second_addition_lost.py) |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
 | A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`, `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` | 16 bytes for each descriptor |
