@@ -116,6 +116,31 @@ def test_incremental_fetch_waits_on_session_partitions(raw: RawClient, topic: st
     assert connection.receive_response().error_code == ErrorCode.FETCH_SESSION_ID_NOT_FOUND
 
 
+@pytest.mark.parametrize(("first_version", "second_version"), [(12, 13), (13, 12)])
+def test_switch_between_topic_names_and_ids_requires_a_full_fetch(
+    raw: RawClient, topic: str, first_version: int, second_version: int
+) -> None:
+    expected = raw.append_values(topic, [b"value"])
+    topic_id = raw.describe_topic(topic).topic_id
+    connection = raw.connect_leader(topic)
+
+    def check_new_session(version: int) -> int:
+        """Returns the session ID, after a full and an incremental fetch with `version`."""
+        request = build_fetch(topic, 0, version=version, session_epoch=0)
+        request.topics[0].topic_id = topic_id
+        session_id = connection.call(request).session_id
+        request = build_fetch(topic, None, version=version, session_id=session_id, session_epoch=1)
+        [entry] = connection.call(request).responses
+        assert entry.topic_id == topic_id if version == 13 else entry.topic == topic
+        assert decode_records(entry.partitions[0].records) == expected
+        return session_id
+
+    fields = {"session_id": check_new_session(first_version), "session_epoch": 2}
+    response = connection.call(build_fetch(topic, None, version=second_version, **fields))
+    assert response.error_code == ErrorCode.FETCH_SESSION_TOPIC_ID_ERROR
+    check_new_session(second_version)
+
+
 def test_append_to_fork_ends_long_poll(
     confluent: ConfluentClient, raw: RawClient, topic: str, fork: str
 ) -> None:

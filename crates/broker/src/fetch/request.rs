@@ -100,7 +100,7 @@ impl Fetcher {
         loop {
             let request: FetchRequest =
                 decode_request(&mut body.clone(), version).map_err(create_protocol_error)?;
-            let is_full = match self.session.update(&request, create_id) {
+            let is_full = match self.session.update(&request, version, create_id) {
                 Ok(is_full) => is_full,
                 Err(error) => return Ok(Err(error)),
             };

@@ -13,7 +13,7 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::fetch_request::FetchPartition;
 use forklog_kafka::protocol::messages::{FetchRequest, TopicName};
 use forklog_kafka::records::StoredBatch;
-use forklog_kafka::wire::MAX_REQUEST_ELEMENTS;
+use forklog_kafka::wire::{FIRST_FETCH_TOPIC_ID_VERSION, MAX_REQUEST_ELEMENTS};
 use forklog_logs::{
     ChangeFlags, FollowerToken, Isolation, LogChange, ReadLease, Subscriber, Target,
 };
@@ -126,6 +126,8 @@ impl Slot {
 pub(super) struct FetchSession {
     pub id: i32,
     next_epoch: i32,
+    /// Of the last full request. A topic that was added by name has no ID for a response, and vice versa.
+    uses_topic_ids: bool,
     pub isolation: Isolation,
     pub sent_bytes: usize,
     pub response_count: u64,
@@ -159,6 +161,7 @@ impl Default for FetchSession {
         Self {
             id: 0,
             next_epoch: 1,
+            uses_topic_ids: false,
             isolation: Isolation::default(),
             sent_bytes: 0,
             response_count: 0,
@@ -186,9 +189,11 @@ impl FetchSession {
     pub fn update(
         &mut self,
         request: &FetchRequest,
+        version: i16,
         create_id: impl FnOnce() -> i32,
     ) -> Result<bool, ResponseError> {
         let is_full = matches!(request.session_epoch, INITIAL_EPOCH | FINAL_EPOCH);
+        let uses_topic_ids = version >= FIRST_FETCH_TOPIC_ID_VERSION;
         let isolation = Isolation::from_level(request.isolation_level);
         if isolation != self.isolation {
             *self = Self { isolation, ..Self::default() };
@@ -205,6 +210,7 @@ impl FetchSession {
                 .for_each(|slot| (slot.is_member, slot.reported_offsets) = (false, None));
             self.topics.iter_mut().for_each(|topic| topic.member_count = 0);
             self.dirty_slots.clear();
+            self.uses_topic_ids = uses_topic_ids;
             (self.id, self.next_epoch) =
                 (if request.session_epoch == INITIAL_EPOCH { create_id() } else { 0 }, 1);
         } else if self.id == 0
@@ -214,6 +220,8 @@ impl FetchSession {
             return Err(ResponseError::FetchSessionIdNotFound);
         } else if request.session_epoch != self.next_epoch {
             return Err(ResponseError::InvalidFetchSessionEpoch);
+        } else if uses_topic_ids != self.uses_topic_ids {
+            return Err(ResponseError::FetchSessionTopicIdError);
         } else {
             self.next_epoch = self.next_epoch.checked_add(1).unwrap_or(1);
         }

@@ -16,7 +16,7 @@ use crate::varint;
 
 const SUPPORTED_VERSIONS: RangeInclusive<i16> = 4..=16;
 const FIRST_FLEXIBLE_VERSION: i16 = 12;
-const FIRST_TOPIC_ID_VERSION: i16 = 13;
+pub const FIRST_FETCH_TOPIC_ID_VERSION: i16 = 13;
 /// An estimate that includes the header of a topic.
 const PARTITION_HEADER_SIZE: usize = 128;
 const CURRENT_LEADER_TAG: u8 = 1;
@@ -73,7 +73,7 @@ pub fn encode_fetch_response(
 
     let mut encoder = FetchEncoder { output, version };
     let topics = partitions.chunk_by(|left, right| match version {
-        FIRST_TOPIC_ID_VERSION.. => left.topic_id == right.topic_id,
+        FIRST_FETCH_TOPIC_ID_VERSION.. => left.topic_id == right.topic_id,
         _ => left.topic_name == right.topic_name,
     });
     encoder.put_length(topics.clone().count());
@@ -121,7 +121,7 @@ impl FetchEncoder<'_> {
 
     fn put_topic(&mut self, partitions: &[FetchedPartition]) {
         let FetchedPartition { topic_name, topic_id, .. } = &partitions[0];
-        if self.version >= FIRST_TOPIC_ID_VERSION {
+        if self.version >= FIRST_FETCH_TOPIC_ID_VERSION {
             self.output.put_slice(topic_id.as_bytes());
         } else if self.is_flexible() {
             put_compact_string(self.output, Some(topic_name));

@@ -10,7 +10,7 @@ pub use decode::{
     MAX_REQUEST_ELEMENTS, decode_and_count_elements, decode_request, decode_request_header,
 };
 pub use encode::encode_response;
-pub use fetch::{FetchedPartition, encode_fetch_response};
+pub use fetch::{FIRST_FETCH_TOPIC_ID_VERSION, FetchedPartition, encode_fetch_response};
 pub use frame::FrameReader;
 pub use output::OutputBuffer;
 
