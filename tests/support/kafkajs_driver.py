@@ -47,12 +47,5 @@ def format_send(topic: str, messages: list[dict[str, object]]) -> str:
     return f"transaction.send({json.dumps({'topic': topic, 'messages': messages})})"
 
 
-def format_batch(messages_by_topic: dict[str, list[dict[str, object]]]) -> str:
-    entries = [
-        {"topic": topic, "messages": messages} for topic, messages in messages_by_topic.items()
-    ]
-    return f"transaction.sendBatch({json.dumps({'topicMessages': entries})})"
-
-
 def read_values(cluster: Cluster, topic: str) -> list[str]:
     return [value.decode() for _, _, value, _ in read_contents(cluster, topic).values()]

@@ -352,6 +352,65 @@ class TestMovedLeader:
         assert values.count(b"second") in expected_counts, results
 
 
+class TestJoinedReplayNodes:
+    @pytest.fixture
+    def cluster(self, tmp_path: Path) -> Iterator[Cluster]:
+        with run_cluster(tmp_path, replay_node_count=3) as cluster:
+            yield cluster
+
+    def test_metadata_of_another_producer_fails_no_commit(
+        self, cluster: Cluster, name: str, run_steps: RunSteps
+    ) -> None:
+        cluster.create_topic("orders", 3)
+        api = HttpClient(cluster.get_node().http_address, {"X-Client-Id": "kafkajs"})
+        api.create_fork(name, "orders")
+        cluster.wait_until_healthy()
+        steps = ["begin()", format_keyed_send("order", range(3))]
+        steps += ["(globalThis.other = kafka.producer({ idempotent: true })).connect()"]
+        steps += ["other.send({ topic, messages: [{ value: 'plain' }] })", "transaction.commit()"]
+        assert run_steps(*steps) == ["ok"] * len(steps)
+
+
+def recreate_topic(cluster: Cluster, name: str, run_steps: RunSteps) -> None:
+    """The producer has written to each partition of the former topic."""
+    cluster.create_topic(name, 3)
+    cluster.wait_until_healthy()
+    run_steps("begin()", format_keyed_send("former", range(3)), "transaction.commit()")
+    cluster.run_command("topic", "delete", name)
+    cluster.create_topic(name, 3)
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_recreation_fails_no_commit_with_keys(
+    cluster: Cluster, name: str, run_steps: RunSteps
+) -> None:
+    recreate_topic(cluster, name, run_steps)
+    steps = ["begin()", format_keyed_send("order", range(3)), "transaction.commit()"]
+    assert run_steps(*steps) == ["ok"] * 3
+
+
+def test_retry_after_a_recreation_loses_no_record(
+    cluster: Cluster, name: str, run_steps: RunSteps
+) -> None:
+    """The recreated topic's retriable errors make kafkajs partition the other topic's record again."""
+    recreate_topic(cluster, name, run_steps)
+    other_topic = f"{name}-audit"
+    cluster.create_topic(other_topic, 3)
+    cluster.wait_until_healthy()
+    values = ["0", "1", "2", "3"]
+    entries = [
+        {"topic": name, "messages": [{"value": "order", "partition": 0}]},
+        {"topic": other_topic, "messages": [{"value": value} for value in values]},
+    ]
+    send = f"transaction.sendBatch({{ topicMessages: {json.dumps(entries)} }})"
+    results = run_steps("begin()", send, "transaction.commit()")
+    start_producer(cluster, name)
+    contents = read_contents(cluster, other_topic).values()
+    stored = sorted(value.decode() for _, _, value, _ in contents)
+    assert stored == (values if results[-1] == "ok" else []), results
+
+
 def format_keyed_send(value: str, partitions: Iterable[int]) -> str:
     messages = [{"key": "key", "value": value, "partition": index} for index in partitions]
     return f"transaction.send({{ topic, messages: {json.dumps(messages)} }})"
@@ -408,18 +467,8 @@ class TestHandover:
         contents = read_contents(cluster, name).items()
         return sorted(index for (index, _), fields in contents if value in fields)
 
-    @pytest.mark.parametrize(
-        "partitions",
-        [
-            [0],
-            pytest.param(
-                [0, 1],
-                marks=pytest.mark.xfail(
-                    strict=True, raises=AssertionError, reason="docs/known-issues.md"
-                ),
-            ),
-        ],
-    )
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+    @pytest.mark.parametrize("partitions", [[0], [0, 1]])
     def test_commit_succeeds_on_a_new_connection(
         self, cluster: Cluster, name: str, run_steps: RunSteps, partitions: list[int]
     ) -> None:
@@ -427,6 +476,85 @@ class TestHandover:
         assert run_steps("producer.disconnect()", "producer.connect()") == ["ok", "ok"]
         assert run_steps("transaction.commit()") == ["ok"]
         assert self.list_committed_partitions(cluster, name, b"first") == partitions
+
+    def test_commit_to_a_sole_partition_succeeds_on_a_new_connection(
+        self, cluster: Cluster, run_steps: RunSteps
+    ) -> None:
+        cluster.create_topic("orders", 1)
+        cluster.wait_until_healthy()
+        steps = ["begin()", "transaction.send({ topic: 'orders', messages: [{ value: 'order' }] })"]
+        steps += ["producer.disconnect()", "producer.connect()", "transaction.commit()"]
+        assert run_steps(*steps) == ["ok"] * len(steps)
+        assert read_committed(cluster, "orders") == [b"order"]
+
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+    def test_commit_to_a_sole_partition_succeeds_after_a_restart_of_its_coordinator(
+        self, cluster: Cluster, coordinator_id: int, run_steps: RunSteps
+    ) -> None:
+        cluster.create_topic("orders", 1)
+        cluster.wait_until_healthy()
+        run_steps(
+            "begin()", "transaction.send({ topic: 'orders', messages: [{ value: 'order' }] })"
+        )
+        cluster.stop_nodes([coordinator_id])
+        cluster.restart_nodes([coordinator_id])
+        cluster.wait_until_healthy()
+        assert run_steps("transaction.commit()") == ["ok"]
+
+    def test_expired_metadata_fails_no_commit(self, run_steps: RunSteps) -> None:
+        """The nodes get the requests of a retry after a half-open connection."""
+        advance_clock = "Promise.resolve(Date.now = ((now) => () => now() + 301000)(Date.now))"
+        steps = ["begin()", format_keyed_send("first", range(4)), "send('second')", advance_clock]
+        steps += ["send('second')", "transaction.commit()"]
+        assert run_steps(*steps) == ["ok"] * len(steps)
+
+    @pytest.mark.parametrize("has_two_topics", [False, True])
+    def test_lost_addition_hides_no_record_of_a_transaction_with_one_participant(
+        self,
+        cluster: Cluster,
+        raw: RawClient,
+        proxy: HookProxy,
+        name: str,
+        coordinator_id: int,
+        run_steps: RunSteps,
+        has_two_topics: bool,
+    ) -> None:
+        """The retry's round robin selects the node that has answered the send's other record."""
+        leader_ids = self.get_leader_ids(raw, name)
+        topic, partition = name, max(leader_ids, key=lambda key: leader_ids[key] != coordinator_id)
+        for index in range(4 * has_two_topics):
+            topic, partition = f"orders-{index}", 0
+            cluster.create_topic(topic, 1)
+            if raw.find_leader(topic) != coordinator_id:
+                break
+        cluster.wait_until_healthy()
+        leader_id = raw.find_leader(topic, partition)
+        retry_partition = next(key for key in leader_ids if leader_ids[key] == leader_id)
+        lost_field = name.encode() + struct.pack(">ii", 1, (retry_partition - 1) % 4)
+        lost_links: queue.SimpleQueue[Link] = queue.SimpleQueue()
+
+        def discard_addition(link: Link, request: bytes) -> bytes | None:
+            return lost_links.put(link) if request.endswith(lost_field) else request
+
+        is_skipped = f"(await send('skipped'))[0].partition != {(retry_partition - 2) % 4}"
+        steps = ["begin()", f"(async () => {{ while ({is_skipped}); }})()", "transaction.commit()"]
+        assert set(run_steps(*steps, "begin()")) == {"ok"}
+        entries = [
+            {"topic": topic, "messages": [{"value": "order", "partition": partition}]},
+            {"topic": name, "messages": [{"value": "audit"}]},
+        ]
+        send = f"transaction.sendBatch({{ topicMessages: {json.dumps(entries)} }})"
+        connection = raw.connect_leader(topic, partition)
+        end_offset = connection.list_offset(topic, -1, partition).offset
+        proxy.hooks = {ADD_PARTITIONS_TO_TXN: discard_addition}
+        run_steps(f"Promise.resolve(void (globalThis.pending = {send}))")
+        wait_until(
+            lambda: connection.list_offset(topic, -1, partition).offset > end_offset, "the batch"
+        )
+        lost_links.get(timeout=TIMEOUT_S).close()
+        results = run_steps("pending", "transaction.commit()")
+        expected_count = int(results[-1] == "ok")
+        assert self.list_committed_values(cluster, name).count("audit") == expected_count, results
 
     def test_metadata_for_a_second_topic_fails_no_commit(
         self, cluster: Cluster, run_steps: RunSteps

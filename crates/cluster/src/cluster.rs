@@ -57,6 +57,8 @@ pub struct Cluster {
     pub(crate) last_split_time: parking_lot::Mutex<Option<Instant>>,
     /// See [`Self::get_last_replay_move`].
     pub(crate) last_replay_move: parking_lot::Mutex<Option<Instant>>,
+    /// When this node last learned that a replay node has stopped serving.
+    pub(crate) last_replay_departure: parking_lot::Mutex<Option<Instant>>,
     /// Weak, because the services own the `Cluster`.
     local_node: OnceLock<Weak<dyn LocalNode>>,
 }
@@ -118,6 +120,7 @@ impl Cluster {
             gained_leaderships: Counter::default(),
             last_split_time: parking_lot::Mutex::default(),
             last_replay_move: parking_lot::Mutex::default(),
+            last_replay_departure: parking_lot::Mutex::default(),
             claiming_cluster_uid: AtomicU64::new(0),
             start_time: environment.get_time_since_boot(),
             local_node: OnceLock::new(),

@@ -51,6 +51,10 @@ fn update_map(
         if current.replay.iter_serving_ids().ne(map.replay.iter_serving_ids()) {
             *cluster.last_replay_move.lock() = Some(Instant::now());
         }
+        let is_serving = |node_id| map.replay.iter_serving_ids().any(|id| id == node_id);
+        if !current.replay.iter_serving_ids().all(is_serving) {
+            *cluster.last_replay_departure.lock() = Some(Instant::now());
+        }
         if current.shard_table != map.shard_table {
             *cluster.last_split_time.lock() = Some(Instant::now());
         }

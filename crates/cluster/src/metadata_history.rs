@@ -40,6 +40,11 @@ impl MetadataSlot {
     pub fn limit_topics(self, limit: usize) -> Self {
         Self { index: self.index + (limit.min(Self::MAX_TOPIC_LIMIT) * CLIENT_SLOT_COUNT) as u16 }
     }
+
+    /// The client's slot for the requests that name at least two topics.
+    pub fn require_several_topics(self) -> Self {
+        Self { index: self.index + ((Self::MAX_TOPIC_LIMIT + 1) * CLIENT_SLOT_COUNT) as u16 }
+    }
 }
 
 /// For each slot, the microseconds from the start of the process to the last response. An earlier
@@ -48,7 +53,7 @@ pub(crate) struct MetadataHistory(Box<[AtomicU64]>);
 
 impl MetadataHistory {
     pub fn new() -> Self {
-        let slot_count = (MetadataSlot::MAX_TOPIC_LIMIT + 1) * CLIENT_SLOT_COUNT;
+        let slot_count = (MetadataSlot::MAX_TOPIC_LIMIT + 2) * CLIENT_SLOT_COUNT;
         Self((0..slot_count).map(|_| AtomicU64::new(0)).collect())
     }
 
@@ -73,7 +78,12 @@ impl Cluster {
 
     /// When the latest of the nodes that `routes` lacks was lost.
     pub fn find_last_loss_time(&self, routes: &ClientRoutes) -> Option<Instant> {
+        let mut replay_nodes = routes.map.replay.iter_members();
         match routes.are_to_replay_nodes() {
+            true if replay_nodes.all(|(_, node)| node.is_serving()) => {
+                *self.last_replay_departure.lock()
+            }
+            // This node can have started after the loss.
             true => self.get_last_replay_move(),
             false => routes.view.absent_nodes.values().map(|node| node.detection_time).max(),
         }
@@ -92,7 +102,12 @@ impl Cluster {
         let may_have_minority = !routes.view.absent_nodes.is_empty()
             && (0..routes.map.topology.active_shard_count)
                 .any(|shard_id| routes.find_shard_leader(shard_id).1.is_none());
-        if self.find_last_loss_time(routes) >= Some(start) || may_have_minority {
+        // The first replay node to join replaces the storage nodes.
+        let change_time = match routes.are_to_replay_nodes() {
+            true => self.get_last_replay_move(),
+            false => self.find_last_loss_time(routes),
+        };
+        if change_time >= Some(start) || may_have_minority {
             return true;
         }
         let calls = routes.list_brokers().into_iter().map(|broker| async move {

@@ -40,5 +40,5 @@ A model-written tester then showed losses after [a lost second addition](kafkajs
 **Tests.** In `tests/transactions/test_kafkajs_transactions.py`: `test_lost_request_of_a_send_without_keys_loses_no_record`, `test_lost_request_after_added_partitions_loses_no_record` and
 the two `test_metadata_from_*`. `test_metadata_for_a_second_topic_fails_no_commit` and `test_new_producer_commits_to_two_topics_while_a_node_is_down` guard against needless refusals.
 
-**Cost.** Each commit of kafkajs with several partitions calls all nodes, and up to twice more after Metadata. A node keeps up to 32,768 producers, and 256 KiB for Metadata. Not measured.
+**Cost.** Each commit of kafkajs with several partitions calls all nodes, and up to twice more after Metadata. A node keeps up to 32,768 producers, and 320 KiB for Metadata. Not measured.
 A harmless retry now fails its transaction too. So does `disconnect` within one (`test_commit_succeeds_on_a_new_connection`), since the nodes cannot tell it from a lost request.

@@ -83,6 +83,9 @@ pub(crate) fn record_metadata(
         for limit in named_count.iter().flat_map(|&count| count.clamp(1, max_limit)..=max_limit) {
             cluster.record_metadata_response(slot.limit_topics(limit));
         }
+        if named_count > Some(1) {
+            cluster.record_metadata_response(slot.require_several_topics());
+        }
     } else if client.profile.may_be_aiokafka_producer(version) && lacks_leader() {
         cluster.record_metadata_response(get_metadata_slot(client));
     }
@@ -232,6 +235,21 @@ impl<'a> CommitCheck<'a> {
         join_all(Vec::from_iter(calls)).await.contains(&true)
     }
 
+    /// The slot of the Metadata request before a retry that has omitted a partition which is no
+    /// participant. That request names each topic of the send.
+    fn select_lost_addition_slot(&self, routes: &ClientRoutes) -> MetadataSlot {
+        let may_have_sibling = |participant: &Participant| match participant {
+            Participant::Log(log) => (routes.map.get_topic_by_id(log.root_id))
+                .is_none_or(|topic| topic.placement.partition_count > 1),
+            Participant::Group(_) => false,
+        };
+        let slot = get_metadata_slot(self.client);
+        match self.open.participants.iter().any(may_have_sibling) {
+            true => slot,
+            false => slot.require_several_topics(),
+        }
+    }
+
     /// For kafkajs. `initial_versions` are those of the leaders at its InitProducerId.
     async fn may_have_repeated_send(&self, initial_versions: &[u32]) -> Result<bool> {
         let cluster = &self.client.access.cluster;
@@ -242,7 +260,7 @@ impl<'a> CommitCheck<'a> {
         if log_count == 0 || (log_count == 1 && additions.is_some()) {
             return Ok(false);
         }
-        if cluster.config.is_replay_node() {
+        if cluster.config.is_replay_node() || log_count == 1 {
             cluster.read_map(Freshness::Leased).await?;
         }
         let routes = self.client.create_routes();
@@ -262,12 +280,16 @@ impl<'a> CommitCheck<'a> {
             {
                 return Ok(true);
             }
-            // Without a move, a storage node has taken the start time from its own clock.
-            let start_time = Instant::now().checked_sub(self.estimate_age());
-            return Ok(match start_time.filter(|_| !routes.are_to_replay_nodes()) {
-                Some(time) => has_several_logs && self.may_have_read_metadata(slot, time).await,
-                None => has_several_logs,
-            });
+            let start_time = match self.history.find_additions(self.open) {
+                Some(additions) => Some(additions.start_time),
+                None if routes.are_to_replay_nodes() => None,
+                // Without a move, a storage node has taken the start time from its own clock.
+                None => Instant::now().checked_sub(self.estimate_age()),
+            };
+            let Some(start_time) = start_time else { return Ok(true) };
+            let slot =
+                if has_several_logs { slot } else { self.select_lost_addition_slot(&routes) };
+            return Ok(self.may_have_read_metadata(slot, start_time).await);
         };
         Ok(self.may_have_read_metadata(slot, additions.start_time).await
             && (has_move
