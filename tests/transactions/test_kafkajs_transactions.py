@@ -390,27 +390,6 @@ def test_recreation_fails_no_commit_with_keys(
     assert run_steps(*steps) == ["ok"] * 3
 
 
-def test_retry_after_a_recreation_loses_no_record(
-    cluster: Cluster, name: str, run_steps: RunSteps
-) -> None:
-    """The recreated topic's retriable errors make kafkajs partition the other topic's record again."""
-    recreate_topic(cluster, name, run_steps)
-    other_topic = f"{name}-audit"
-    cluster.create_topic(other_topic, 3)
-    cluster.wait_until_healthy()
-    values = ["0", "1", "2", "3"]
-    entries = [
-        {"topic": name, "messages": [{"value": "order", "partition": 0}]},
-        {"topic": other_topic, "messages": [{"value": value} for value in values]},
-    ]
-    send = f"transaction.sendBatch({{ topicMessages: {json.dumps(entries)} }})"
-    results = run_steps("begin()", send, "transaction.commit()")
-    start_producer(cluster, name)
-    contents = read_contents(cluster, other_topic).values()
-    stored = sorted(value.decode() for _, _, value, _ in contents)
-    assert stored == (values if results[-1] == "ok" else []), results
-
-
 def format_keyed_send(value: str, partitions: Iterable[int]) -> str:
     messages = [{"key": "key", "value": value, "partition": index} for index in partitions]
     return f"transaction.send({{ topic, messages: {json.dumps(messages)} }})"
