@@ -7,4 +7,22 @@
 
 **Cause.** The retry avoids that leader, which so sees neither a failure nor a new connection (`cluster/src/producer_history.rs`).
 
-No fix was attempted. The script is an expected failure.
+**Why the requests cannot show it.** A producer has stored batches in P, Q and R, which have three leaders. The nodes then receive the same requests on the same connections in two histories:
+a batch with `b` for Q, Metadata for the same topics, a batch with `b` for R, and EndTxn. The connection to P's leader stays open and silent.
+
+1. One send had `a` for P and `b` for Q. P's request is lost with the client's side of its connection. The retry has `a` for Q, which is omitted, and `b` for R.
+2. Two sends had `b` each, and the client's Metadata expired between them. Nothing has failed.
+
+The first must be refused. The second is plain use: a busy producer's Metadata expires every 5 minutes, and kafkajs can neither repeat nor abort a refused commit.
+So refusing both would regularly end each producer whose transactions have several sends. Nobody but its author has checked this argument.
+
+These options were reasoned, and not built:
+
+| Option | Why it fails |
+| --- | --- |
+| Count only Metadata on a connection of the producer itself, for the same topics as before | Both histories have that. |
+| Count it only within 5 minutes of the previous one, or if the next batch follows a backoff later | `metadataMaxAge` and the backoff are settings that no request shows, and an application can pause between sends. |
+| Probe the producer's connections at the commit | Kafka has no request from a node to a client. A TCP keepalive would show a NAT's reset, but a proxy answers it. That part is left to try. |
+| Wait for a new connection to P's leader | kafkajs opens none until it has a request for that node. |
+
+**Tests.** The script is an expected failure. `test_expired_metadata_fails_no_commit` in `tests/transactions/test_kafkajs_transactions.py` has the second history.
