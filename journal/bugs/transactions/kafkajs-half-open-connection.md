@@ -7,6 +7,9 @@
 
 **Cause.** The retry avoids that leader, which so sees neither a failure nor a new connection (`cluster/src/producer_history.rs`).
 
+**Failed attempt.** A build refused each commit of several partitions after any Metadata request, without a trace of a failure. The script then committed nothing in 2 runs, against 2 to 4 wrong commits in 4 of 5 runs.
+But it refused two transactions without any fault: `test_expired_metadata_fails_no_commit` and `test_metadata_for_a_second_topic_fails_no_commit`.
+
 **Why the requests cannot show it.** A producer has stored batches in P, Q and R, which have three leaders. The nodes then receive the same requests on the same connections in two histories:
 a batch with `b` for Q, Metadata for the same topics, a batch with `b` for R, and EndTxn. The connection to P's leader stays open and silent.
 
