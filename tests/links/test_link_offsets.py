@@ -285,11 +285,14 @@ def test_consumer_whose_first_commit_follows_the_cutover_skips_no_record(link: L
 
 
 @pytest.mark.parametrize(
-    "configs",
+    ("configs", "raised_retention_ms"),
     [
-        {},
+        ({}, "-1"),
+        ({"retention.bytes": "1000000000"}, "-1"),
+        # The records' timestamps are older than that.
         pytest.param(
-            {"retention.bytes": "1000000000"},
+            {},
+            "7200000",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="docs/known-issues.md"
             ),
@@ -297,7 +300,7 @@ def test_consumer_whose_first_commit_follows_the_cutover_skips_no_record(link: L
     ],
 )
 def test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention(
-    link: Link, configs: dict[str, str]
+    link: Link, configs: dict[str, str], raised_retention_ms: str
 ) -> None:
     source, name = link.source, link.name
     create_topic(source, name, 1, configs | {"retention.ms": "3600000"})
@@ -310,11 +313,28 @@ def test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retent
     link.target.run_text_command("topic", "alter", name, "--config=retention.ms=100")
     wait_until(lambda: not read_contents(link.target, name), "the deletion", interval_s=0.2)
     admin = open_admin(source)
-    entry = ConfigEntry("retention.ms", "-1", incremental_operation=AlterConfigOpType.SET)
+    operation = AlterConfigOpType.SET
+    entry = ConfigEntry("retention.ms", raised_retention_ms, incremental_operation=operation)
     resource = ConfigResource("topic", name, incremental_configs=[entry])
     admin.incremental_alter_configs([resource])[resource].result()
     assert "has deleted the offsets 0 to 9" in link.get_error("cutover")
     link.run_command("cutover", "--accept-deleted-records")
+
+
+def test_cutover_accepts_a_later_start_of_a_copy_that_is_at_its_size_limit(link: Link) -> None:
+    source, name = link.source, link.name
+    create_topic(source, name, 1, {"retention.bytes": "1", "retention.ms": "-1"})
+    produce_records(source, name, 10, linger_ms=1000)
+    link.create()
+    link.start_process()
+    link.wait_for_equal_contents()
+    link.kill_processes()
+    # This stands for a copy that deletes in smaller units than its source's segments.
+    admin = open_admin(link.target)
+    for deletion in admin.delete_records([TopicPartition(name, 0, 5)]).values():
+        deletion.result()
+    assert read_contents(link.target, name) != read_contents(source, name)
+    link.run_command("cutover")
 
 
 def test_failover_keeps_the_offset_of_a_group_whose_grant_was_revoked(

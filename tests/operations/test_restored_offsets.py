@@ -10,9 +10,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from confluent_kafka import Consumer, Message, TopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Message, TopicPartition
+from confluent_kafka.admin import AdminClient
 
-from support.backups import run_checked_tool
+from support.backups import back_up_cluster, restore_cluster, run_checked_tool
 from support.cluster import Cluster, get_binary
 from support.java import build_java_command
 from support.raw import RawClient
@@ -67,7 +68,7 @@ def wait_for_values(lines: list[str], values: list[str]) -> None:
 
 @contextlib.contextmanager
 def run_backed_up_cluster(
-    tmp_path: Path, name: str = "orders", record_count: int = 2
+    tmp_path: Path, name: str = "orders", record_count: int = 2, group_offset: int | None = None
 ) -> Iterator[Cluster]:
     """Backs up `record_count` records in each partition of `name`, a topic or the fork `trial`."""
     with contextlib.closing(Cluster(tmp_path, {})) as cluster:
@@ -77,6 +78,8 @@ def run_backed_up_cluster(
         cluster.run_command("fork", "create", "trial", "--parent=orders")
         if record_count > 0:
             append_values(cluster, name, "kept", record_count)
+        if group_offset is not None:
+            commit_group_offset(cluster, group_offset)
         cluster.stop_nodes([1])
         directory = cluster.nodes[1].data_dir
         run_checked_tool("backup", "create", "--data-dir", directory, "--to", tmp_path / "backup")
@@ -163,10 +166,7 @@ def read_first_value(cluster: Cluster, client: str) -> str:
         return next(line for line in lines if line.startswith(("kept 0", "new 0")))
 
 
-@pytest.mark.parametrize(
-    "client",
-    ["java", *(pytest.param(name, marks=KNOWN_ISSUE) for name in ["kafka-python", "librdkafka"])],
-)
+@pytest.mark.parametrize("client", COMMANDS)
 def test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing(
     tmp_path: Path, client: str
 ) -> None:
@@ -180,17 +180,79 @@ def test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing(
         assert read_first_value(cluster, client) == "new 0 0"
 
 
-@KNOWN_ISSUE
-def test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record(tmp_path: Path) -> None:
+def fetch_group_offset(cluster: Cluster) -> TopicPartition:
+    with open_consumer(cluster) as consumer:
+        return consumer.committed([TopicPartition("orders", 0)], timeout=60)[0]
+
+
+def commit_group_offset(cluster: Cluster, offset: int, leader_epoch: int | None = None) -> None:
+    position = TopicPartition("orders", 0, offset, leader_epoch=leader_epoch or -1)
+    with open_consumer(cluster) as consumer:
+        consumer.commit(offsets=[position], asynchronous=False)
+
+
+@pytest.mark.parametrize("fetches_offset_again", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+def test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record(
+    tmp_path: Path, fetches_offset_again: bool
+) -> None:
     """sarama commits each position with the epoch that OffsetFetch has returned."""
     with run_backed_up_cluster(tmp_path) as cluster:
         with open_consumer(cluster) as consumer:
-            old_epoch = poll_message(consumer).leader_epoch()
-            restore_backup(cluster, tmp_path)
-            append_values(cluster, "orders", "new", 3)
-            position = TopicPartition("orders", 0, 4, leader_epoch=old_epoch)
-            consumer.commit(offsets=[position], asynchronous=False)
+            epoch = poll_message(consumer).leader_epoch()
+        restore_backup(cluster, tmp_path)
+        append_values(cluster, "orders", "new", 3)
+        if fetches_offset_again:
+            commit_group_offset(cluster, 1, epoch)
+            restored = fetch_group_offset(cluster)
+            assert restored.offset == 1
+            epoch = restored.leader_epoch
+        commit_group_offset(cluster, 4, epoch)
         assert read_first_value(cluster, "java") == "new 0 2"
+
+
+def test_offset_without_an_epoch_is_lowered_only_if_it_precedes_the_restore(tmp_path: Path) -> None:
+    """A rolling backup can have an offset that is later than its partition's end."""
+    with run_backed_up_cluster(tmp_path, group_offset=4) as cluster:
+        assert fetch_group_offset(cluster).offset == 4
+        restore_backup(cluster, tmp_path)
+        append_values(cluster, "orders", "new", 3)
+        assert fetch_group_offset(cluster).offset == 2
+        admin = AdminClient({"bootstrap.servers": cluster.bootstrap_servers})
+        listing = admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions("orders")])
+        assert [entry.offset for entry in listing["orders"].result().topic_partitions] == [2]
+        commit_group_offset(cluster, 4)
+        assert fetch_group_offset(cluster).offset == 4
+
+
+def test_lowered_offset_is_not_below_the_start_of_its_partition(tmp_path: Path) -> None:
+    """An offset that is out of range would make a consumer with `latest` skip records."""
+    with run_backed_up_cluster(tmp_path, group_offset=4) as cluster:
+        restore_backup(cluster, tmp_path)
+        append_values(cluster, "orders", "new", 3)
+        admin = AdminClient({"bootstrap.servers": cluster.bootstrap_servers})
+        for deletion in admin.delete_records([TopicPartition("orders", 0, 3)]).values():
+            deletion.result()
+        assert fetch_group_offset(cluster).offset == 3
+
+
+@pytest.mark.parametrize("client", ["librdkafka", "java", "kafka-python"])
+def test_assigned_consumer_skips_no_record_of_a_topic_that_the_backup_lacks(
+    tmp_path: Path, client: str
+) -> None:
+    with run_backed_up_cluster(tmp_path) as cluster:
+        cluster.create_topic("refunds", len(PARTITIONS))
+        append_values(cluster, "refunds", "lost", 2)
+        command = [*COMMANDS[client], cluster.bootstrap_servers, "refunds", "assign", "earliest"]
+        with run_consumer(command) as (process, lines):
+            wait_for_values(lines, list_values("lost", 2))
+            process.send_signal(signal.SIGSTOP)
+            restore_backup(cluster, tmp_path)
+            cluster.create_topic("refunds", len(PARTITIONS))
+            append_values(cluster, "refunds", "new", 3)
+            process.send_signal(signal.SIGCONT)
+            wait_for_values(lines, [f"new {partition} 2" for partition in PARTITIONS])
+            expected = list_values("lost", 2) + list_values("new", 3)
+            assert sorted(line for line in lines if not line.startswith("error")) == expected
 
 
 @pytest.mark.parametrize(
@@ -264,3 +326,29 @@ def test_assigned_consumer_skips_no_record_after_a_forced_recovery(
             process.send_signal(signal.SIGCONT)
             wait_for_values(lines, [f"new {partition} 2" for partition in PARTITIONS])
             assert set(list_values("lost", 2) + list_values("new", 3)) <= set(lines)
+
+
+def test_group_offset_is_lowered_by_a_coordinator_on_any_node(tmp_path: Path) -> None:
+    group_ids = [f"group-{index}" for index in range(12)]
+    cluster_directory = tmp_path / "cluster"
+    cluster_directory.mkdir()
+    with contextlib.closing(Cluster(cluster_directory, {})) as cluster:
+        cluster.create_nodes(3)
+        cluster.initialize()
+        cluster.create_topic("orders", len(PARTITIONS))
+        append_values(cluster, "orders", "kept", 2)
+        admin = AdminClient({"bootstrap.servers": cluster.bootstrap_servers, "log_level": 0})
+        positions = [TopicPartition("orders", partition, 4) for partition in PARTITIONS]
+        for group_id in group_ids:
+            request = [ConsumerGroupTopicPartitions(group_id, positions)]
+            admin.alter_consumer_group_offsets(request)[group_id].result()
+        cluster.wait_until_healthy()
+        cluster.stop_nodes(cluster.nodes)
+        restore_cluster(cluster_directory, back_up_cluster(cluster_directory))
+        cluster.restart_nodes(cluster.nodes)
+        append_values(cluster, "orders", "new", 3)
+        for group_id in group_ids:
+            config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": group_id}
+            with contextlib.closing(Consumer(config)) as consumer:
+                offsets = consumer.committed(positions, timeout=60)
+            assert [entry.offset for entry in offsets] == [2] * len(PARTITIONS)

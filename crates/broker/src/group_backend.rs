@@ -28,6 +28,7 @@ use uuid::Uuid;
 
 use crate::replicas::{GroupRead, GroupStorage};
 use crate::responses::encode_topic_id;
+use crate::truncations::clamp_truncated_offsets;
 
 /// A command up to this size is paid for by the admission of its request, and by `charge_write`.
 const MAX_SMALL_WRITE_BYTES: usize = 16 << 10;
@@ -403,6 +404,14 @@ impl GroupBackend for Backend {
         result.map_err(|_| BackendError::Unavailable)?;
         let offsets = groups.into_values().flatten();
         Ok(offsets.map(|copied| (copied.partition, copied.offset, copied.metadata)).collect())
+    }
+
+    async fn clamp_truncated_offsets(
+        &self,
+        offsets: Vec<(PartitionId, &mut CommittedOffset)>,
+    ) -> Result<(), BackendError> {
+        let result = clamp_truncated_offsets(&self.access.cluster, self.class, offsets).await;
+        result.map_err(|_| BackendError::Unavailable)
     }
 
     fn encode_topic_id(&self, topic_id: u64) -> Uuid {

@@ -38,6 +38,7 @@ mod topic_pipeline;
 mod topics;
 mod transactions;
 mod transport;
+mod truncations;
 mod unresolved_names;
 mod versions;
 

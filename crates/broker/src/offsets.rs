@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 
 use forklog_access::{AuditedAction, Permission};
 use forklog_api::{CLEANUP_POLICY, EARLIER_EPOCH_TAG, TOPIC_ID_TAG};
-use forklog_cluster::protocol::{FindTruncationEnd, PartitionAddress};
+use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::CatalogCommand;
 use forklog_core::fork::Prefix;
@@ -34,6 +34,7 @@ use uuid::Uuid;
 use crate::client::Client;
 use crate::deadlines::finish_fork_work;
 use crate::responses::split_error;
+use crate::truncations::find_truncation_end;
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -41,7 +42,7 @@ const MAX_TIMESTAMP: i64 = -3;
 const EARLIEST_LOCAL: i64 = -4;
 /// The first version of ListOffsets that returns a leader epoch.
 const FIRST_LISTED_EPOCH_VERSION: i16 = 4;
-const CONCURRENT_LOOKUPS: usize = 32;
+pub(crate) const CONCURRENT_LOOKUPS: usize = 32;
 
 /// A partition's records, as its leader has confirmed them.
 struct ConfirmedLog {
@@ -222,24 +223,6 @@ pub(crate) async fn list_offsets(
     response
 }
 
-/// Returns the end of `epoch`, if a restore or a forced recovery has ended it. The query follows that
-/// of `log`, so a leader that has not recorded the truncation yet had appended nothing after it.
-async fn find_truncation_end(
-    client: &Client,
-    log: &ConfirmedLog,
-    epoch: i32,
-) -> Result<Option<i64>> {
-    let Some(truncation_count) = log.target.get_log_epoch().find_earlier_truncation_count(epoch)
-    else {
-        return Ok(None);
-    };
-    let PartitionAddress { shard_id, class, ref source, .. } = log.address;
-    let request = FindTruncationEnd { shard_id, log_id: source.log_id, truncation_count };
-    let end = client.access.cluster.call_shard_leader(class, shard_id, request).await;
-    let end = end.map_err(|error| RequestError::not_leader(error.message))?;
-    Ok(Some(end.unwrap_or(log.contents.end).max(log.contents.start)))
-}
-
 /// Clients only ever saw committed records, so an epoch extends to the end of the log, or to its
 /// truncation. With `name.reuse`, that of an earlier log ends at this one's start. The client continues
 /// at that end if its position is past it.
@@ -258,7 +241,11 @@ pub(crate) async fn find_epoch_ends(
     let (client, mut queries) = (&*client, Vec::new());
     for (log, &epoch) in logs.iter().zip(&requested_epochs) {
         queries.push(async move {
-            find_truncation_end(client, log.as_ref().map_err(Clone::clone)?, epoch).await
+            let ConfirmedLog { target, address, .. } = log.as_ref().map_err(Clone::clone)?;
+            let (cluster, partition) = (&client.access.cluster, address.source.log_id.partition);
+            let end = find_truncation_end(cluster, address.class, target, partition, epoch).await?;
+            let is_same_log = target.get_log_epoch().find_earlier_truncation_count(epoch).is_some();
+            Ok::<_, RequestError>((end, is_same_log))
         });
     }
     let truncation_ends: Vec<_> =
@@ -282,10 +269,10 @@ pub(crate) async fn find_epoch_ends(
                 let mut entry = EpochEndOffset::default()
                     .with_partition(partition.partition)
                     .with_error_code(split_error(&result).0);
-                if let Ok((Some(end), truncation_end)) = result {
+                if let Ok((Some(end), (truncation_end, is_same_log))) = result {
                     entry.end_offset = truncation_end.unwrap_or(end.offset);
                     entry.leader_epoch = epoch;
-                    if truncation_end.is_some() {
+                    if is_same_log {
                         entry.unknown_tagged_fields.insert(EARLIER_EPOCH_TAG, Default::default());
                     }
                 }

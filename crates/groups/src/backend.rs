@@ -280,6 +280,15 @@ pub trait GroupBackend: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
+    /// Replaces each offset from before a restore or a forced recovery with the position that a
+    /// validation of its epoch gives. Only such an offset takes a query.
+    async fn clamp_truncated_offsets(
+        &self,
+        _offsets: Vec<(PartitionId, &mut CommittedOffset)>,
+    ) -> Result<(), BackendError> {
+        Ok(())
+    }
+
     /// The topic ID that clients see. Its lower half is `topic_id`.
     fn encode_topic_id(&self, topic_id: u64) -> Uuid;
 

@@ -27,7 +27,7 @@ impl CommittedOffset {
         self.leader_epoch == PLACEHOLDER_EPOCH
     }
 
-    fn is_copy(&self) -> bool {
+    pub fn is_copy(&self) -> bool {
         matches!(self.leader_epoch, COPIED_EPOCH | ABSENT_EPOCH | PLACEHOLDER_EPOCH)
     }
 }

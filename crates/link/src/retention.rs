@@ -2,7 +2,9 @@
 
 use anyhow::{Result, ensure};
 use forklog_api::Link;
-use forklog_client::{OffsetQuery, TopicPartition};
+use forklog_client::{Client, OffsetQuery, TopicPartition, check_error_code};
+use forklog_kafka::protocol::messages::describe_log_dirs_request::DescribableLogDirTopic;
+use forklog_kafka::protocol::messages::{DescribeLogDirsRequest, TopicName};
 
 use crate::Clients;
 use crate::administration::read_copies;
@@ -11,7 +13,19 @@ use crate::start_offsets::read_starts;
 
 const RETENTION_CONFIGS: [&str; 3] = ["cleanup.policy", "retention.bytes", "retention.ms"];
 
-/// Fails if a copy with its source's retention has deleted a record that the source's `retention.ms`
+/// Returns the bytes of the leader's replica of `partition`.
+async fn read_partition_size(target: &Client, partition: &TopicPartition) -> Result<i64> {
+    let topic = DescribableLogDirTopic::default()
+        .with_topic(TopicName(partition.topic.to_string().into()))
+        .with_partitions(vec![partition.partition]);
+    let request = DescribeLogDirsRequest::default().with_topics(Some(vec![topic]));
+    let response = target.get_leader_connection(partition).await?.send(&request).await?;
+    check_error_code(response.error_code, None)?;
+    let topics = response.results.iter().flat_map(|directory| &directory.topics);
+    Ok(topics.flat_map(|topic| &topic.partitions).map(|entry| entry.partition_size).sum())
+}
+
+/// Fails if a copy with its source's retention has deleted a record that the source's retention
 /// keeps. Kafka deletes whole segments, so an earlier start of the source does not show that.
 pub(crate) async fn check_deleted_records(
     Clients { source, target }: &Clients,
@@ -30,19 +44,26 @@ pub(crate) async fn check_deleted_records(
         let get_limit = |key: &str| {
             configs.get(key)?.parse::<i64>().ok().filter(|limit| deletes && *limit >= 0)
         };
-        if RETENTION_CONFIGS.iter().any(|key| configs.get(*key) != local_configs.get(*key))
-            || get_limit("retention.bytes").is_some()
-        {
+        if RETENTION_CONFIGS.iter().any(|key| configs.get(*key) != local_configs.get(*key)) {
             continue;
         }
         let min_timestamp = get_limit("retention.ms").map_or(0, |ms| (now_ms - ms).max(0));
         let queries = Vec::from_iter(partitions.iter().map(|((_, id), _)| {
             (TopicPartition::new(name, id.partition as i32), OffsetQuery::Timestamp(min_timestamp))
         }));
-        for (((_, id), _), retained) in partitions.iter().zip(source.list_offsets(&queries).await?)
-        {
+        let first_retained = source.list_offsets(&queries).await?;
+        let rows = partitions.iter().zip(&queries).zip(first_retained);
+        for ((((_, id), _), (partition, _)), retained) in rows {
+            if !(0..starts[id]).contains(&retained.offset) {
+                continue;
+            }
+            // `retention.bytes` deletes only records without which that many bytes remain.
+            let is_deleted_by_size = match get_limit("retention.bytes") {
+                Some(limit) => read_partition_size(target, partition).await? >= limit,
+                None => false,
+            };
             ensure!(
-                !(0..starts[id]).contains(&retained.offset),
+                is_deleted_by_size,
                 "the copy has deleted the offsets {} to {} of partition {} of {name}, which the source \
                  retains: drop the topic here and link it again, or add --accept-deleted-records",
                 retained.offset,

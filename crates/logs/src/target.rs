@@ -154,15 +154,13 @@ impl Target {
             }
             Self::Fork { descriptor: fork, .. } => [fork.parent_id, fork.placement.root_id],
         };
-        LogEpoch::new(self.get_id(), ancestor_ids, self.may_repeat_offsets())
-            .with_truncation_count(self.get_truncation_count())
-    }
-
-    /// See [`Topic::truncation_count`]. A fork does not count its truncations.
-    pub fn get_truncation_count(&self) -> u32 {
+        let epoch = LogEpoch::new(self.get_id(), ancestor_ids, self.may_repeat_offsets());
         match self {
-            Self::Topic(topic) => topic.truncation_count,
-            Self::Fork { .. } => 0,
+            Self::Topic(topic) => epoch
+                .with_last_skipped_id(topic.last_skipped_id)
+                .with_truncation_count(topic.truncation_count),
+            // A fork does not count its truncations.
+            Self::Fork { .. } => epoch,
         }
     }
 

@@ -26,10 +26,10 @@ pub(crate) fn create_leader_command_source(cluster: Arc<Cluster>) -> LeaderComma
 
 pub(crate) async fn find_truncation_end(
     service: &ShardService,
-    FindTruncationEnd { shard_id, log_id, truncation_count }: FindTruncationEnd,
-) -> Result<Option<i64>> {
+    FindTruncationEnd { shard_id, source, truncation_count }: FindTruncationEnd,
+) -> Result<i64> {
     let find_end = move |machine: &mut ShardMachine, _| {
-        machine.shard.find_truncation_end(log_id, truncation_count)
+        machine.shard.find_truncation_end(&source, truncation_count)
     };
     let host = service.router.host_for(shard_id);
     Ok(host.read_confirmed(Priority::High, shard_id, find_end).await??)

@@ -108,10 +108,7 @@ pub(super) async fn prepare_reads(
         }
         // kafka-python can fetch with new metadata before it has validated its position.
         if let Ok(target) = &session.topics[slot.topic_index].target
-            && target
-                .get_log_epoch()
-                .find_earlier_truncation_count(slot.last_fetched_epoch)
-                .is_some()
+            && target.get_log_epoch().may_be_truncated(slot.last_fetched_epoch)
             && !std::mem::replace(&mut slot.is_validation_requested, true)
         {
             let message = "last_fetched_epoch is from before a restore or a forced recovery";
@@ -147,7 +144,7 @@ pub(super) async fn prepare_reads(
         let target = session.topics[slot.topic_index].target.as_ref().ok()?;
         // With `last_fetched_epoch`, a client such as a link relies on the broker to report truncation.
         // Any other validates its position once it has the new leader epoch.
-        if (slot.last_fetched_epoch >= 0 || target.get_truncation_count() > 0)
+        if (slot.last_fetched_epoch >= 0 || target.get_log_epoch().follows_truncation())
             && may_precede_recovery(client, target, shard_id, slot.leader_epoch)
         {
             let message = "the metadata may be from before a restore or a forced recovery";

@@ -227,7 +227,11 @@ define_requests! {
         /// Whether the shard refuses what moves to `child_id`. It needs `Feature::ReopenedSplits`.
         IsSplitFrozen { shard_id: ShardId, child_id: ShardId } -> bool = 72;
         /// See `Shard::find_truncation_end`. It needs `Feature::TruncationEpochs`.
-        FindTruncationEnd { shard_id: ShardId, log_id: LogId, truncation_count: u32 } -> Option<i64> = 71;
+        FindTruncationEnd {
+            shard_id: ShardId,
+            source: LogSource,
+            truncation_count: Option<u32>,
+        } -> i64 = 71;
         /// The highest end offset of a closed topic's written partitions, or 0.
         GetTopicEnd { shard_id: ShardId, topic_id: TopicId, #[tag(120)] split_count: usize } -> i64 = 50;
         /// Commits `ShardCommand::CloseFork`, and returns the highest end offset of `sources`.

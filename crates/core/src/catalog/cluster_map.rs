@@ -38,6 +38,10 @@ pub struct Topic {
     /// The restores and forced recoveries that can have truncated one of its partitions.
     #[tag(70)]
     pub truncation_count: u32,
+    /// The last log ID that a restore had skipped at the topic's creation, or 0. A linked topic has 0,
+    /// since its offsets are those of its source.
+    #[tag(71)]
+    pub last_skipped_id: TopicId,
 }
 
 impl Topic {

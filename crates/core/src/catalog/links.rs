@@ -70,7 +70,7 @@ impl Catalog {
 
     fn set_read_only(&mut self, topic_id: TopicId, is_read_only: bool) {
         let topic = self.map.get_topic_by_id(topic_id).expect("a link has only live topics");
-        let topic = Topic { is_read_only, ..Topic::clone(topic) };
+        let topic = Topic { is_read_only, last_skipped_id: 0, ..Topic::clone(topic) };
         self.get_map_mut().insert_topic(topic);
     }
 

@@ -262,6 +262,8 @@ impl Catalog {
         self.take_name(&grant);
         let root_id = placement.root_id;
         let epoch_base = self.get_epoch_base(&name, root_id, highest_term);
+        let has_epochs = self.map.supports(Feature::TruncationEpochs);
+        let last_skipped_id = if has_epochs { self.map.last_skipped_id } else { 0 };
         self.get_map_mut().insert_topic(Topic {
             name,
             placement,
@@ -273,6 +275,7 @@ impl Catalog {
             first_offset: grant.first_offset,
             is_read_only: false,
             truncation_count: 0,
+            last_skipped_id,
         });
         self.start_offsets.insert(root_id, vec![grant.first_offset; partition_count as usize]);
         self.dirty_keys.insert(Key::StartOffsets(root_id));

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::checkpoint::Key;
-use super::{ReadError, Shard};
+use super::{LogSource, ReadError, Shard};
 use crate::{LogId, TopicId};
 
 /// By topic and `truncation_count`: the end offset of each written partition.
@@ -37,17 +37,23 @@ impl Shard {
         }
     }
 
-    /// Returns the lowest end of a topic's log at a truncation after the first `truncation_count`.
+    /// Returns the lowest end of a topic's log at a truncation after the first `truncation_count`, but
+    /// at least its start. `None` denotes an earlier log, which ends at that start. A leader that has
+    /// not recorded the truncation yet has appended nothing after it, so the current end counts too.
     pub fn find_truncation_end(
         &self,
-        LogId { owner_id, partition }: LogId,
-        truncation_count: u32,
-    ) -> Result<Option<i64>, ReadError> {
+        source: &LogSource,
+        truncation_count: Option<u32>,
+    ) -> Result<i64, ReadError> {
+        let LogId { owner_id, partition } = source.log_id;
         self.check_partition(owner_id, partition)?;
+        let contents = self.get_contents(source, 0)?;
+        let Some(truncation_count) = truncation_count else { return Ok(contents.start) };
         let keys = (owner_id, truncation_count.saturating_add(1))..=(owner_id, u32::MAX);
         let find_end = |(_, ends): (_, &Vec<(u32, i64)>)| {
             ends.iter().find(|(index, _)| *index == partition).map_or(0, |(_, end)| *end)
         };
-        Ok(self.truncation_ends.range(keys).map(find_end).min())
+        let end = self.truncation_ends.range(keys).map(find_end).min();
+        Ok(end.unwrap_or(contents.end).max(contents.start))
     }
 }

@@ -280,6 +280,7 @@ impl<B: GroupBackend> Coordinator<B> {
         let GroupSnapshot { group, unstable_partitions } = shard.read_group(key).await?;
         let group = group.as_deref();
         let indexes_by_id = logs
+            .clone()
             .zip(requested.values())
             .filter_map(|(log, indexes)| Some((log?.topic.id, indexes)));
         let indexes_by_id = BTreeMap::from_iter(indexes_by_id);
@@ -317,7 +318,26 @@ impl<B: GroupBackend> Coordinator<B> {
                 (name, get_error_code(&grant), offsets.collect())
             },
         );
-        Ok(offsets.collect())
+        let mut fetched: FetchedOffsets = offsets.collect();
+        let topics = logs.zip(&mut fetched);
+        let topics = topics.filter_map(|(log, (_, _, offsets))| Some((log?.topic.id, offsets)));
+        self.clamp_truncated_offsets(topics.collect()).await?;
+        Ok(fetched)
+    }
+
+    /// `topics` has each topic's ID and offsets.
+    async fn clamp_truncated_offsets(
+        &self,
+        topics: Vec<(u64, &mut Vec<FetchedOffset>)>,
+    ) -> KafkaResult<()> {
+        let mut offsets = Vec::new();
+        for (topic_id, fetched) in topics {
+            for FetchedOffset { index, committed, .. } in fetched {
+                offsets.push((PartitionId { topic_id, index: index.cast_unsigned() }, committed));
+            }
+        }
+        let result = self.dependencies.backend.clamp_truncated_offsets(offsets).await;
+        result.map_err(|_| CATALOG_ERROR)
     }
 
     /// Of the partitions that pass `is_requested` and have no offset in `group`.
@@ -384,6 +404,8 @@ impl<B: GroupBackend> Coordinator<B> {
         let Ok(Ok(names)) = timeout(CATALOG_TIMEOUT, resolve).await else {
             return Err(CATALOG_ERROR);
         };
+        let topics = offsets_by_topic.iter_mut().map(|(id, offsets)| (*id, offsets));
+        self.clamp_truncated_offsets(topics.collect()).await?;
         let topics = names.into_iter().zip(offsets_by_topic);
         Ok(topics
             .filter_map(|(name, (id, offsets))| {
@@ -595,10 +617,13 @@ fn admit_offset(log: ResolvedLog, mut offset: CommittedOffset) -> KafkaResult<Co
             return Err(ResponseError::OffsetOutOfRange);
         }
         // After a higher epoch than the batches have, librdkafka would commit no later position. An
-        // epoch from before a truncation stays, so that the next consumer validates the offset.
-        if epoch.find_earlier_truncation_count(offset.leader_epoch).is_none() {
+        // epoch from before a truncation stays, so that OffsetFetch clamps the offset.
+        if !epoch.may_be_truncated(offset.leader_epoch) {
             offset.leader_epoch = epoch.get_value();
         }
+    } else if let Some(epoch) = log.epoch.filter(|e| e.get_first_value() < e.get_value()) {
+        // OffsetFetch takes an offset without an epoch for one from before the first truncation.
+        offset.leader_epoch = epoch.get_value();
     }
     Ok(offset)
 }
