@@ -272,7 +272,7 @@ def test_branch_skips_no_input_whose_output_an_added_topic_lacks(link: Link) -> 
     link.target.run_command(*child_arguments)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/limits.md")
 def test_consumer_whose_first_commit_follows_the_cutover_skips_no_record(link: Link) -> None:
     source, name = link.source, link.name
     create_topic(source, name)

@@ -29,6 +29,7 @@ COMMANDS = {
     "aiokafka": [*PYTHON, "aiokafka"],
 }
 KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+LIMIT = pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/reference/limits.md")
 
 
 def list_values(prefix: str, count: int) -> list[str]:
@@ -103,7 +104,7 @@ def restore_backup(cluster: Cluster, tmp_path: Path, plan_name: str = "restore.p
         ("librdkafka", "orders", False),
         ("java", "orders", False),
         ("kafka-python", "orders", False),
-        pytest.param("aiokafka", "orders", False, marks=KNOWN_ISSUE),
+        pytest.param("aiokafka", "orders", False, marks=LIMIT),
         pytest.param("librdkafka", "trial", False, marks=KNOWN_ISSUE),
         pytest.param("librdkafka", "orders", True, marks=KNOWN_ISSUE),
     ],
@@ -259,8 +260,8 @@ def test_assigned_consumer_skips_no_record_of_a_topic_that_the_backup_lacks(
     "client",
     [
         "librdkafka",
-        pytest.param("java", marks=KNOWN_ISSUE),
-        pytest.param("kafka-python", marks=KNOWN_ISSUE),
+        pytest.param("java", marks=LIMIT),
+        pytest.param("kafka-python", marks=LIMIT),
     ],
 )
 def test_consumer_that_has_no_record_of_a_partition_skips_none_after_a_restore(

@@ -6,13 +6,24 @@
 
 **Cause.** The coordinator replaced each committed epoch with the log's current one, so the position passed [validation](consumer-keeps-offset-across-restore.md).
 
-**Fix.** An epoch from before a truncation is stored unchanged. A Java successor then returns to the truncation's end.
+**First fix.** An epoch from before a truncation is stored unchanged. That helped only Java, since no other client validates an offset from OffsetFetch. It also caused a regression: sarama commits every position with the epoch
+from OffsetFetch, so a Java successor returned to the truncation's end.
 
-**Open.** librdkafka and kafka-python still skip, although they get the old epoch: they do not validate an offset from OffsetFetch when they start. So the original script still fails.
-OffsetFetch could return the truncation's end with the current epoch, which needs a query of the partition's shard. That was not built.
+**Fix.** OffsetFetch validates such an offset itself. It asks the partition's shard for the truncation's end, and returns the lower of the two with the current epoch, which sarama then commits.
+That end is at least the partition's start, since an offset out of range would make `latest` skip records. The stored offset does not change.
 
-**Test.** `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, an expected failure for those two clients.
+An offset without an epoch, as of kafkajs, can be lost too. So from a topic's first truncation on, each commit without one gets the current epoch, and a stored offset without one counts as older than all truncations.
 
-**Cost, open.** sarama commits every position with the epoch from OffsetFetch, which can be such an epoch, and its request then equals the one above. It validates nothing itself. A Java consumer
-that takes over its group returns to the truncation's end, and repeats records. That is the lesser fault. `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` sends such a commit with
-librdkafka, and is an expected failure. sarama itself was not run.
+**Rejected,** by reasoning: clamping at the commit. It misses an offset that precedes a forced recovery of another shard, or that a rolling backup has.
+
+**Open.**
+
+- sarama that keeps its partitions across the event still has the old epoch, and its commit equals that of a lost position. The next owner repeats the records since the truncation's end, once. That is the lesser fault,
+  but it now affects each client, not only Java. It also affects a partition that the recovery has spared, from its shard's next election.
+- A fork [counts no truncations](consumer-keeps-offset-across-restore.md), and a link's copied offset has no epoch. The lag and a new branch read the stored offset. These follow from the code, and have no test.
+- A commit without an epoch that follows the event is a [limit](../../../docs/reference/limits.md#a-consumer-without-leader-epochs-skips-records-after-a-restore).
+
+**Tests.** `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, `test_offset_without_an_epoch_is_lowered_only_if_it_precedes_the_restore`, `test_lowered_offset_is_not_below_the_start_of_its_partition` and
+`test_group_offset_is_lowered_by_a_coordinator_on_any_node`. `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` sends sarama's commits with librdkafka, and its case without a new OffsetFetch is an expected failure. sarama itself was not run.
+
+**Cost.** Until a group commits a partition again after the event, each OffsetFetch takes a confirmed read of that partition's shard. While that shard has no leader, the whole request gets `COORDINATOR_LOAD_IN_PROGRESS`. Not measured.
