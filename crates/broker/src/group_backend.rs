@@ -159,9 +159,7 @@ impl GroupBackend for Backend {
     }
 
     fn get_term_start(&self, shard_id: u32, term: u64) -> Option<Instant> {
-        let view = self.access.cluster.gossip.get_view();
-        let shard = view.get_shard(shard_id);
-        shard.term_starts[0].filter(|_| shard.term == term)
+        self.storage.get_term_start(shard_id, term)
     }
 
     fn list_led_shards(&self) -> Vec<u32> {

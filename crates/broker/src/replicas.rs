@@ -9,6 +9,7 @@ use forklog_core::shard::{Shard, ShardCommand};
 use forklog_core::{ShardId, TopicId};
 use forklog_groups::BackendError;
 use futures::future::BoxFuture;
+use tokio::time::Instant;
 
 #[async_trait]
 pub trait LocalReplicas: Send + Sync {
@@ -26,6 +27,9 @@ pub type GroupRead = Box<dyn FnOnce(&Shard) + Send>;
 /// The replicated state of the consumer groups in the shards that this node leads.
 pub trait GroupStorage: LocalReplicas {
     fn get_leader_term(&self, shard_id: ShardId) -> Option<u64>;
+
+    /// See [`forklog_groups::GroupBackend::get_term_start`].
+    fn get_term_start(&self, shard_id: ShardId, term: u64) -> Option<Instant>;
 
     /// Queues `read`, to run once a quorum has confirmed that this node leads in `term`.
     fn read_confirmed(&self, class: TrafficClass, shard_id: ShardId, term: u64, read: GroupRead);

@@ -14,6 +14,7 @@ use forklog_groups::BackendError;
 use forklog_operations::ClusterControl;
 use forklog_replay::MISSING_MAP_REASON;
 use futures::future::BoxFuture;
+use tokio::time::Instant;
 
 use crate::services::ReplayServices;
 
@@ -73,6 +74,10 @@ impl LocalReplicas for ReplayServices {
 
 impl GroupStorage for ReplayServices {
     fn get_leader_term(&self, _: ShardId) -> Option<u64> {
+        None
+    }
+
+    fn get_term_start(&self, _: ShardId, _: u64) -> Option<Instant> {
         None
     }
 

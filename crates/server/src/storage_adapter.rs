@@ -131,6 +131,13 @@ impl GroupStorage for StorageServices {
         })
     }
 
+    fn get_term_start(&self, shard_id: ShardId, term: u64) -> Option<Instant> {
+        let statuses = self.shards.router.host_for(shard_id).get_status();
+        let raft_term = term % (1 << RAFT_TERM_BITS);
+        let status = statuses.get(&shard_id).filter(|status| status.term == raft_term)?;
+        Some(status.election_instant?).max(self.cluster.get_last_split_time())
+    }
+
     fn read_confirmed(&self, class: TrafficClass, shard_id: ShardId, term: u64, read: GroupRead) {
         let (shards, cluster) = (self.shards.clone(), self.cluster.clone());
         let defer_read = move |read| {

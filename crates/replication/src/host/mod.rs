@@ -20,6 +20,7 @@ use forklog_core::membership::Configuration;
 use forklog_env::Pool;
 use forklog_storage::{BlobStore, Checkpoint, SyncMonitor};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, mpsc, oneshot};
+use tokio::time::Instant;
 
 pub use self::driver::Replicas;
 use crate::checkpointer::RestoredMachine;
@@ -77,6 +78,8 @@ pub enum Priority {
 pub struct GroupStatus {
     pub term: u64,
     pub leader: Option<NodeId>,
+    /// When this replica won `term`. No earlier leader can commit a command that it receives afterwards.
+    pub election_instant: Option<Instant>,
     /// This replica leads, has applied an entry of its term, and serves.
     pub is_established_leader: bool,
     /// It would be, but for [`StateMachine::REQUIRES_RECORDED_FORMATION`].

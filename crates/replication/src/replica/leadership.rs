@@ -72,6 +72,7 @@ pub(super) struct Leadership<M: StateMachine> {
     pub lease: Arc<Lease>,
     lease_duration: LeaseDuration,
     pub term: u64,
+    pub start_instant: Instant,
     node_id: NodeId,
     /// The latest one in the log.
     configuration: Configuration,
@@ -109,6 +110,7 @@ impl<M: StateMachine> Leadership<M> {
         Self {
             environment,
             term,
+            start_instant: Instant::now(),
             node_id,
             configuration: Configuration::default(),
             configuration_index: 0,

@@ -386,6 +386,7 @@ impl<M: StateMachine> Replica<M> {
             is_write_blocked: self.is_flush_blocked() || context.is_disk_stalled,
             term: self.raft.raft.term,
             leader: Some(self.raft.raft.leader_id as NodeId).filter(|&leader| leader != 0),
+            election_instant: self.leadership.as_ref().map(|leadership| leadership.start_instant),
             is_established_leader: self.get_leader_term().is_some(),
             awaits_formation_record: !self.is_formation_recorded
                 && self.leadership.as_ref().is_some_and(|l| l.has_applied_own_entry),

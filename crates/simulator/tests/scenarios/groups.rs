@@ -10,14 +10,28 @@ use forklog_client::protocol::messages::{
     DescribeGroupsRequest, GroupId, ListGroupsRequest, OffsetCommitRequest,
 };
 use forklog_client::{
-    Client, ClientConfig, Connection, GroupConfig, GroupConsumer, StartOffset, check_error_code,
+    Client, ClientConfig, Connection, GroupConfig, GroupConsumer, ResponseError, StartOffset,
+    check_error_code,
 };
+use forklog_simenv::Latency;
+use futures::future::select_all;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::scenario::*;
 
 const GROUP: &str = "billing";
+
+fn create_commit_request(group_id: &'static str) -> OffsetCommitRequest {
+    let partition = OffsetCommitRequestPartition::default().with_committed_offset(9);
+    let topic = OffsetCommitRequestTopic::default()
+        .with_name(create_topic_name(TOPIC))
+        .with_partitions(vec![partition]);
+    OffsetCommitRequest::default()
+        .with_group_id(GroupId(group_id.into()))
+        .with_generation_id_or_member_epoch(-1)
+        .with_topics(vec![topic])
+}
 
 #[test]
 fn pending_offset_commit_fails_when_the_coordinator_loses_leadership() {
@@ -26,14 +40,7 @@ fn pending_offset_commit_fails_when_the_coordinator_loses_leadership() {
         scenario.client.commit_group_offsets(GROUP, &offsets).await?;
         let (coordinator, _) = scenario.get_roles().await?;
         let connection = scenario.connect(coordinator).await?;
-        let partition = OffsetCommitRequestPartition::default().with_committed_offset(9);
-        let topic = OffsetCommitRequestTopic::default()
-            .with_name(create_topic_name(TOPIC))
-            .with_partitions(vec![partition]);
-        let request = OffsetCommitRequest::default()
-            .with_group_id(GroupId(GROUP.into()))
-            .with_generation_id_or_member_epoch(-1)
-            .with_topics(vec![topic]);
+        let request = create_commit_request(GROUP);
 
         scenario.cluster.isolate_node(coordinator);
         let pending_commit = connection.send(&request);
@@ -42,6 +49,42 @@ fn pending_offset_commit_fails_when_the_coordinator_loses_leadership() {
 
         assert_ne!(pending_commit.await?.topics[0].partitions[0].error_code, 0);
         assert_eq!(scenario.client.fetch_group_offsets(GROUP, None).await?, offsets);
+        Ok(())
+    });
+}
+
+/// librdkafka repeats a commit only twice, so it has no attempt to spare for a needless refusal.
+#[test]
+fn commit_sent_after_the_election_is_not_refused_as_late() {
+    run_scenario(async |scenario| {
+        let (coordinator, others) = scenario.get_roles().await?;
+        let send_commit = async |connection: &Connection, group_id| {
+            let response = connection.send(&create_commit_request(group_id)).await?;
+            let error_code = response.topics[0].partitions[0].error_code;
+            anyhow::Ok(ResponseError::try_from_code(error_code))
+        };
+        let idle_connections =
+            [scenario.connect(others[0]).await?, scenario.connect(others[1]).await?];
+        // The successor serves only after a sync, so it answers some commits after its election.
+        let latency = Latency { delay_probability: 1.0, max_delay_ms: 40, ..Latency::default() };
+        others.iter().for_each(|node| node.host.get_disk().set_latency(latency));
+        coordinator.host.kill_process();
+
+        let repeat_commit = async |node| {
+            let connection = scenario.connect(node).await?;
+            loop {
+                match send_commit(&connection, GROUP).await? {
+                    Some(ResponseError::NotCoordinator) => sleep(Duration::from_millis(1)).await,
+                    error => return anyhow::Ok(error),
+                }
+            }
+        };
+        let attempts = select_all(others.map(|node| Box::pin(repeat_commit(node))));
+        let (result, successor_index, _) = timeout(TIMEOUT, attempts).await?;
+        assert_eq!(result?, None);
+        // This one can have been sent before the election.
+        let error = send_commit(&idle_connections[successor_index], "unchanged").await?;
+        assert_eq!(error, Some(ResponseError::CoordinatorLoadInProgress));
         Ok(())
     });
 }
