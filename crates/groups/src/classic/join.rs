@@ -54,6 +54,7 @@ impl ClassicGroup {
 
         let member_id = record.member_id.clone();
         let mut member = Member::new(join.record, join.subscription, now);
+        member.join_connection_id = Some(join.connection_id);
         let previous_member = previous_id.and_then(|id| self.members.remove(&id));
         let is_replacement = join.is_first_join && previous_member.is_some();
         let is_new = previous_member.is_none();

@@ -57,7 +57,10 @@ pub struct Member {
     /// The connection of those commits.
     pub(super) commit_connection_id: Option<u64>,
     /// Each generation from this one has had only this member, with the same protocol metadata.
+    /// It is never below the generation of the member's last commit.
     pub(super) first_sole_generation: Option<i32>,
+    /// The connection of its last JoinGroup in this term.
+    pub(super) join_connection_id: Option<u64>,
 }
 
 impl Member {
@@ -83,6 +86,7 @@ impl Member {
             is_unconfirmed: false,
             commit_connection_id: None,
             first_sole_generation: None,
+            join_connection_id: None,
         }
     }
 

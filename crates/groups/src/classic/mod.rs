@@ -206,10 +206,15 @@ impl ClassicGroup {
         now: Instant,
     ) -> KafkaResult<()> {
         // A consumer returns to its committed offsets when it rejoins, so its transaction must fail.
-        let is_equivalent =
-            !is_transactional && self.is_equivalent_generation(identity.member_id, generation);
-        let generation = if is_equivalent { self.generation } else { generation };
-        let member = self.authenticate_member(identity, generation)?;
+        // A commit on another connection can have been sent before the join, and delayed.
+        let join_connection_id =
+            self.get_member(identity.member_id).and_then(|member| member.join_connection_id);
+        let is_equivalent = !is_transactional
+            && join_connection_id == Some(connection_id)
+            && self.is_equivalent_generation(identity.member_id, generation);
+        let effective_generation = if is_equivalent { self.generation } else { generation };
+        let member = self.authenticate_member(identity, effective_generation)?;
+        member.first_sole_generation = member.first_sole_generation.and(Some(generation));
         // librdkafka retries its commits under a member ID that it has given up.
         match member.is_unconfirmed {
             true => member.commit_connection_id = Some(connection_id),

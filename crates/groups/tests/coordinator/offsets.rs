@@ -79,6 +79,35 @@ async fn sole_member_commits_with_the_generation_before_its_rejoins() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn earlier_generation_of_a_sole_member_is_fenced_by_its_later_commit() {
+    let mut member = Client::start_production();
+    rebalance_clients(&mut [&mut member]).await;
+    let first = member.clone();
+    rebalance_clients(&mut [&mut member]).await;
+    let second = member.clone();
+    member.commit_offset("orders", 10).await.unwrap();
+    assert_eq!(first.commit_offset("orders", 5).await, Err(IllegalGeneration));
+    rebalance_clients(&mut [&mut member]).await;
+    assert_eq!(second.commit_offset("orders", 11).await, Ok(()));
+    assert_eq!(first.commit_offset("orders", 5).await, Err(IllegalGeneration));
+    assert_eq!(member.fetch_offset("orders").await, Ok(11));
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_generation_of_a_sole_member_is_fenced_outside_the_connection_of_its_rejoin() {
+    let mut member = Client::start_production();
+    rebalance_clients(&mut [&mut member]).await;
+    let mut delayed = member.clone();
+    member.commit_offset("orders", 10).await.unwrap();
+    rebalance_clients(&mut [&mut member]).await;
+    sleep_ms(1).await;
+    // The response to a heartbeat that was delayed with it makes the commit count as recent.
+    delayed.delayed_origin = Some(create_origin(1));
+    assert_eq!(delayed.commit_offset("orders", 5).await, Err(IllegalGeneration));
+    assert_eq!(member.fetch_offset("orders").await, Ok(10));
+}
+
+#[tokio::test(start_paused = true)]
 async fn generation_before_that_of_another_member_stays_fenced() {
     let mut member = Client::start_production();
     let mut other = member.clone();
