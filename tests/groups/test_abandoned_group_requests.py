@@ -75,8 +75,8 @@ def test_deletion_undoes_a_later_commit_only_if_its_sender_still_waits(
         assert waiting.call(deletion).results[0].error_code == 0
 
 
-def test_deletion_by_java_is_refused_once_after_a_later_commit(
-    cluster: Cluster, confluent: ConfluentClient, name: str
+def check_deletion_is_refused_once(
+    cluster: Cluster, confluent: ConfluentClient, name: str, software_name: str, version: str
 ) -> None:
     confluent.create_topic(name, 1)
     coordinator = find_coordinator(cluster, "service", name)
@@ -86,9 +86,21 @@ def test_deletion_by_java_is_refused_once_after_a_later_commit(
         contextlib.closing(Connection(address)) as admin,
     ):
         commit_offset(consumer, name)
-        software = {"client_software_name": "apache-kafka-java", "client_software_version": "4.3.1"}
+        software = {"client_software_name": software_name, "client_software_version": version}
         admin.call(ApiVersionsRequest(version=3, **software))
         commit_offset(consumer, name)
         deletion = DeleteGroupsRequest(version=1, groups_names=[name])
         assert admin.call(deletion).results[0].error_code == COORDINATOR_LOAD_IN_PROGRESS
         retry_request(lambda: admin.call(deletion).results[0])
+
+
+def test_deletion_by_java_is_refused_once_after_a_later_commit(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    check_deletion_is_refused_once(cluster, confluent, name, "apache-kafka-java", "4.3.1")
+
+
+def test_deletion_by_franz_go_is_refused_once_after_a_later_commit(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    check_deletion_is_refused_once(cluster, confluent, name, "kgo", "v1.22.5")

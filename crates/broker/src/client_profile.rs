@@ -28,6 +28,10 @@ const MIN_RETURNING_FETCH_VERSION: i16 = 12;
 const MIN_ALIAS_LIBRDKAFKA_VERSION: (u32, u32) = (2, 11);
 /// Earlier releases fail `abort_transaction` after any permanent error of EndTxn.
 const MIN_EPOCH_BUMP_LIBRDKAFKA_VERSION: (u32, u32) = (2, 0);
+/// The default `client_software_name` of franz-go.
+const FRANZ_GO_NAME: &str = "kgo";
+/// Earlier releases send OffsetDelete once, whatever the error.
+const MIN_RETRYING_FRANZ_GO_VERSION: (u32, u32, u32) = (1, 22, 5);
 
 /// The libraries whose handling of sequences needs rules of its own.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -70,6 +74,12 @@ fn parse_librdkafka_version(software_version: &str) -> Option<(u32, u32)> {
     numbers.next()?.ok().zip(numbers.next()?.ok())
 }
 
+/// Returns the numbers of a release such as `v1.22.5`, and `None` for a pre-release.
+fn parse_go_module_version(software_version: &str) -> Option<(u32, u32, u32)> {
+    let mut numbers = software_version.strip_prefix('v')?.split('.').map(str::parse);
+    Some((numbers.next()?.ok()?, numbers.next()?.ok()?, numbers.next()?.ok()?))
+}
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ClientProfile {
     library: ClientLibrary,
@@ -77,6 +87,8 @@ pub(crate) struct ClientProfile {
     is_kafka_python: bool,
     /// `None` for another library, or an unknown version.
     librdkafka_version: Option<(u32, u32)>,
+    /// Likewise.
+    franz_go_version: Option<(u32, u32, u32)>,
     /// Both `forklog-client` and aiokafka begin with ApiVersions 0.
     has_api_versions_0: bool,
     is_forklog_client: bool,
@@ -90,6 +102,7 @@ impl ClientProfile {
         self.library = ClientLibrary::identify(name, version, client_id);
         self.librdkafka_version =
             parse_librdkafka_version(version).filter(|_| self.library == ClientLibrary::Librdkafka);
+        self.franz_go_version = parse_go_module_version(version).filter(|_| name == FRANZ_GO_NAME);
         self.has_software_name = !name.is_empty();
         self.is_kafka_python =
             name == "kafka-python" || client_id.starts_with(KAFKA_PYTHON_PRODUCER_PREFIX);
@@ -129,7 +142,9 @@ impl ClientProfile {
 
     /// Whether it repeats a group's deletion or reset after COORDINATOR_LOAD_IN_PROGRESS.
     pub fn retries_group_refusals(&self) -> bool {
-        self.is_forklog_client || self.library == ClientLibrary::Java
+        self.is_forklog_client
+            || self.library == ClientLibrary::Java
+            || self.franz_go_version >= Some(MIN_RETRYING_FRANZ_GO_VERSION)
     }
 
     /// Whether the client looks up the address of a leader that a Fetch response names without one.
@@ -311,6 +326,22 @@ mod tests {
             let mut profile = ClientProfile::default();
             profile.record_software(name, version, "");
             assert_eq!(profile.accepts_broker_aliases(), expected, "{name} {version}");
+        }
+    }
+
+    #[test]
+    fn only_recent_franz_go_retries_group_refusals() {
+        for (name, version, expected) in [
+            ("kgo", "v1.22.5", true),
+            ("kgo", "v1.23.0", true),
+            ("kgo", "v1.22.4", false),
+            ("kgo", "v1.22.5-0.20261202000000-0123456789ab", false),
+            ("kgo", "unknown", false),
+            ("sarama", "v1.62.0", false),
+        ] {
+            let mut profile = ClientProfile::default();
+            profile.record_software(name, version, "");
+            assert_eq!(profile.retries_group_refusals(), expected, "{name} {version}");
         }
     }
 
