@@ -12,6 +12,7 @@ from confluent_kafka import KafkaException
 from kafka.protocol.consumer import (
     HeartbeatRequest,
     JoinGroupRequest,
+    OffsetCommitRequest,
     OffsetFetchRequest,
     SyncGroupRequest,
 )
@@ -26,6 +27,7 @@ PRODUCE_KEY = 0
 METADATA_KEY = 3
 FIND_COORDINATOR_KEY = 10
 API_VERSIONS_KEY = 18
+ILLEGAL_GENERATION = 22
 
 
 def build_frame(api_key: int, version: int, body: bytes) -> bytes:
@@ -144,6 +146,38 @@ def send_sync(connection: Connection, group_id: str, join: Any) -> None:
     connection.send_requests(
         SyncGroupRequest(version=2, group_id=group_id, assignments=assignments, **fields)
     )
+
+
+def test_delayed_commit_of_a_sole_member_does_not_undo_its_later_one(
+    raw: RawClient, name: str, topic: str
+) -> None:
+    def join_group(connection: Connection, member_id: str) -> Any:
+        join = retry_request(lambda: connection.call(build_join(name, member_id)))
+        send_sync(connection, name, join)
+        assert connection.receive_response().error_code == ErrorCode.NONE
+        return join
+
+    def commit_offset(connection: Connection, join: Any, offset: int) -> int:
+        topic_type = OffsetCommitRequest.OffsetCommitRequestTopic
+        partition = topic_type.OffsetCommitRequestPartition(committed_offset=offset)
+        request = OffsetCommitRequest(
+            version=5,
+            group_id=name,
+            member_id=join.member_id,
+            generation_id_or_member_epoch=join.generation_id,
+            topics=[topic_type(name=topic, partitions=[partition])],
+        )
+        return connection.call(request).topics[0].partitions[0].error_code
+
+    old_connection = raw.connect_coordinator(name)
+    first_join = join_group(old_connection, "")
+    new_connection = raw.connect_coordinator(name)
+    second_join = join_group(new_connection, first_join.member_id)
+    assert commit_offset(new_connection, first_join, 7) == ErrorCode.NONE
+    assert commit_offset(new_connection, second_join, 10) == ErrorCode.NONE
+    # A response on its connection makes the delayed commit count as recent.
+    old_connection.call(build_metadata(topic))
+    assert commit_offset(old_connection, first_join, 5) == ILLEGAL_GENERATION
 
 
 def test_follower_sync_waits_for_leader_sync(raw: RawClient, name: str) -> None:

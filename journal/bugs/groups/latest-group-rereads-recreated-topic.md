@@ -20,6 +20,11 @@ after its member closed, was killed before its first commit, or was removed by i
 The nodes have received the same requests, and an error would keep the successor from ever starting. A join and a LeaveGroup have the same histories, with a member that has not yet processed its fetch.
 Only the first offset loses no record, and delivery without commits is at least once.
 
+**Review of the LeaveGroup case,** by a model-written developer who did not write the proof: **it holds.** Two librdkafka members with equal settings and without automatic commits were closed after 10 records had been appended (one run, without a recreation).
+One had polled all 10, and the other none. Both had sent the same kinds of request, had fetched at offsets 0 and 10, and sent LeaveGroup. So neither the leave nor the fetch position tells whether a record was processed.
+Counting the leaves does not help, since any number of members can close before they poll. Refusing the successor's OffsetFetch in both histories stops a group after an ordinary restart, until an operator resets it,
+and prevents only a repetition that delivery without commits allows.
+
 **Rejected,** by reasoning. Ending it once the group is empty misses a rolling restart. Ending it at the first OffsetFetch would skip records for the other members, or after a lost response.
 
 **Tests.** `first_offset_outlives_a_join_and_the_end_of_a_session`, `first_offset_outlives_a_leave_and_a_removal_by_instance_id`, and the expected failure `first_offset_of_a_group_without_commits_ends_when_its_member_crashes`.
