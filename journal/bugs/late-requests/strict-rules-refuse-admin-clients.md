@@ -91,7 +91,7 @@ and a proxy acknowledges for a client that has gone. The `timeout_ms` of a reque
 
 **What follows.** For a client that does not repeat, each kind of request keeps one of the two failures. The nodes refuse changes of topics, where a late request deletes records and conflicts are rare.
 They run a group's deletion or reset, where the refusal would fail the ordinary use. Clients that repeat get both: Java and `forklog-client` for a group's deletion or reset, and [most idempotent producers](pipelined-append-reaches-newer-log.md).
-kafkajs repeats config changes, but sends nothing that identifies it. franz-go and current sarama name their software, and were not measured.
+kafkajs repeats config changes, but sends nothing that identifies it. franz-go and current sarama [name their software](#go-clients).
 
 **Cost.** Java's deletion or reset takes one more attempt after a commit that follows its connection's last response.
 
@@ -108,4 +108,20 @@ The proof does not cover a client that is identifiable and repeats. These cases 
 | Idempotent batches of sarama 1.22 with its default client ID; appends of Go clients with a software name and without idempotence | Not built. The latter need the close, and their retries can be turned off too. |
 | Appends of kafka-python without idempotence | A close some time after the last response, with no request served meanwhile, was not tried. |
 | Pipelined config changes | kafkajs repeats them, and Go clients were not measured. |
-| A group's deletion by a Go client (`late_deletion_erases_commit`) | Whether franz-go and sarama repeat it was not measured. |
+| A group's deletion or reset by sarama, or by franz-go before 1.22.5 (`late_deletion_erases_commit`) | See below. |
+
+## Go clients
+
+**The proof does not hold for franz-go,** as a model-written developer found. From 1.22.5 it repeats DeleteGroups, OffsetDelete, OffsetCommit and LeaveGroup after `COORDINATOR_LOAD_IN_PROGRESS`, and its handshake names that version.
+So it now gets Java's rule (`test_deletion_by_franz_go_is_refused_once_after_a_later_commit`). `kadm` made each of the four calls three times on three nodes, on its defaults. A late request was held past its timeout, and its close was withheld.
+
+| franz-go | Late requests that undid a later change | Failed timely calls | Slowest timely call, ms |
+| --- | --- | --- | --- |
+| A build after 1.22.5, before the fix | 12 of 12 | 0 of 12 | 13 |
+| 1.22.5 | 0 of 12 | 0 of 12 | 290 |
+| 1.22.4 | 12 of 12 | 0 of 12 | 13 |
+
+The rest is from their sources, and was not measured. Earlier releases of franz-go send OffsetDelete once. sarama's admin client repeats that error only from 1.62.0, and its offset manager ignores a commit's refusal without an error until its next flush.
+Both need a rule for each kind of request, while a connection has one flag, which replay nodes forward. That was not built.
+
+**Cost.** Such a call of franz-go waits for one retry backoff after a commit that follows its connection's last response.
