@@ -15,5 +15,6 @@ can commit that request, and its history has it. Likewise, a split is announced 
 The coordinator of transactions still dates its term from gossip, in `shards/src/transactions/admission.rs`. That is safe, and can cost a producer one more attempt.
 
 **Test.** `commit_sent_after_the_election_is_not_refused_as_late`, which also checks that a commit on a connection that was idle since before the election is refused.
+On three real nodes, a client repeated its commit on both followers while their leader was killed. The answer after the last `NOT_COORDINATOR` was a refusal in 5 of 5 elections before the fix, and in none of 5 with it.
 
 **Cost.** None. A connection that was idle since before the election still has its first commit refused.
