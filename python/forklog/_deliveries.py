@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import contextvars
 import functools
 import sys
 import threading
@@ -22,20 +21,43 @@ POLL_TIMEOUT_S = 0.01
 _FLUSH_TIMEOUT_S = 0.001
 # These read a future's error without returning it to the program.
 _FORWARDING_MODULES = ("asyncio.futures", "concurrent.futures._base")
-_is_in_callback = contextvars.ContextVar("is_in_callback", default=False)
+
+
+class _ThreadState(threading.local):
+    is_in_callback = False
+
+
+_thread_state = _ThreadState()
 
 
 class Delivery(Future[AppendReceipt]):
-    """Tells the record's handle when the program has received its error."""
+    """Tells the record's handle when the program has received its error. Its outcome does not
+    start its callbacks, so a callback can wait for other records without running theirs."""
 
     def __init__(self, failures: HandleFailures) -> None:
         super().__init__()
         # It has one element until then, which only one thread can take.
         self._uninformed_handles = [failures]
+        self.has_started_callbacks = False
 
-    def set_result(self, result: AppendReceipt) -> None:
-        self._uninformed_handles.clear()
-        super().set_result(result)
+    def set_outcome(self, outcome: AppendReceipt | ForklogError) -> None:
+        if isinstance(outcome, ForklogError):
+            error = DeliveryError(f"the record was not acknowledged: {outcome}")
+            error.__cause__ = outcome
+            self.set_exception(error)
+        else:
+            self._uninformed_handles.clear()
+            self.set_result(outcome)
+
+    def run_callbacks(self) -> None:
+        try:
+            self.has_started_callbacks = _thread_state.is_in_callback = True
+            super()._invoke_callbacks()  # type: ignore[misc]
+        finally:
+            _thread_state.is_in_callback = False
+
+    def _invoke_callbacks(self) -> None:
+        """`set_result` and `set_exception` call it. `run_callbacks` replaces it."""
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
         if error := super().exception(timeout):
@@ -64,6 +86,8 @@ class TrackedProducer:
         self._pending: set[Delivery] = set()
         # A future's callbacks must not run inside `poll`, which is not reentrant.
         self._outcomes = collections.deque[tuple[Delivery, AppendReceipt | ForklogError]]()
+        # These are done, and their callbacks have not started.
+        self._completed = collections.deque[Delivery]()
 
     def queue_record(
         self, failures: HandleFailures, value: bytes | str | None, fields: dict[str, Any]
@@ -92,22 +116,23 @@ class TrackedProducer:
         `message.timeout.ms`. Other threads can keep the producer's queue from ever being empty."""
         with self._lock:
             futures = list(self._pending)
+        if _thread_state.is_in_callback:
+            for future in futures:
+                self.wait_for_record(future)
+            return
         # A callback can append, and no exit check would wait for that record.
-        includes_callbacks = not (has_exit_check() or _is_in_callback.get())
+        awaits_return = not has_exit_check()
         for future in futures:
-            while not future.done() or (includes_callbacks and future in self._pending):
+            while future in self._pending and (awaits_return or not future.has_started_callbacks):
                 self.client.flush(_FLUSH_TIMEOUT_S)
                 self._complete_futures()
+                self._run_callbacks()
 
     def wait_for_record(self, future: Delivery) -> None:
-        """Completes no other future, so the callbacks that call it do not nest."""
+        """Runs no callback, so the callbacks that call it do not nest."""
         while future in self._pending and not future.done():
             self.client.flush(_FLUSH_TIMEOUT_S)
-            # Another thread can take the outcome first.
-            with contextlib.suppress(StopIteration, ValueError):
-                item = next(item for item in self._outcomes.copy() if item[0] is future)
-                self._outcomes.remove(item)
-                self._complete_future(*item)
+            self._complete_futures()
 
     def wait_for_reports(self) -> None:
         """Waits until the queue is empty and its failures are recorded. It completes no future."""
@@ -133,26 +158,29 @@ class TrackedProducer:
     def _complete_futures(self) -> None:
         with contextlib.suppress(IndexError):
             while True:
-                self._complete_future(*self._outcomes.popleft())
+                future, outcome = self._outcomes.popleft()
+                try:
+                    future.set_outcome(outcome)
+                finally:
+                    self._completed.append(future)
 
-    def _complete_future(self, future: Delivery, outcome: AppendReceipt | ForklogError) -> None:
-        token = _is_in_callback.set(True)
-        try:
-            if isinstance(outcome, ForklogError):
-                error = DeliveryError(f"the record was not acknowledged: {outcome}")
-                error.__cause__ = outcome
-                future.set_exception(error)
-            else:
-                future.set_result(outcome)
-        finally:
-            _is_in_callback.reset(token)
-            with self._lock:
-                self._pending.discard(future)
+    def _run_callbacks(self) -> None:
+        """Runs those that are due at the call. Each can append, flush, and so add another."""
+        # Another thread can take some of them.
+        with contextlib.suppress(IndexError):
+            for _ in range(len(self._completed)):
+                future = self._completed.popleft()
+                try:
+                    future.run_callbacks()
+                finally:
+                    with self._lock:
+                        self._pending.discard(future)
 
     def _poll_until_idle(self) -> None:
         while True:
-            self.client.poll(POLL_TIMEOUT_S)
+            self.client.poll(0 if self._completed else POLL_TIMEOUT_S)
             self._complete_futures()
+            self._run_callbacks()
             with self._lock:
                 if not self._pending:
                     self._is_polling = False

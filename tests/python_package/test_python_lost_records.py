@@ -166,6 +166,43 @@ with multiprocessing.get_context("fork").Pool(1) as pool:
     assert sorted(api.read_values(topic)) == ["order"] * 100 + ["receipt"] * 100
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "run_task()",
+        'with multiprocessing.get_context("fork").Pool(1) as pool: pool.apply(run_task)',
+    ],
+)
+def test_callbacks_that_flush_store_their_records(
+    cluster: Cluster, api: HttpClient, topic: str, statement: str
+) -> None:
+    """Only the block's end sends the first records, so all their callbacks are due at once."""
+    script = f"""
+import forklog, multiprocessing.util, signal, sys
+def run_task():
+    if multiprocessing.parent_process():
+        multiprocessing.util.Finalize(None, signal.pause, exitpriority=100)
+    sys.setrecursionlimit(150)
+    with forklog.Client(
+        {cluster.bootstrap_servers!r}, client_id="service", kafka_config={{"linger.ms": 20_000}}
+    ) as client:
+        topic = client.get_topic({topic!r})
+        def append_receipt(_):
+            future = topic.append_record("receipt", partition=0)
+            future.add_done_callback(lambda _: topic.flush())
+            topic.flush()
+            future.result(timeout=0)
+        for _ in range(100):
+            topic.append_record("order", partition=0).add_done_callback(append_receipt)
+{statement}
+"""
+    directory = Path(forklog.__file__).parents[1]
+    arguments = [sys.executable, "-c", script]
+    result = subprocess.run(arguments, cwd=directory, capture_output=True, timeout=TIMEOUT_S)
+    assert sorted(api.read_values(topic)) == ["order"] * 100 + ["receipt"] * 100
+    assert (result.returncode, result.stderr) == (0, b"")
+
+
 def test_pool_terminates_a_worker_that_holds_the_interpreter_lock(
     cluster: Cluster, topic: str
 ) -> None:

@@ -1,9 +1,16 @@
-# Callbacks that flush recurse, and lose their records (open)
+# Callbacks that flush recursed, and lost their records
 
 **Found by** a model-written tester: `callback_flush_recurses`. The package of `e094e5c3` has it too.
 
 **Symptom.** 300 futures' callbacks each appended a record and called `flush()`. 61 ended in a `RecursionError` that was only logged, and 540 of 600 records were stored; in a pool's worker, 483. Without the flush, all were.
 
-**Cause.** `wait_for_deliveries` completes other futures inside a callback, and so runs their callbacks.
+**Cause.** `wait_for_deliveries` completed other futures inside a callback, and so ran their callbacks.
 
-**Fix to try.** Run no other callback there, as [a daemonic process's append](terminated-pool-worker.md) does. No fix was attempted, and the repository has no test.
+**Fix.** A future's outcome and its callbacks are separate steps. A wait inside a callback takes only the first, so each record has its result after `flush()`.
+The polling thread, or a flush outside a callback, runs the callbacks. Such a flush still returns only once those of its records have started.
+
+**Test.** `test_callbacks_that_flush_store_their_records`. Without the fix, both of its programs reach the timeout.
+
+**Cost.** The package overrides `Future._invoke_callbacks`, which is private. Speed was not measured.
+
+**Rejected, not built.** Leaving the futures incomplete inside a callback: `result()` after `flush()` would then block the polling thread for ever.
