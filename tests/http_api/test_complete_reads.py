@@ -111,8 +111,11 @@ def test_readers_fail_after_compaction_has_passed_their_end(
     assert b"was compacted beyond" in response.body
 
 
+@pytest.mark.parametrize(
+    ("has_earlier_pass", "follow"), [(False, "false"), (True, "false"), (False, "true")]
+)
 def test_stream_fails_if_compaction_passes_its_requested_end(
-    cluster: Cluster, api: HttpClient, name: str
+    cluster: Cluster, api: HttpClient, name: str, has_earlier_pass: bool, follow: str
 ) -> None:
     """The values exceed the buffers of a socket, so the stream waits for the test."""
     cluster.create_topic(name, 1, *COMPACTION_CONFIGS)
@@ -120,6 +123,16 @@ def test_stream_fails_if_compaction_passes_its_requested_end(
         api.append_records(name, [{"key": str(index), "value": create_random_value(500_000)}])
     api.append_records(name, [{"key": "target", "value": "first"}])
     producer, path = start_producer(cluster, name), get_records_path(name)
+
+    def has_horizon(offset: int) -> bool:
+        partition = api.fetch_json("GET", f"/v1/topics/{name}")["partitions"][0]
+        return bool(partition.get("compaction_horizon", 0) >= offset)
+
+    if has_earlier_pass:
+        api.append_records(name, [{"key": "other", "value": "value"}] * 2)
+        wait_until(lambda: has_horizon(43), "a pass beyond the stream's end")
+        with api.open_response("GET", f"{path}/stream", end_offset=41) as stream:
+            assert len(stream.read().splitlines()) == 41
     producer.begin_transaction()
     producer.produce(name, "later", "target")
     assert producer.flush(TIMEOUT_S) == 0
@@ -127,7 +140,7 @@ def test_stream_fails_if_compaction_passes_its_requested_end(
     def is_replaced() -> bool:
         return "first" not in list_values(api.fetch_json("GET", path, offset=40))
 
-    with api.open_response("GET", f"{path}/stream", end_offset=41) as stream:
+    with api.open_response("GET", f"{path}/stream", end_offset=41, follow=follow) as stream:
         stream.readline()
         producer.commit_transaction(TIMEOUT_S)
         wait_until(is_replaced, "the removal of the first value")

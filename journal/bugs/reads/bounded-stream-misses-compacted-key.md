@@ -12,9 +12,12 @@
 The fixed stream differed: a record that the range had when its first page was read was missing from a state that the stream promised. Nothing in a request tells a reader of old offsets from one that wants a state as of `end_offset`,
 and refusing both would make every range below the horizon unreadable as a stream, which release 0.4 documents. A fork gives such a state, or is refused.
 
-**Open.** A model-written tester's `stream_below_horizon_loses_key` ran a second pass during such a stream. It ended without an error with 40 of 41 keys, and so lacked a record that the range had at its first page.
-The node can tell, since the horizon moved during the stream. No fix was attempted. The script is an expected failure.
+**Second find.** A model-written tester's `stream_below_horizon_loses_key` ran a second pass during such a stream. It ended without an error with 40 of 41 keys, and so lacked a record that the range had at its first page.
+A stream with `follow` and `end_offset` had no check at all.
 
-**Test.** `test_stream_fails_if_compaction_passes_its_requested_end`.
+**Second fix.** Each stream with an end and several pages fails if the horizon afterwards exceeds both that end and the horizon of its first page.
+`consume --until-end`, `replay_records`, searches and queries always end at the partition's present end, which no earlier pass exceeds, and check without a condition. MCP has no stream.
 
-**Cost.** One more empty read at the end of such a stream.
+**Test.** `test_stream_fails_if_compaction_passes_its_requested_end`. Two of its three cases fail without the second fix.
+
+**Cost.** One more empty read at the end of such a stream. A long stream below the horizon of a topic with frequent passes can fail repeatedly; a fork or pages read it.

@@ -122,8 +122,8 @@ pub(super) fn create_limits(
 struct PageReader {
     caller: Caller,
     request: ReadRequest,
-    /// Whether the stream has an end that compaction had not passed at the time of the first page.
-    checks_compaction: bool,
+    /// The compaction horizon after the first page of a stream that has an end, and further pages.
+    initial_horizon: Option<i64>,
     is_following: bool,
 }
 
@@ -132,7 +132,7 @@ impl PageReader {
         if !request.is_low_priority && request.filter == RecordFilter::default() {
             caller.select_class(&request.name);
         }
-        Self { caller: caller.clone(), request, checks_compaction: false, is_following: true }
+        Self { caller: caller.clone(), request, initial_horizon: None, is_following: true }
     }
 
     /// Waits for a record until `deadline`, without holding memory for it.
@@ -189,10 +189,10 @@ impl PageReader {
     }
 
     /// Returns `None` after the last page. A stream with an end fails unless it has all records,
-    /// or if compaction passes that end meanwhile.
+    /// or if a compaction pass ends above that end meanwhile.
     async fn read_next_page(&mut self) -> Result<Option<(RecordPage, Reservation)>, AdminError> {
         let is_done = self.is_done();
-        if is_done && !self.checks_compaction {
+        if is_done && self.initial_horizon.is_none() {
             return Ok(None);
         }
         self.request.needs_bounds = is_done;
@@ -201,7 +201,8 @@ impl PageReader {
         let ReadRequest { name, partition, .. } = &self.request;
         if is_done {
             let end_offset = page.next_offset;
-            return match page.bounds.is_some_and(|bounds| bounds.compaction_horizon > end_offset) {
+            let max_horizon = end_offset.max(self.initial_horizon.unwrap_or(0));
+            return match page.bounds.is_some_and(|bounds| bounds.compaction_horizon > max_horizon) {
                 true => {
                     let message = describe_late_compaction(name, *partition, end_offset);
                     Err(AdminError::new(AdminErrorKind::Refused, message))
@@ -305,13 +306,14 @@ pub(super) async fn stream_records(
             time.0 = time_ms.to_string();
         }
     }
+    let is_following = parameters.follow == Some(true);
     let request = ReadRequest {
         offset: parameters.offset,
         expected_id: parameters.topic_id,
         end_offset: parameters.end_offset,
         filter,
         is_low_priority: parameters.low_priority.unwrap_or(false),
-        needs_bounds: parameters.follow != Some(true),
+        needs_bounds: !is_following || parameters.end_offset.is_some(),
         ..ReadRequest::new(name, index, create_limits(Some(MAX_PAGE_RECORD_COUNT), None, None))
     };
     let mut reader = PageReader::new(&mut caller, request);
@@ -319,10 +321,12 @@ pub(super) async fn stream_records(
     let first_page = caller.spawn_work(async move {
         let (page, reservation) = reader.read_page(Instant::now()).await?;
         if let Some(bounds) = &page.bounds {
-            let end_offset = reader.request.end_offset.unwrap_or(i64::MAX).min(bounds.end_offset);
-            reader.request.end_offset = Some(end_offset);
-            reader.checks_compaction = bounds.compaction_horizon <= end_offset;
-            reader.is_following = false;
+            if !is_following {
+                let end_offset = reader.request.end_offset.unwrap_or(i64::MAX);
+                reader.request.end_offset = Some(end_offset.min(bounds.end_offset));
+                reader.is_following = false;
+            }
+            reader.initial_horizon = (!reader.is_done()).then_some(bounds.compaction_horizon);
         }
         ApiResult::Ok((encode_lines((page, reservation)), reader))
     });
