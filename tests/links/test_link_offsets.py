@@ -1,6 +1,7 @@
 """The group offsets that a link keeps, raises and reports as conflicts."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -269,7 +270,45 @@ def test_branch_skips_no_input_whose_output_an_added_topic_lacks(link: Link) -> 
     link.start_process()
     link.wait_for_partitions("state", ["following"] * 2)
     link.target.run_command(*arguments)
+    # The check compares only present ends with the first copy.
+    result = link.target.attempt_command(*child_arguments, "--at=-1s")
+    assert "past group offsets are recorded only for production's topics" in result.stderr
     link.target.run_command(*child_arguments)
+
+
+def test_branch_that_races_a_first_copy_skips_no_input(link: Link) -> None:
+    """The parent's own records raise its end to that of the first copy. The input has many
+    partitions, so the check follows the output's fork point later."""
+    source, name, output = link.source, link.name, f"{link.name}-output"
+    for topic, partition_count in ((name, 500), (output, 1)):
+        create_topic(source, topic, partition_count)
+        produce_records(source, topic, 10)
+    commit_offsets(source, name, name, {0: 10})
+    link.create()
+    link.start_process()
+    wait_for_offset(link, name, 10)
+    link.kill_processes()
+    link.create(f"--topics={output}")
+    options = ["--mode=continuous", f"--topics={name},{output}", f"--copy-groups={name}"]
+    link.target.run_command("branch", "create", name, *options)
+    api = link.target.open_failover_http()
+    api.append_values(f"{name}:{output}", ["own"] * 10)
+
+    def count_child_records(index: int) -> int:
+        body = {"name": f"{name}-{index}", "parent": name, "copy_groups": [name]}
+
+        def attempt_creation() -> bool:
+            response = api.send_request("POST", "/v1/branches", body)
+            assert response.status < 300 or "first copy" in str(response.body), response
+            return response.status < 300
+
+        wait_until(attempt_creation, "the child branch", interval_s=0.001)
+        return len(api.read_values(f"{name}-{index}:{output}"))
+
+    with ThreadPoolExecutor(16) as executor:
+        record_counts = executor.map(count_child_records, range(16))
+        link.start_process()
+        assert list(record_counts) == [20] * 16
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/reference/limits.md")

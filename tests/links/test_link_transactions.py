@@ -333,6 +333,32 @@ def test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction(
         assert "different links" in result.stderr
 
 
+@pytest.mark.parametrize("has_shared_origin", [True, False])
+def test_branch_over_two_sources_has_no_part_of_a_transaction(
+    link: Link, tmp_path: Path, has_shared_origin: bool
+) -> None:
+    source, middle, debits, credits = link.source, link.target, f"{link.name}-debits", link.name
+    create_topic(source, debits)
+    create_topic(source if has_shared_origin else middle, credits)
+    if has_shared_origin:
+        start_following(link, 1)
+    with contextlib.ExitStack() as stack:
+        third = stack.enter_context(run_cluster(tmp_path, node_count=1))
+        start_following(stack.enter_context(open_link(source, third, debits)), 1)
+        start_following(stack.enter_context(open_link(middle, third, credits)), 1)
+        link.kill_processes()
+        commit_transfer(source, (debits, 0), (credits if has_shared_origin else debits, 0))
+        wait_until(lambda: read_contents(third, debits), "the first record", interval_s=0.1)
+        create_whole_copy(third, "fork", "create", "single", f"--parent={debits}")
+        arguments = ["branch", "create", "both", f"--topics={debits},{credits}"]
+        if has_shared_origin:
+            result = third.attempt_command(*arguments)
+            assert result.returncode, [read_contents(third, f"both:{t}") for t in (debits, credits)]
+            assert "a part of a transaction" in result.stderr
+        else:
+            create_whole_copy(third, *arguments)
+
+
 def test_copy_of_a_cut_over_copy_is_forked_only_with_whole_transactions(
     link: Link, tmp_path: Path
 ) -> None:

@@ -8,8 +8,11 @@
 
 **Fix.** Each partition stores what writes it in the source. A branch at the end is refused if its topics of one source have different links there, and one has had a transaction.
 
-**What remains.** Topics that arrive from different clusters are taken as independent, although one can be a copy of the other's source.
+**A second case.** Topics from different clusters were taken as independent. C copied one topic from A, and the other from B's copy of A. With B's link stopped, C's branch had the debit and no credit.
+C does not know the origin of B's copy. So a branch with a transaction is refused if its topics have several sources, and one is a copy in its source, even if the origins are unrelated.
 
-**Test.** `test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction`.
+**What remains.** These are reasoned, and not reproduced. After B's cut-over its topic counts as an original, although C's link from A can still lag. A branch's topic that no link writes is not compared with a copy that has returned from another cluster.
+
+**Test.** `test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction`, and `test_branch_over_two_sources_has_no_part_of_a_transaction`.
 
 **Cost.** Such a branch is refused also while all links are current. A link commits one more entry in each shard every 2 s. Not measured.

@@ -27,7 +27,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 
 use super::group_offsets::{encode_copied_offsets, query_current_offsets};
-use super::linked_outputs::check_linked_outputs;
+use super::linked_outputs::{check_linked_outputs, list_incomplete_copies};
 use super::management::describe_branch;
 use super::rerun::{
     add_missing_offsets, check_edits_follow_offsets, check_rerun_options,
@@ -291,6 +291,8 @@ async fn commit_branch(
     };
     let query_forks = || prepare_linked_forks(&access.cluster, prepare);
     let prepare_command = || async {
+        let incomplete_ids =
+            Box::pin(list_incomplete_copies(&access.cluster, options, &targets)).await?;
         let (mut forks, mut groups) = (query_forks().await?, start.groups.clone());
         // A group can have processed the deleted input after the query of its output's fork point.
         // The catalog refuses the command if a later deletion passes these offsets too.
@@ -305,8 +307,14 @@ async fn commit_branch(
         } else {
             Vec::from_iter(forks.into_iter().map(|prepared| prepared.fork))
         };
-        Box::pin(check_linked_outputs(&access.cluster, options, (&targets, &forks), &groups))
-            .await?;
+        Box::pin(check_linked_outputs(
+            &access.cluster,
+            options,
+            (&targets, &forks),
+            &groups,
+            &incomplete_ids,
+        ))
+        .await?;
         let inputs = topics.iter().zip(&forks).filter(|(topic, _)| is_rerun_topic(options, topic));
         let (rerun_topics, inputs): (Vec<_>, Vec<_>) =
             inputs.map(|(topic, fork)| (topic.to_string(), fork)).unzip();

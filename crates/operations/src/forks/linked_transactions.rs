@@ -99,7 +99,8 @@ fn has_shared_source(cluster: &Cluster, ids: &[LinkedPartitionId]) -> bool {
 }
 
 /// Whether a transaction in `copies`, the states of `ids`, can span two links of their source, or of an
-/// earlier one. Each of those confirms only its own part.
+/// earlier one. Each of those confirms only its own part. The origin of a source's copy is unknown, so it
+/// can be that of any other source's topic.
 fn spans_source_links(cluster: &Cluster, ids: &[LinkedPartitionId], copies: &[CopyState]) -> bool {
     let mut topics = BTreeMap::<_, Vec<_>>::new();
     for (id, CopyState { position, .. }) in ids.iter().zip(copies) {
@@ -107,11 +108,19 @@ fn spans_source_links(cluster: &Cluster, ids: &[LinkedPartitionId], copies: &[Co
             topics.entry(id.topic_id).or_default().push(position.transactions);
         }
     }
+    let get_source_id = |topic_id| {
+        find_topic_link(cluster, topic_id).map(|link| link.settings.source_cluster_id.clone())
+    };
+    let topic_ids = BTreeSet::from_iter(ids.iter().map(|id| id.topic_id));
+    if !topics.is_empty()
+        && copies.iter().any(|copy| copy.position.transactions.end_offset > 0)
+        && BTreeSet::from_iter(topic_ids.into_iter().map(get_source_id)).len() > 1
+    {
+        return true;
+    }
     let mut sources = BTreeMap::<_, Vec<_>>::new();
     for (topic_id, partitions) in topics {
-        let link = find_topic_link(cluster, topic_id);
-        let source_id = link.map(|link| link.settings.source_cluster_id.clone());
-        sources.entry(source_id).or_default().push(partitions);
+        sources.entry(get_source_id(topic_id)).or_default().push(partitions);
     }
     sources.values().filter(|topics| topics.len() > 1).any(|topics| {
         let writers = BTreeSet::from_iter(topics.iter().flatten().map(|t| t.writer));
@@ -186,8 +195,9 @@ async fn wait_for_whole_point(
             if spans_links && copies.iter().all(|c| c.position.transactions.writer.is_some()) {
                 return Err(RequestError::refused(
                     "the end of the linked topics can have a part of a transaction: their source \
-                     copies them with different links; branch the topics of one of those links, or \
-                     create a continuous branch, or a branch at a time or at offsets",
+                     copies them with different links, or one of their sources copies a topic from a \
+                     cluster that the others can depend on; branch the topics of one of those links, \
+                     or create a continuous branch, or a branch at a time or at offsets",
                 ));
             }
             return Err(RequestError::refused(
