@@ -362,6 +362,29 @@ fn request_with_a_count_finishes_a_transaction_and_takes_no_later_record() {
     });
 }
 
+/// See docs/known-issues.md. The limits of the later request add up to the count of the earlier one.
+#[test]
+#[should_panic(expected = "the delayed request has promoted a later record")]
+fn delayed_request_with_a_count_finishes_no_transaction_of_a_later_one() {
+    run_with_slow_coordinator(async |scenario, producer| {
+        let plan = Plan::create(scenario, 0).await?;
+        for _ in 0..4 {
+            plan.append_record(&plan.name, 2, plan.id).await?;
+        }
+        let delayed = PromotionRequest { expected_record_count: Some(4), ..plan.create_request() };
+        plan.commit_transaction(producer, &[0, 1]).await?;
+        let record_limits = Some([(0, 2), (1, 2)].into());
+        let later = PromotionRequest { record_limits, ..plan.create_request() };
+        plan.kill_coordinator_after(&later, plan.wait_until_promoted(0)).await?;
+        assert!(!plan.read_partition(1).await?.0);
+        let connection = scenario.connect(&scenario.cluster.nodes[0]).await?;
+        let status = send_request(&connection, delayed).await?;
+        let is_promoted = plan.read_partition(1).await?.0;
+        assert!(!is_promoted, "the delayed request has promoted a later record, as {status:?}");
+        Ok(())
+    });
+}
+
 #[test]
 fn overwrite_of_a_killed_coordinator_is_reported_although_the_fork_has_later_records() {
     run_with_slow_coordinator(async |scenario, producer| {
