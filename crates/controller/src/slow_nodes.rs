@@ -49,7 +49,8 @@ pub(crate) async fn find_slow_nodes(
         }
         let detector = detector.get_or_insert_with(|| SlownessDetector::new(&map.slow_nodes));
         let up_ids = BTreeSet::from_iter(cluster.gossip.get_view().live_nodes.keys().copied());
-        detector.add_round(&collect_reports(cluster, &up_ids).await);
+        let reports = collect_reports(cluster, &up_ids).await;
+        detector.add_round(&reports, &cluster.gossip.get_view().list_saturated_links());
         let shards = map.topology.shards.iter();
         let voter_sets = Vec::from_iter(shards.map(|shard| &shard.configuration.voters[..]));
         let member_count = map.topology.iter_members().count();

@@ -14,6 +14,8 @@ const MIN_EXCESS: Duration = Duration::from_millis(12);
 const SAMPLE_COUNT: u32 = 6;
 /// A node becomes slow with this many slow samples among its last [`SAMPLE_COUNT`], and recovers with none.
 const MIN_SLOW_SAMPLES: u32 = 5;
+/// In an overload, a round trip counts only above this multiple of those of other saturated links.
+const OVERLOAD_FACTOR: u32 = 2;
 /// The rounds for which a node that has recovered does not lead. Its leaderships may have been the
 /// cause, so the number doubles with each recurrence.
 const MIN_PENALTY_ROUNDS: u64 = 60;
@@ -104,6 +106,8 @@ pub struct SlownessDetector {
     demoted_ids: BTreeSet<NodeId>,
     /// Before this round, no node displaces a demoted one.
     turn_end_round: u64,
+    /// By sender and receiver: the last round in which the link was saturated, and its round trip.
+    saturated_links: BTreeMap<(NodeId, NodeId), (u64, Duration)>,
 }
 
 impl SlownessDetector {
@@ -119,10 +123,42 @@ impl SlownessDetector {
         Self { histories, turn_end_round, ..Self::default() }
     }
 
-    /// Takes the reports of the nodes that have answered.
-    pub fn add_round(&mut self, reports: &BTreeMap<NodeId, LatencyReport>) {
+    /// Returns the longest round trip of the saturated links between nodes that do not look slow, if at
+    /// least half of those nodes have one. The load is then too high for healthy links too.
+    fn find_overload_round_trip(&self, samples: &BTreeMap<NodeId, Sample>) -> Option<Duration> {
+        let median = compute_median(samples.values().map(|sample| sample.iter().sum()));
+        let is_typical = |(id, sample): &(&NodeId, &Sample)| {
+            sample.iter().sum::<Duration>() <= median + MIN_EXCESS.max(median)
+                && self.histories.get(id).is_none_or(|history| history.resource.is_none())
+        };
+        let typical_ids = BTreeSet::from_iter(samples.iter().filter(is_typical).map(|(id, _)| *id));
+        let links = self.saturated_links.iter();
+        let links = links.filter(|((a, b), _)| typical_ids.contains(a) && typical_ids.contains(b));
+        let end_ids = BTreeSet::from_iter(links.clone().flat_map(|(&(a, b), _)| [a, b]));
+        let longest = links.map(|(_, (_, round_trip))| *round_trip).max();
+        longest.filter(|_| 2 * end_ids.len() >= typical_ids.len())
+    }
+
+    /// Takes the reports of the nodes that have answered, and the (sender, receiver) of each
+    /// saturated link.
+    pub fn add_round(
+        &mut self,
+        reports: &BTreeMap<NodeId, LatencyReport>,
+        saturated_links: &[(NodeId, NodeId)],
+    ) {
         self.round += 1;
-        let samples = create_samples(reports);
+        self.saturated_links.retain(|_, (round, _)| self.round < *round + u64::from(SAMPLE_COUNT));
+        self.saturated_links.extend(saturated_links.iter().filter_map(|&(sender, receiver)| {
+            let round_trip = *reports.get(&sender)?.round_trips.get(&receiver)?;
+            Some(((sender, receiver), (self.round, round_trip)))
+        }));
+        let mut samples = create_samples(reports);
+        // In an overload, a round trip shows the batches that are queued, and not the link's rate.
+        if let Some(round_trip) = self.find_overload_round_trip(&samples) {
+            for [network, ..] in samples.values_mut() {
+                *network = network.saturating_sub(OVERLOAD_FACTOR * round_trip);
+            }
+        }
         let median = compute_median(samples.values().map(|sample| sample.iter().sum()));
         let medians: Sample =
             std::array::from_fn(|index| compute_median(samples.values().map(|s| s[index])));

@@ -24,7 +24,7 @@ fn add_rounds_with_shards(
     let reports = BTreeMap::from_iter((1..).zip(latencies_ms.iter().map(create_report)));
     let (up_ids, mut demoted_ids) = (BTreeSet::from_iter(reports.keys().copied()), BTreeSet::new());
     for _ in 0..count {
-        detector.add_round(&reports);
+        detector.add_round(&reports, &[]);
         demoted_ids = detector.select_demoted_nodes(&up_ids, up_ids.len(), voter_sets).clone();
     }
     Vec::from_iter(demoted_ids)
@@ -58,8 +58,48 @@ fn slow_link_is_attributed_to_the_node_without_a_fast_round_trip() {
     };
     let (reports, mut detector) =
         ((1..=6).map(create_report).collect(), SlownessDetector::default());
-    (0..5).for_each(|_| detector.add_round(&reports));
+    (0..5).for_each(|_| detector.add_round(&reports, &[]));
     assert_eq!(detector.list_slow_nodes(), [(2, SlowResource::Network)].into());
+}
+
+/// Returns the slow nodes among six, each of which leads towards the next two. Round trips take 150 ms,
+/// except for those of `slow_ids`, and 2 s between nodes 1 and 2.
+fn find_slow_ids(
+    slow_ids: &[NodeId],
+    slow_round_trip_ms: u64,
+    is_saturated: impl Fn(&(NodeId, NodeId)) -> bool,
+) -> Vec<NodeId> {
+    let list_followers = |leader: NodeId| [leader % 6 + 1, (leader + 1) % 6 + 1];
+    let create_report = |leader: NodeId| {
+        let get_round_trip_ms = |follower| match [leader, follower] {
+            ends if ends.iter().any(|id| slow_ids.contains(id)) => slow_round_trip_ms,
+            [1, 2] => 2000,
+            _ => 150,
+        };
+        let measure = |follower| (follower, Duration::from_millis(get_round_trip_ms(follower)));
+        let round_trips = list_followers(leader).map(measure).into();
+        (leader, LatencyReport { round_trips, ..LatencyReport::default() })
+    };
+    let links = (1..=6).flat_map(|leader| list_followers(leader).map(|id| (leader, id)));
+    let links = Vec::from_iter(links.filter(is_saturated));
+    let (reports, mut detector) =
+        ((1..=6).map(create_report).collect(), SlownessDetector::default());
+    (0..20).for_each(|_| detector.add_round(&reports, &links));
+    detector.list_slow_nodes().into_keys().collect()
+}
+
+#[test]
+fn overload_makes_no_node_slow_whose_round_trips_are_like_those_of_other_saturated_links() {
+    assert_eq!(find_slow_ids(&[5], 3000, |_| false), [5], "no link is saturated");
+    assert_eq!(find_slow_ids(&[5], 3000, |_| true), [0; 0]);
+    assert_eq!(find_slow_ids(&[5], 5000, |_| true), [5], "it is far above all other links");
+}
+
+#[test]
+fn saturated_links_of_slow_nodes_and_one_further_link_are_no_overload() {
+    let has_end = |(a, b): &(NodeId, NodeId), ids: &[NodeId]| ids.contains(a) || ids.contains(b);
+    assert_eq!(find_slow_ids(&[3, 6], 3000, |link| has_end(link, &[3, 6])), [3, 6]);
+    assert_eq!(find_slow_ids(&[5], 3000, |link| has_end(link, &[5]) || *link == (1, 2)), [5]);
 }
 
 #[test]
@@ -102,7 +142,7 @@ fn only_slow_link_displaces_a_recovered_node_at_once_unless_it_has_just_had_its_
         };
         let (reports, mut demoted_ids) = ((1..=3).map(create_report).collect(), BTreeSet::new());
         for _ in 0..count {
-            detector.add_round(&reports);
+            detector.add_round(&reports, &[]);
             demoted_ids = detector.select_demoted_nodes(&(1..=3).collect(), 3, &[]).clone();
         }
         Vec::from_iter(demoted_ids)
