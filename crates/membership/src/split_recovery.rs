@@ -31,7 +31,9 @@ pub(crate) async fn has_moved_state(
 /// `groups` are those that the recovery forces. It must precede that, since a
 /// parent with a leader releases each finished split.
 pub(crate) async fn reopen_splits(cluster: &Cluster, groups: &[RecoveredGroup]) -> Result<()> {
-    let map = cluster.map.load_full();
+    // An announced split is pending in the catalog, which queues it behind a reopened one.
+    let load_map = || cluster.map.load().without_announced_splits();
+    let map = load_map();
     if !map.supports(Feature::ReopenedSplits) {
         return Ok(());
     }
@@ -43,7 +45,6 @@ pub(crate) async fn reopen_splits(cluster: &Cluster, groups: &[RecoveredGroup]) 
         let request = CheckMovedState { shard_id, child_id };
         cluster.call(node_id, TrafficClass::Production, request).await.map(Some)
     };
-    let mut reopened_ids = Vec::new();
     // Later splits have higher IDs. Each that its own survivors need is reopened first.
     for child_id in Vec::from_iter(groups.iter().rev().filter_map(|group| group.shard_id)) {
         let Some((parent_id, _)) = map.shard_table.find_origin(child_id) else { continue };
@@ -53,22 +54,14 @@ pub(crate) async fn reopen_splits(cluster: &Cluster, groups: &[RecoveredGroup]) 
             continue;
         }
         // The others that depend on it finish again from the imports that their children have.
-        let (map, mut is_reopened) = (cluster.map.load_full(), true);
+        let (map, mut is_reopened) = (load_map(), true);
         let dependent_ids = map.shard_table.list_dependent_children(parent_id, child_id);
         for &id in dependent_ids.iter().skip(1) {
             is_reopened &= query_survivor(id, id).await?.unwrap_or(true);
         }
-        // A child that runs, or that has imported, can have announced its unfinished split.
-        let later = map.topology.iter_unfinished_splits();
-        let later = later.filter(|(id, _)| *id == parent_id || dependent_ids.contains(id));
-        for (_, id) in Vec::from_iter(later.filter(|(_, id)| !reopened_ids.contains(id))) {
-            let is_formed = map.topology.shards[id as usize].configuration.version > 0;
-            is_reopened &= !query_survivor(id, id).await?.unwrap_or(is_formed);
-        }
         if is_reopened {
             let command = TopologyCommand::ReopenSplit { parent_id, child_id };
             let version = change_topology(cluster, command).await?;
-            reopened_ids.extend(dependent_ids);
             wait_for_map(cluster, version).await?;
             wait_for_map_everywhere(cluster, version).await;
         }

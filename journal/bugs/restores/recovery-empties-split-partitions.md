@@ -20,14 +20,19 @@ The recovery now reopens them from the latest to the earliest, and each puts the
 
 **One missed split, and a later one that is complete.** A parent served the partitions of a queued split, so a split was not reopened if the child of a later one had its import.
 `ReopenSplit` now reopens all later splits of both shards in one entry, and each recovered shard's first entry freezes its queued splits, with the bounds that they had. A child that has its import
-only finishes again. The parent's rewind uses the ends of those children too, so their forks stay. A later split that was never finished, and whose child runs or has its import, still prevents this:
-nodes can hold its announcement, which would then be out of order. That case was not reproduced.
+only finishes again. The parent's rewind uses the ends of those children too, so their forks stay.
+
+**One missed split, and a later one that is imported and not finished.** The recovery did not reopen the former, since nodes can hold the latter's announcement, which would be out of order.
+So its partitions were empty. That guard was unnecessary, and is deleted: a node drops an announcement with the first map in which the split is queued, and accepts none for a queued split.
+By reading, two more changes were needed, which have no test of their own. The recovery decides by the map without announcements, as the catalog does.
+And a running child, whose `FinishSplit` the catalog ignores while its split is queued, repeats it.
 
 A first version of the test kept the survivor's disk full for 20 s. That node freed the segments that its leader had released, so the reopened split could not copy them, and never finished.
 Its node often had the child's copies of them, but an erased node became the child's survivor. Of equal replicas, the recovery now takes the one on the parent's survivor, and loses nothing.
 If the first retained chunk of a moved partition is neither there nor copied, it counts as a release, and the child continues empty.
 Requiring that the newest chunk is missing too failed, since a restart seals that one again from the WAL.
-Keeping the segments was rejected, by reasoning: the node could stay full for good. By reading, the split still stalls if only forks have sealed chunks in it, or if the child's survivor has only some of the copies.
+Keeping the segments was rejected, by reasoning: the node could stay full for good. The split still stalls if only forks have sealed chunks in it: `recovery_ends_although_the_survivor_has_freed_the_moved_records_of_only_a_fork` is an expected failure, and no fix was attempted.
+By reading, it also stalls if the child's survivor has only some of the copies. One scenario that deleted a single copy did not show that.
 
 **Transactions.** A transaction that the coordinator's survivor had as open could commit afterwards, without the records that were lost. The coordinator now stores the term
 in which it started, and accepts only an abort after a forced recovery's step. [An intact coordinator](open-transaction-commits-after-recovery.md) needed another fix.
@@ -47,6 +52,7 @@ A restore loses no part, by reasoning: `check_one_time` accepts only a state tha
 
 **Test.** `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent`, which asserted the loss before,
 `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`,
+`survivor_that_has_missed_one_split_and_imported_an_unfinished_one_keeps_the_records_of_both`,
 `survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies`, `survivor_that_has_freed_the_moved_records_of_a_split_continues_its_child_empty` and `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`.
 
 **Cost.** Protocol version 7. The moved partitions serve only after the second copy. A transaction's state has up to 13 more bytes. Not measured.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
+use anyhow::Context;
 use forklog_client::{Connection, OffsetQuery, ResponseError, TopicPartition};
 use forklog_kafka::protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
@@ -24,12 +25,24 @@ impl Scenario {
     /// Starts a split of [`TOPIC`]'s shard, and returns its leader as soon as that refuses the topic.
     async fn start_freeze(&self, shard_id: u32) -> Result<&Node> {
         let (leader, _) = self.query_leader(self.cluster.get_node(1)).await?;
-        let (partition, connection) = (get_partition(TOPIC), self.connect(leader).await?);
-        leader.execute_admin(AdminRequest::SplitShard { shard_id, first_partition: 0 }).await?;
+        self.freeze_partition(leader, shard_id, &get_partition(TOPIC)).await?;
+        Ok(leader)
+    }
+
+    /// Starts a split at `partition`, and returns as soon as its `leader` refuses it.
+    async fn freeze_partition(
+        &self,
+        leader: &Node,
+        shard_id: u32,
+        partition: &TopicPartition,
+    ) -> Result<()> {
+        let (first_partition, connection) =
+            (partition.partition as u32, self.connect(leader).await?);
+        leader.execute_admin(AdminRequest::SplitShard { shard_id, first_partition }).await?;
         loop {
-            if let Err(error) = connection.list_offset(&partition, OffsetQuery::Latest).await {
+            if let Err(error) = connection.list_offset(partition, OffsetQuery::Latest).await {
                 assert_eq!(error.get_code(), Some(ResponseError::NotLeaderOrFollower));
-                return Ok(leader);
+                return Ok(());
             }
             sleep(Duration::from_millis(1)).await;
         }
@@ -389,6 +402,76 @@ fn survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_record
     }
 }
 
+/// Like the previous test, but the controller commits nothing after the second split's freeze.
+#[test]
+fn survivor_that_has_missed_one_split_and_imported_an_unfinished_one_keeps_the_records_of_both() {
+    for (first_partition, late_parent_id, late_index) in [(2, 0, 1), (1, 1, 2)] {
+        run_unsupervised(&create_settings(3, 0, 1), async |scenario| {
+            let set_failures = |node: &Node, directory, failure_count| {
+                let (disk, directory) = (node.host.get_disk(), node.get_data_path(directory));
+                disk.set_write_failure(directory, ErrorKind::StorageFull, failure_count);
+            };
+            scenario.client.create_topic("wide", 3, &[]).await?;
+            let partitions = [0, 1, 2].map(|index| TopicPartition::new("wide", index));
+            let (late, moved) = (&partitions[late_index], &partitions[3 - late_index]);
+            for partition in [moved, &partitions[0]] {
+                scenario.append_batch(partition, &scenario.prepare_batch(0..10).await?).await?;
+            }
+            sleep(Duration::from_secs(2)).await;
+            let status = scenario.cluster.get_node(1).get_cluster_status().await?;
+            let leader =
+                scenario.cluster.get_node(status.controller_leader.expect("it is healthy"));
+            let survivor = scenario.cluster.list_other_nodes(leader)[0];
+            let others = scenario.cluster.list_other_nodes(survivor);
+            survivor.host.kill_process();
+            survivor.start_server()?;
+            sleep(Duration::from_secs(2)).await;
+            set_failures(survivor, "shards", u64::MAX);
+            let request = AdminRequest::SplitShard { shard_id: 0, first_partition };
+            scenario.execute_until_accepted(leader, request).await?;
+            sleep(Duration::from_millis(700)).await;
+            scenario.client.invalidate_topic_metadata("wide");
+            let metadata = scenario.client.get_topic_metadata("wide").await?;
+            let parent = scenario.cluster.get_node(metadata.get_leader(late.partition)? as u32);
+            scenario.freeze_partition(parent, late_parent_id, late).await?;
+            others.iter().for_each(|node| set_failures(node, "controller", u64::MAX));
+            sleep(Duration::from_millis(700)).await;
+            survivor.host.cut_power();
+            scenario.append_batch(late, &scenario.prepare_batch(0..10).await?).await?;
+            for partition in [moved, &partitions[0]].repeat(10) {
+                scenario.append_batch(partition, &scenario.prepare_batch(0..200).await?).await?;
+            }
+            sleep(Duration::from_secs(2)).await;
+            others.iter().for_each(|node| node.host.kill_process());
+            set_failures(survivor, "segments", u64::MAX);
+            // A start writes to that directory, so no two controller replicas can write at once.
+            for node in &others {
+                set_failures(node, "controller", 0);
+                node.start_server()?;
+                sleep(Duration::from_millis(1500)).await;
+                set_failures(node, "controller", u64::MAX);
+            }
+            sleep(Duration::from_secs(2)).await;
+            survivor.start_server()?;
+            sleep(Duration::from_secs(4)).await;
+            ensure!(!survivor.get_cluster_status().await?.moves.is_empty(), "no split is pending");
+            survivor.host.cut_power();
+            others.iter().for_each(|node| node.host.kill_process());
+            scenario.cluster.nodes.iter().for_each(|node| set_failures(node, "segments", 0));
+            scenario.recover_from_survivor(survivor).await?;
+            scenario.check_groups_work(7).await?;
+            scenario.restart_cluster().await?;
+            for partition in &partitions {
+                let batch = scenario.prepare_batch(10..20).await?;
+                assert_eq!(scenario.append_batch(partition, &batch).await?, 10, "{partition}");
+            }
+            let status = survivor.get_cluster_status().await?;
+            assert_eq!((status.shards.len(), status.moves.len()), (3, 0));
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies() {
     check_recovery_from_full_survivor(true);
@@ -402,29 +485,48 @@ fn survivor_that_has_freed_the_moved_records_of_a_split_continues_its_child_empt
 fn check_recovery_from_full_survivor(has_copies: bool) {
     run_scenario(async |scenario| {
         scenario.append_records(TOPIC, 0..100).await?;
-        sleep(Duration::from_secs(2)).await;
-        let status = scenario.cluster.get_node(1).get_cluster_status().await?;
-        let leader = scenario.cluster.get_node(status.controller_leader.expect("it is healthy"));
-        let survivor = scenario.cluster.list_other_nodes(leader)[0];
-        let (disk, directory) = (survivor.host.get_disk(), survivor.get_data_path("shards"));
-        disk.set_write_failure(directory.clone(), ErrorKind::StorageFull, u64::MAX);
-        let request = AdminRequest::SplitShard { shard_id: 0, first_partition: 0 };
-        scenario.execute_until_accepted(leader, request).await?;
-        sleep(Duration::from_secs(20)).await;
-        survivor.host.cut_power();
-        disk.set_write_failure(directory, ErrorKind::StorageFull, 0);
-        if !has_copies {
-            let environment = survivor.host.start_process();
-            let (disk, directory) = (&environment.disk, survivor.get_data_path("segments/1"));
-            for name in disk.list_directory(&directory).await? {
-                disk.remove_file(&directory.join(name)).await?;
-            }
-            disk.sync_directory(&directory).await?;
-        }
-        scenario.recover_from_survivor(survivor).await?;
-        scenario.check_groups_work(7).await?;
+        recover_from_full_survivor(scenario, has_copies).await?;
         scenario.append_records(TOPIC, 100..200).await?;
         scenario.restart_cluster().await?;
         scenario.check_records(TOPIC, if has_copies { 0 } else { 100 }..200).await
     });
+}
+
+/// A known issue: the recovery checks only the topics' chunks before it repeats a split.
+#[test]
+#[should_panic(expected = "the recovered split does not end")]
+fn recovery_ends_although_the_survivor_has_freed_the_moved_records_of_only_a_fork() {
+    run_scenario(async |scenario| {
+        scenario.create_fork(FORK, TOPIC).await?;
+        scenario.append_records(FORK, 0..100).await?;
+        recover_from_full_survivor(scenario, false).await?;
+        scenario.append_records(TOPIC, 0..100).await?;
+        scenario.check_records(TOPIC, 0..100).await
+    });
+}
+
+/// Splits shard 0 while one node is full, and recovers from that node after it has freed the moved
+/// records.
+async fn recover_from_full_survivor(scenario: &Scenario, has_copies: bool) -> Result<()> {
+    sleep(Duration::from_secs(2)).await;
+    let status = scenario.cluster.get_node(1).get_cluster_status().await?;
+    let leader = scenario.cluster.get_node(status.controller_leader.expect("it is healthy"));
+    let survivor = scenario.cluster.list_other_nodes(leader)[0];
+    let (disk, directory) = (survivor.host.get_disk(), survivor.get_data_path("shards"));
+    disk.set_write_failure(directory.clone(), ErrorKind::StorageFull, u64::MAX);
+    let request = AdminRequest::SplitShard { shard_id: 0, first_partition: 0 };
+    scenario.execute_until_accepted(leader, request).await?;
+    sleep(Duration::from_secs(20)).await;
+    survivor.host.cut_power();
+    disk.set_write_failure(directory, ErrorKind::StorageFull, 0);
+    if !has_copies {
+        let environment = survivor.host.start_process();
+        let (disk, directory) = (&environment.disk, survivor.get_data_path("segments/1"));
+        for name in disk.list_directory(&directory).await? {
+            disk.remove_file(&directory.join(name)).await?;
+        }
+        disk.sync_directory(&directory).await?;
+    }
+    scenario.recover_from_survivor(survivor).await.context("the recovered split does not end")?;
+    scenario.check_groups_work(7).await
 }
