@@ -36,6 +36,7 @@ Of the three, only the refusal of appends loses no acknowledged record. `severed
 A model-written tester rejected it, because it omits a fourth option: moving a replica to a node with free space. The script `pins_block_production_beside_free_nodes`, which is not in the repository, ran one shard on three nodes of 200 MiB,
 beside three empty nodes of 1,000 MiB. Appends still got 503 after 30 s, and no move started. After `forklog cluster drain` of the full nodes they succeeded, and the fork had all its 135 records (one run; without the fork, no append was refused).
 The argument holds only if D is the capacity of the best placement, and the records are incompressible. So rising ingest stays an open bug.
+`replicas_that_a_fork_fills_move_to_larger_nodes` is that script as an expected failure, and `replicas_without_forks_have_space_beside_larger_nodes` its control. No such move was attempted.
 
 **Tests.** `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `error_names_no_fork_that_its_principal_cannot_see`.
 

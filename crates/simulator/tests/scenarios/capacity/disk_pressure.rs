@@ -248,6 +248,37 @@ fn severed_fork_leaves_space_for_ingest_that_rises_later() {
     check_rising_ingest(&[FORK]);
 }
 
+/// A known issue: no replica moves to a node that has space for the fork's prefix.
+#[test]
+#[should_panic(expected = "production's append at offset")]
+fn replicas_that_a_fork_fills_move_to_larger_nodes() {
+    check_rising_ingest_beside_larger_nodes(&[FORK]);
+}
+
+#[test]
+fn replicas_without_forks_have_space_beside_larger_nodes() {
+    check_rising_ingest_beside_larger_nodes(&[]);
+}
+
+/// Three nodes of [`LIMIT_MB`] have the only shard, and three without a limit are empty.
+fn check_rising_ingest_beside_larger_nodes(fork_names: &[&str]) {
+    let mut settings = crate::membership::create_settings(3, 3, 1);
+    settings.node_config.disk_limit_mb = Some(LIMIT_MB);
+    settings.node_config.scrub_interval_ms = 3_600_000;
+    settings.node_config.segment_size_kb = Some(128);
+    run_scenario_with(&settings, async |scenario| {
+        scenario.join_spare_nodes().await?;
+        for mut node in scenario.cluster.nodes[3..].iter().cloned() {
+            node.config.disk_limit_mb = None;
+            node.host.kill_process();
+            node.start_server()?;
+            scenario.cluster.wait_until_healthy().await?;
+        }
+        start_rising_ingest(scenario, fork_names).await?;
+        run_under_load(scenario, 60, async |_| Ok(())).await
+    });
+}
+
 #[test]
 fn status_and_error_name_the_fork_that_fills_the_disk() {
     run_with_disk_limit(async |scenario| {
